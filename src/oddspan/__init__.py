@@ -1,0 +1,1 @@
+"""Exact k-th-nearest-neighbour outliers across a battery-powered sensor mesh."""

@@ -1,0 +1,1 @@
+"""Queries, summaries, bounds, plans and verdicts: arithmetic only."""

@@ -1,0 +1,146 @@
+"""Bit-level codes for radio payloads, where one byte in each frame is 0.3% of raw collection.
+
+Bits are held as text of '0' and '1': in CPython, joining, `find` and `int(..., 2)` beat shifting.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
+from typing import Final
+
+from oddspan.errors import DecodeError
+
+_ESCAPE: Final = 16
+"""A Rice quotient this large is written as a plain number, so one wild value stays cheap."""
+_MAX_BITS: Final = 64
+
+
+def zigzag(value: int) -> int:
+    return value * 2 if value >= 0 else -value * 2 - 1
+
+
+def unzigzag(code: int) -> int:
+    return -(code + 1 >> 1) if code & 1 else code >> 1
+
+
+def _number(value: int, order: int) -> str:
+    digits = bin(value + (1 << order))[2:]
+    return "0" * (len(digits) - 1 - order) + digits
+
+
+class Writer:
+    __slots__ = ("_parts",)
+
+    def __init__(self) -> None:
+        self._parts: list[str] = []
+
+    def flag(self, value: bool) -> None:
+        self._parts.append("1" if value else "0")
+
+    def fixed(self, value: int, width: int) -> None:
+        self._parts.append(bin(value | 1 << width)[3:])
+
+    def number(self, value: int, order: int = 0) -> None:
+        """Exp-Golomb: `order + 1` bits below `2 ** order`, and two more for each doubling."""
+        self._parts.append(_number(value, order))
+
+    def signed(self, value: int, order: int = 0) -> None:
+        self.number(zigzag(value), order)
+
+    def blob(self, data: bytes) -> None:
+        self.number(len(data), 4)
+        self.fixed(int.from_bytes(data), 8 * len(data))
+
+    def rice(self, values: Sequence[int]) -> None:
+        """Non-negative numbers whose count the reader knows, under a parameter fitted to them."""
+        if not values:
+            return
+        upper = sorted(values)[len(values) * 2 // 3]
+        shift = max(0, (upper * 3 // 4).bit_length() - 1)
+        self.number(shift, 2)
+        top, limit = 1 << shift, _ESCAPE << shift
+        mask, escape = top - 1, "0" * _ESCAPE + "1"
+        self._parts += [
+            "0" * (value >> shift) + bin(value & mask | top)[2:]
+            if value < limit
+            else escape + _number(value - limit, shift + 4)
+            for value in values
+        ]
+
+    def rising(self, values: Iterable[int], origin: int = 0) -> None:
+        """A set of numbers, cheapest when they lie near each other and near `origin`."""
+        ordered = sorted(values)
+        self.number(len(ordered))
+        if ordered:
+            self.signed(ordered[0] - origin, 8)
+            self.rice([after - before - 1 for before, after in zip(ordered, ordered[1:], strict=False)])
+
+    def to_bytes(self) -> bytes:
+        bits = "".join(self._parts)
+        return (int(bits or "0", 2) << -len(bits) % 8).to_bytes((len(bits) + 7) // 8)
+
+
+class Reader:
+    """Reads what Writer wrote. Anything else gives numbers or DecodeError, in time linear in its length."""
+
+    __slots__ = ("_at", "_bits")
+
+    def __init__(self, data: bytes) -> None:
+        self._bits = bin(int.from_bytes(data) | 1 << 8 * len(data))[3:]
+        self._at = 0
+
+    def flag(self) -> bool:
+        return self.fixed(1) == 1
+
+    def fixed(self, width: int) -> int:
+        start = self._at
+        self._at = end = start + width
+        if end > len(self._bits):
+            raise DecodeError("the message ends early")
+        return int(self._bits[start:end], 2) if width else 0
+
+    def number(self, order: int = 0) -> int:
+        one = self._bits.find("1", self._at)
+        width = one - self._at + order + 1
+        if one < 0 or width > _MAX_BITS:
+            raise DecodeError("a number is cut off or too long")
+        self._at = one
+        return self.fixed(width) - (1 << order)
+
+    def signed(self, order: int = 0) -> int:
+        return unzigzag(self.number(order))
+
+    def blob(self) -> bytes:
+        length = self.number(4)
+        return self.fixed(8 * length).to_bytes(length)
+
+    def rice(self, count: int) -> list[int]:
+        if not count:
+            return []
+        shift = self.number(2)
+        bits, at = self._bits, self._at
+        if shift > _MAX_BITS or count > len(bits) - at:
+            raise DecodeError("a list is longer than its message")
+        find, top, values = bits.find, 1 << shift, []
+        for _ in range(count):
+            one = find("1", at)
+            if one < 0:
+                raise DecodeError("the message ends early")
+            quotient = one - at
+            if quotient < _ESCAPE:
+                at = one + shift + 1
+                values.append((quotient << shift) + int(bits[one:at], 2) - top)
+            else:
+                self._at = one + 1
+                values.append((_ESCAPE << shift) + self.number(shift + 4))
+                at = self._at
+        if at > len(bits):
+            raise DecodeError("the message ends early")
+        self._at = at
+        return values
+
+    def rising(self, origin: int = 0) -> list[int]:
+        count = self.number()
+        if not count:
+            return []
+        first = origin + self.signed(8)
+        return list(accumulate((gap + 1 for gap in self.rice(count - 1)), initial=first))

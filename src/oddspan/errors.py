@@ -1,0 +1,9 @@
+"""Two families of errors: the user's, which are shown, and a peer's, which are dropped."""
+
+
+class UserError(Exception):
+    """Bad input or a refused command. The message names the cause and is shown without a traceback."""
+
+
+class DecodeError(Exception):
+    """Bytes from a peer that are not a valid message."""

@@ -1,0 +1,1 @@
+"""What runs on sensors and gateways. It learns nothing except through `radio`."""

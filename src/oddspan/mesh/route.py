@@ -1,0 +1,39 @@
+"""What a node knows of the tree, and what a gateway knows of the mesh."""
+
+from typing import Final, Literal
+
+from msgspec import Struct
+
+Protocol = Literal["detector", "classic", "packed", "raw"]
+
+PERIOD_SLOTS: Final = 8
+"""Every node has one cell of its own in each period, for retries and calls. Longer is slower."""
+RETRY_PERIODS: Final = 2
+"""A twig listens for its parent's poll this many times after reporting. Each costs 22 µC a round."""
+PLANNED_FREQUENCIES: Final = 8
+"""Planned cells use the frequencies below this, and the nodes' own cells the rest."""
+
+
+class Route(Struct, frozen=True, array_like=True):
+    """A twig sends its subtree's values. A trunk node keeps its twigs' values and sends summaries."""
+
+    parent: int
+    """-1 for a gateway, and for a sensor that the survey leaves without a path."""
+    trunk: bool
+    cell: int
+    """`slot * 16 + frequency` in the round: a twig's report starts here; a trunk node says "all in"."""
+    parent_cell: int
+    twigs: tuple[tuple[int, int], ...] = ()
+    """Each twig child and its cell, earliest first."""
+    limbs: tuple[int, ...] = ()
+    """The trunk children."""
+
+
+class Settings(Struct, frozen=True):
+    """What every node is told at installation."""
+
+    protocol: Protocol
+    round_slots: int
+    channels: int
+    sensors: int
+    """The roster's length, which is also the first gateway's node number."""

@@ -1,0 +1,51 @@
+"""What gateways and stations say to each other by wire.
+
+A gateway opens each round with an Answer to its standing plan, unasked. A station sends Asks until it can
+decide, then a Finish. Every Answer goes to every station and stands alone, so any station can take a round
+over at any point.
+"""
+
+from msgspec import Struct
+
+
+class Answer(Struct, frozen=True, tag="answer"):
+    """Summaries of one and the same set of readings, which may differ from the last Answer's."""
+
+    gateway: int
+    """Its row in the site's list of gateways."""
+    round: int
+    slot: int
+    """When it was sent, counted from the start of the round."""
+    queries: list[bytes]
+    """Encoded queries: those of the last Ask, or the standing plan. Empty if there is no plan yet."""
+    summaries: list[bytes]
+    missing: list[int]
+    """The gateway's own sensors that it did not hear."""
+    guests: list[int]
+    """Other gateways' sensors that it heard."""
+    no_reading: list[int]
+    """Sensors that it heard, and that had no reading."""
+    branches: int
+    """Neighbours through which it must ask by radio. With none, every query is free."""
+    pass_slots: int
+    """How long it expects one more Ask to take."""
+    last: bool = False
+    """It will answer no further Ask that needs the radio in this round; `queries` may be an older list."""
+
+
+class Ask(Struct, frozen=True, tag="ask"):
+    round: int
+    term: int
+    queries: list[bytes]
+    """Every query of the round so far. Only those without a current summary cost radio bytes."""
+    exclude: list[int] = []
+    """Sensors that another gateway has counted, to be treated as not heard."""
+
+
+class Finish(Struct, frozen=True, tag="finish"):
+    round: int
+    term: int
+    plan: bytes
+    """The query to answer unasked from the next round on. Changing it costs radio bytes."""
+    adopt: list[int] = []
+    """Sensors that no gateway has heard for some rounds, which this one may try to reach."""

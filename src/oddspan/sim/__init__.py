@@ -1,0 +1,1 @@
+"""The simulated medium, its meters and its faults."""

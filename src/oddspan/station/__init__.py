@@ -1,0 +1,1 @@
+"""A round from first counts to verdict, the replicated log, and alarms."""
