@@ -1,0 +1,67 @@
+"""The seam between a station and its HTTP interface."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+from typing import Protocol
+
+from oddspan.site.load import Site
+from oddspan.station.decision import Decision
+from oddspan.station.health import HostHealth
+from oddspan.station.record import Entry
+from oddspan.web.models import Status
+
+
+class Backend(Protocol):
+    """A station as the web sees it.
+
+    `rounds`, `notes` and `start_time` are called from several worker threads at once. Everything else is
+    called on the event loop, and must not block.
+    """
+
+    @property
+    def site(self) -> Site: ...
+
+    def status(self) -> Status: ...
+
+    def start_time(self) -> datetime:
+        """The time of round 0. Asked only of a station that is serving or has pending rounds."""
+
+    def rounds(self, first: int, limit: int) -> Sequence[Entry]:
+        """Up to `limit` consecutive entries from round `first`. Only saved rounds are asked for."""
+
+    def notes(self, first: int, limit: int) -> Sequence[bytes]:
+        """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
+
+    async def pending(self, limit: int) -> Sequence[Decision]:
+        """The oldest `limit` rounds that are decided but not saved."""
+
+    async def submit(self, note: bytes) -> None:
+        """Appends a note, and returns once it is saved. The caller cancels this when it has waited enough.
+
+        A note that is saved twice does no harm.
+        """
+
+    def health(self) -> Sequence[HostHealth]:
+        """The latest report of each host."""
+
+    def subscribe(self, wake: Callable[[], None]) -> None:
+        """From now on, calls `wake` on the event loop after `status()` has changed. Extra calls are cheap."""
+
+
+@dataclass(frozen=True)
+class WebOptions:
+    folder: Path
+    """Holds `derived.sqlite`, the alarms and histories worked out from the logs. It can be deleted."""
+    host: str = "127.0.0.1"
+    port: int = 8000
+    stations: dict[str, str] = field(default_factory=dict)
+    """Every station's name and URL, this one's included."""
+    token: str | None = None
+    """Required beyond loopback. All stations of a cluster share it."""
+    certificate: Path | None = None
+    key: Path | None = None
+    """With `certificate`, PEM files that turn on HTTPS."""
+    webhook: str | None = None
+    """The URL to which the leader posts changes of alarms."""

@@ -1,0 +1,334 @@
+"""The shape of every answer. FastAPI describes these classes, and msgspec writes and reads them.
+
+Values and distances are in the channel's unit, and times are ISO 8601 in UTC. A sensor's `number` is its
+place in the roster, from 0.
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
+AlarmKind = Literal["outlier", "unreached", "no_reading"]
+AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
+Position = tuple[float, float, float]
+
+
+@dataclass(frozen=True)
+class Problem:
+    """Why a request failed."""
+
+    detail: str
+
+
+@dataclass(frozen=True)
+class Status:
+    """One station's view of the cluster.
+
+    `saving`: the cluster can save rounds now. `serving`: this station has caught up and answers for rounds.
+    `reason` says why either is false, and `awaiting` names the stations that it needs to hear from.
+    `notes` counts the saved operator notes, and `pending` the rounds that are decided but not saved.
+    """
+
+    name: str
+    leader: str | None
+    pair: list[str]
+    last_saved: int | None
+    saving: bool
+    serving: bool
+    term: int = 0
+    pending: int = 0
+    notes: int = 0
+    awaiting: tuple[str, ...] = ()
+    reason: str | None = None
+
+
+@dataclass(frozen=True)
+class Ranked:
+    """A reading, and the gap to its k-th nearest other reading."""
+
+    sensor: str
+    value: float
+    distance: float
+
+
+@dataclass(frozen=True)
+class Outlier(Ranked):
+    """`certain`: it stays a threshold outlier whatever the unreached sensors read."""
+
+    certain: bool
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """One channel's lists, from the greatest distance down."""
+
+    too_few: bool
+    threshold: list[Outlier]
+    top: list[Ranked]
+
+
+@dataclass(frozen=True)
+class PendingRound:
+    """A round that is decided but not saved. It may still change."""
+
+    round: int
+    time: str
+    status: RoundStatus
+    reason: str | None
+    decided_after_s: float | None
+    covered: int
+    unreached: list[str]
+    no_reading: list[str]
+    channels: dict[str, Verdict]
+
+
+@dataclass(frozen=True)
+class Round(PendingRound):
+    """A saved round. It never changes."""
+
+    previous: str
+    digest: str
+
+
+@dataclass(frozen=True)
+class Place:
+    """A sensor or gateway, and where it is in metres."""
+
+    name: str
+    number: int
+    position: Position
+
+
+@dataclass(frozen=True)
+class ChannelInfo:
+    """`threshold` is d, rounded up to whole steps."""
+
+    name: str
+    unit: str
+    resolution: float
+    k: int
+    threshold: float | None
+    top: int | None
+
+
+@dataclass(frozen=True)
+class SiteInfo:
+    """What is fixed about the site. `stations` gives each station's URL by name."""
+
+    name: str
+    round_seconds: float
+    sensors: int
+    channels: list[ChannelInfo]
+    gateways: list[Place]
+    stations: dict[str, str]
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The sensors in columns, rounded to 0.1 m. `channel` is an index into the site's channels.
+
+    `numbers` rises. It holds every sensor of a site of up to 100,000, and an even sample of a larger one.
+    """
+
+    numbers: list[int]
+    names: list[str]
+    channel: list[int]
+    x: list[float]
+    y: list[float]
+    z: list[float]
+
+
+@dataclass(frozen=True)
+class SensorSet:
+    """`count` sensors, as rising half-open `ranges` of numbers, with the `names` of the first 20.
+
+    Beyond 20,000 ranges `exact` is false, and `ranges` is an even sample of them.
+    """
+
+    count: int
+    ranges: list[tuple[int, int]]
+    exact: bool
+    names: list[str]
+
+
+@dataclass(frozen=True)
+class Flag:
+    """A reading that is a `threshold` outlier, or has a `rank` (from 1) in the top list, or both."""
+
+    sensor: str
+    number: int
+    position: Position
+    value: float
+    distance: float
+    threshold: bool
+    certain: bool | None
+    rank: int | None
+
+
+@dataclass(frozen=True)
+class Bucket:
+    """`count` readings from `low` to `high`, both included, and what the station did with them."""
+
+    low: float
+    high: float
+    count: int
+    fate: Literal["pruned", "refined", "pulled"]
+
+
+@dataclass(frozen=True)
+class ChannelView:
+    """The first 2,000 `flags` of `flagged`, from the greatest distance down, and the histogram."""
+
+    too_few: bool
+    outliers: int
+    flagged: int
+    flags: list[Flag]
+    buckets: list[Bucket]
+
+
+@dataclass(frozen=True)
+class RoundView:
+    """A saved round for drawing: bounded in size, with positions, and with the reasons for its verdict."""
+
+    round: int
+    time: str
+    status: RoundStatus
+    reason: str | None
+    decided_after_s: float | None
+    covered: int
+    unreached: SensorSet
+    no_reading: SensorSet
+    passes: int
+    channels: dict[str, ChannelView]
+    digest: str
+
+
+@dataclass(frozen=True)
+class Action:
+    """What an operator did, at the site's time. A shelving lasts until round `until_round`."""
+
+    round: int
+    time: str
+    operator: str
+    comment: str
+    until_round: int | None = None
+    until: str | None = None
+
+
+@dataclass(frozen=True)
+class Alarm:
+    """One episode.
+
+    `new`: active and not acknowledged. `standing`: active and acknowledged. `returned`: cleared before
+    anyone acknowledged it. `shelved`: hidden for a set time. `closed`: over, and only in histories.
+
+    An `outlier` alarm has a `place`, a `channel`, and the reading that raised it. The other kinds stand for
+    all the sensors that went missing together. `sensors` holds those still missing, or, once the alarm has
+    cleared, those that raised it.
+    """
+
+    id: str
+    kind: AlarmKind
+    state: AlarmState
+    raised_round: int
+    raised: str
+    cleared_round: int | None
+    cleared: str | None
+    sensors: SensorSet
+    place: Place | None
+    channel: str | None
+    reading: Outlier | None
+    acknowledged: Action | None
+    shelved: Action | None
+
+
+@dataclass(frozen=True)
+class AlarmList:
+    """The alarms after `round` and `notes` notes: new, returned, standing, shelved; the newest first.
+
+    `counts` gives the number in each of these states, however many are listed.
+    """
+
+    round: int | None
+    notes: int
+    counts: dict[str, int]
+    alarms: list[Alarm]
+
+
+@dataclass(frozen=True)
+class Change:
+    """One change of an alarm. `shelved` says that the alarm was shelved when it happened."""
+
+    change: Literal["raised", "cleared", "acknowledged", "shelved", "unshelved"]
+    alarm: str
+    kind: AlarmKind
+    round: int
+    time: str
+    shelved: bool
+    sensors: SensorSet
+    channel: str | None
+    reading: Outlier | None
+    action: Action | None
+
+
+@dataclass(frozen=True)
+class Delivery:
+    """The body of a webhook's request. `sequence` counts from 0, and a repeat has the same content."""
+
+    site: str
+    sequence: int
+    changes: list[Change]
+
+
+@dataclass(frozen=True)
+class Run:
+    """Consecutive rounds, both ends included, in which a sensor was in one list."""
+
+    kind: Literal["threshold", "top", "unreached", "no_reading"]
+    first_round: int
+    last_round: int
+    first: str
+    last: str
+
+
+@dataclass(frozen=True)
+class SensorHistory:
+    """A sensor's runs and alarms as of `round`, the newest first. For older runs, pass `next` as `before`."""
+
+    place: Place
+    channel: str
+    round: int | None
+    runs: list[Run]
+    next: int | None
+    alarms: list[Alarm]
+
+
+@dataclass(frozen=True)
+class Load:
+    """A sensor's mean charge a round, and the life that its battery would have at that rate."""
+
+    place: Place
+    radio_uc: float
+    total_uc: float
+    life_years: float
+
+
+@dataclass(frozen=True)
+class MeshHealth:
+    """The meters of the `sensors` on the `hosts` that are reporting. Figures are null before any report.
+
+    `share_of_raw` is air bytes over raw collection's since the hosts started, and `last_share_of_raw` is the
+    same for the last round. `busiest` goes by radio charge; `worst` has the shortest life. `single_parents`
+    holds the first 100 of the sensors that have only one surveyed neighbour nearer to their gateway.
+    """
+
+    round: int | None
+    hosts: int
+    sensors: int
+    share_of_raw: float | None
+    last_share_of_raw: float | None
+    median_radio_uc: float | None
+    busiest: list[Load]
+    worst: Load | None
+    single_parent_count: int
+    single_parents: list[Place]
