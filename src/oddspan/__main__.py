@@ -1,0 +1,3 @@
+from oddspan.cli.main import main
+
+main()

@@ -1,0 +1,194 @@
+"""The cluster file: which processes there are, where they listen, and what they play.
+
+Every process of a cluster reads the same file. Relative paths in it start at the file's own folder.
+"""
+
+import hashlib
+import ipaddress
+import re
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated, Final, Literal, NamedTuple
+
+import msgspec
+from msgspec import Meta, Struct, structs
+
+from oddspan.errors import UserError
+from oddspan.mesh.route import Protocol
+
+Role = Literal["station", "host"]
+
+MAX_HOSTS: Final = 10_000
+_HOST_PREFIX: Final = "host-"
+_RANGE: Final = re.compile(r"\{([0-9]{1,9})\.\.([0-9]{1,9})\}")
+_ADDRESS: Final = re.compile(r"(?:\[([0-9a-fA-F:.]+)\]|([A-Za-z0-9._-]+)):([0-9]{1,5})")
+
+
+class Address(NamedTuple):
+    machine: str
+    port: int
+
+    @classmethod
+    def parse(cls, text: str) -> "Address":
+        match = _ADDRESS.fullmatch(text)
+        if match is None or not 0 < int(match[3]) < 65536:
+            raise UserError(f"{text!r} is not an address: write MACHINE:PORT, with a port from 1 to 65535")
+        return cls(match[1] or match[2], int(match[3]))
+
+    @property
+    def loopback(self) -> bool:
+        try:
+            return ipaddress.ip_address(self.machine).is_loopback
+        except ValueError:
+            return self.machine == "localhost"
+
+    def __str__(self) -> str:
+        return f"[{self.machine}]:{self.port}" if ":" in self.machine else f"{self.machine}:{self.port}"
+
+
+def host_name(index: int) -> str:
+    return f"{_HOST_PREFIX}{index}"
+
+
+def host_index(name: str) -> int:
+    return int(name.removeprefix(_HOST_PREFIX))
+
+
+def role_of(name: str) -> Role:
+    return "host" if name.startswith(_HOST_PREFIX) else "station"
+
+
+def expand(pattern: str) -> list[str]:
+    """Write out each `{FIRST..LAST}` as a shell does. A leading zero in FIRST keeps its width."""
+    match = _RANGE.search(pattern)
+    if match is None:
+        return [pattern]
+    numbers = range(int(match[1]), int(match[2]) + 1)
+    tails = expand(pattern[match.end() :])
+    if not 0 < len(numbers) * len(tails) <= MAX_HOSTS:
+        raise UserError(f"{pattern!r} must stand for 1 to {MAX_HOSTS:,} addresses")
+    width = len(match[1]) if match[1].startswith("0") else 0
+    return [f"{pattern[: match.start()]}{number:0{width}}{tail}" for number in numbers for tail in tails]
+
+
+class Station(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    name: Annotated[str, Meta(pattern=r"^(?!host-)[a-z][a-z0-9-]{0,31}\Z")]
+    address: str
+    """Where hosts and the other stations reach it."""
+    http: str = "127.0.0.1:8400"
+    """Where it listens for operators."""
+    url: str | None = None
+    """Where operators reach it, if a name or a proxy stands in front of `http`."""
+    certificate: str | None = None
+    """With `private_key`: PEM files that turn HTTP into HTTPS."""
+    private_key: str | None = None
+
+    @property
+    def public_url(self) -> str:
+        if self.url is not None:
+            return self.url.rstrip("/")
+        http = Address.parse(self.http)
+        if http.machine in ("0.0.0.0", "::"):
+            http = Address(Address.parse(self.address).machine, http.port)
+        return f"{'https' if self.certificate else 'http'}://{http}"
+
+
+class Hosts(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    addresses: Annotated[tuple[str, ...], Meta(min_length=1)]
+    """One for each host, in order of index. `node{3..1002}:7410` stands for a thousand."""
+    cut_across: bool = False
+    """Give each host parts of two gateways' meshes, so that radio frames cross machines."""
+
+
+class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
+    site: str
+    stations: Annotated[tuple[Station, ...], Meta(min_length=2, max_length=3)]
+    """Two are a fixed pair. A third is the spare."""
+    hosts: Hosts
+    keys: str = "keys"
+    data: str = "data"
+    """Each process keeps its files in the subfolder that has its name."""
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
+    protocol: Protocol = "detector"
+    lockstep: bool = False
+    """Hosts wait for each other and for the station, and no wall clock touches the result."""
+    speed: Annotated[float, Meta(gt=0, le=10_000)] = 1.0
+    """Simulated seconds a second, when not in lockstep."""
+    rounds: Annotated[int, Meta(ge=1)] | None = None
+    """Stop making rounds after this many, if the readings have not ended before."""
+    warmup: Annotated[int, Meta(ge=0)] = 0
+    """The first round that meters.csv counts."""
+    trace: bool = False
+    webhook: str | None = None
+    """A URL that is sent each change of an alarm."""
+
+    @cached_property
+    def host_addresses(self) -> list[Address]:
+        return [Address.parse(text) for pattern in self.hosts.addresses for text in expand(pattern)]
+
+    @cached_property
+    def addresses(self) -> dict[str, Address]:
+        """Every process by name: the stations, then the hosts."""
+        stations = {station.name: Address.parse(station.address) for station in self.stations}
+        return stations | {host_name(index): address for index, address in enumerate(self.host_addresses)}
+
+    @property
+    def station_names(self) -> list[str]:
+        return [station.name for station in self.stations]
+
+    def station(self, name: str) -> Station:
+        for station in self.stations:
+            if station.name == name:
+                return station
+        raise UserError(f"the cluster has no station {name!r}, only {', '.join(self.station_names)}")
+
+    def folder(self, name: str) -> Path:
+        return Path(self.data, name)
+
+    def agreement(self, site_fingerprint: object) -> bytes:
+        """A digest of all that two processes must have in common to work together."""
+        shared = (site_fingerprint, self.station_names, len(self.host_addresses), self.hosts.cut_across)
+        played = (self.seed, self.protocol, self.lockstep, float(self.speed))
+        return hashlib.sha256(msgspec.msgpack.encode((shared, played))).digest()
+
+
+def load_cluster(path: Path, *, site: Path | None = None, keys: Path | None = None) -> Cluster:
+    """Read and check a cluster file, and make its paths absolute. `site` and `keys` overrule the file's."""
+    try:
+        cluster = msgspec.toml.decode(path.read_bytes(), type=Cluster)
+        _check(cluster)
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError, UserError) as error:
+        raise UserError(f"{path}: {error}") from None
+
+    def located(text: str | None) -> str | None:
+        return None if text is None else str(path.absolute().parent / text)
+
+    return structs.replace(
+        cluster,
+        site=str(site.absolute()) if site else located(cluster.site),
+        keys=str(keys.absolute()) if keys else located(cluster.keys),
+        data=located(cluster.data),
+        stations=tuple(
+            structs.replace(s, certificate=located(s.certificate), private_key=located(s.private_key))
+            for s in cluster.stations
+        ),
+    )
+
+
+def _check(cluster: Cluster) -> None:
+    if len(set(cluster.station_names)) < len(cluster.stations):
+        raise UserError("two stations have the same name")
+    if len(cluster.host_addresses) > MAX_HOSTS:
+        raise UserError(f"a cluster has at most {MAX_HOSTS:,} hosts")
+    owners: dict[Address, str] = {}
+    for name, address in cluster.addresses.items():
+        if owners.setdefault(address, name) != name:
+            raise UserError(f"{owners[address]} and {name} both have the address {address}")
+    for station in cluster.stations:
+        Address.parse(station.http)
+        if (station.certificate is None) != (station.private_key is None):
+            raise UserError(f"station {station.name} needs both `certificate` and `private_key`, or neither")
+    if cluster.webhook is not None and not re.match(r"https?://[^/\s]", cluster.webhook):
+        raise UserError(f"the webhook {cluster.webhook!r} is not an http:// or https:// URL")

@@ -1,0 +1,58 @@
+"""What every long-running process has in common: its log, its limits, and how it ends."""
+
+import asyncio
+import logging
+import resource
+import signal
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any, Final
+
+log = logging.getLogger(__name__)
+
+OPEN_FILES: Final = 65_536
+
+
+def run_process(name: str, main: Callable[[], Awaitable[None]]) -> None:
+    """Run `main` until it returns, or until SIGTERM or SIGINT cancels it.
+
+    An exception in any callback or task ends the process too. The others can replace a process that is dead,
+    but not one that answers heartbeats and no longer works.
+    """
+    logging.basicConfig(format=f"%(asctime)s {name} %(levelname)s %(message)s")
+    logging.getLogger("oddspan").setLevel(logging.INFO)
+    raise_open_file_limit()
+    asyncio.run(_supervise(main))
+
+
+def raise_open_file_limit() -> None:
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = OPEN_FILES if hard == resource.RLIM_INFINITY else min(hard, OPEN_FILES)
+    if soft != resource.RLIM_INFINITY and soft < wanted:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
+
+
+async def _supervise(main: Callable[[], Awaitable[None]]) -> None:
+    loop = asyncio.get_running_loop()
+    task = asyncio.ensure_future(main())
+    failures: list[BaseException] = []
+
+    def stop() -> None:
+        if not task.cancelling():
+            task.cancel()
+
+    def on_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        if error is None or (isinstance(error, OSError) and context.keys() & {"transport", "socket"}):
+            log.warning("%s: %s", context["message"], error)
+        else:
+            failures.append(error)
+            stop()
+
+    loop.set_exception_handler(on_exception)
+    for number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(number, stop)
+    with suppress(asyncio.CancelledError):
+        await task
+    if failures:
+        raise failures[0]
