@@ -10,7 +10,7 @@ import typer
 from oddspan.cluster import lifeline
 from oddspan.errors import UserError
 
-COMMANDS: Final = {
+COMMANDS: Final[dict[str, dict[str, tuple[str, ...]]]] = {
     "Play a site": {"cluster": ("demo", "run", "up")},
     "Prepare a site": {"sites": ("new", "check", "tune", "import_toa5")},
     "Read results": {"client": ("watch", "export")},

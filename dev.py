@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Set up .venv from the lock file, then run a task in it. Needs only Python 3.11 or later.
+
+python3 dev.py demo [OPTIONS]    the built-in bridge, with its dashboard
+python3 dev.py test [OPTIONS]    the tests; options go to pytest
+python3 dev.py lint              ruff, mypy and the import contracts
+python3 dev.py lock              rewrite requirements-dev.txt from pyproject.toml
+"""
+
+import hashlib
+import importlib.util
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent
+VENV = ROOT / ".venv"
+PYTHON = VENV / "bin" / "python"
+LOCK = "requirements-dev.txt"
+
+
+def call(*command):
+    """Run `command` in the checkout, and stop if it fails."""
+    if status := subprocess.run(command, cwd=ROOT).returncode:
+        sys.exit(status)
+
+
+def install(target):
+    """Install `target` at the locked versions, unless that was done since the lock last changed."""
+    wanted = hashlib.sha256((ROOT / LOCK).read_bytes() + (ROOT / "pyproject.toml").read_bytes()).hexdigest()
+    done = f"{ROOT} {wanted} {target}\n"
+    record = VENV / "installed.txt"
+    if PYTHON.exists() and record.exists() and record.read_text() in (done, f"{ROOT} {wanted} .[dev]\n"):
+        return
+    print(f"Installing into {VENV} ...", flush=True)
+    if not (PYTHON.exists() and (VENV / "bin" / "pip").exists()):
+        if importlib.util.find_spec("ensurepip") is None:
+            sys.exit("This Python cannot make virtual environments. On Debian: apt install python3-venv")
+        call(sys.executable, "-m", "venv", VENV)
+    call(PYTHON, "-m", "pip", "install", "-q", "--disable-pip-version-check", "-c", LOCK, "-e", target)
+    record.write_text(done)
+
+
+def demo(options):
+    install(".")
+    os.execv(PYTHON, [PYTHON, "-m", "oddspan", "demo", *options])
+
+
+def test(options):
+    install(".[dev]")
+    os.chdir(ROOT)
+    os.execv(PYTHON, [PYTHON, "-m", "pytest", "-n", "auto", "--maxprocesses", "4", *options])
+
+
+def lint(options):
+    install(".[dev]")
+    call(PYTHON, "-m", "ruff", "check", *options)
+    call(PYTHON, "-m", "ruff", "format", "--check")
+    call(PYTHON, "-m", "mypy")
+    call(VENV / "bin" / "lint-imports")
+
+
+def lock(options):
+    install(".[dev]")
+    flags = ["--universal", "--python-version", "3.11", "--extra", "dev", "--no-header", "--no-annotate"]
+    call(PYTHON, "-m", "uv", "pip", "compile", "-q", "pyproject.toml", "-o", LOCK, *flags, *options)
+
+
+TASKS = {task.__name__: task for task in (demo, test, lint, lock)}
+
+if __name__ == "__main__":
+    if sys.version_info < (3, 11):  # noqa: UP036
+        sys.exit("oddspan needs Python 3.11 or later.")
+    if len(sys.argv) < 2 or sys.argv[1] not in TASKS:
+        sys.exit(__doc__)
+    TASKS[sys.argv[1]](sys.argv[2:])
