@@ -1,0 +1,1 @@
+"""How a gateway shapes, schedules, repairs and rotates its tree. `router.Router` is the way in."""

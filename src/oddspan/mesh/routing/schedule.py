@@ -1,0 +1,224 @@
+"""Planned cells: when and on which frequency each node sends in the twig phase.
+
+A node's frames are heard by its parent, if it is a twig, and its first frame by its own twigs. Three rules
+hold for every node that sends:
+
+1. Its cell comes at least GAP_SLOTS after the last frame of each of its twigs.
+2. Siblings never share a slot.
+3. Nobody else in earshot of one of its listeners sends in the same cell.
+
+The plan is made from the trunk down, each twig as late as it can be. That leaves the spare slots at the start
+of the round, where a repair can hang a subtree deeper without moving anything above it. Gateways plan alone,
+so near a border each keeps to half of the frequencies, by the parity of its number.
+"""
+
+from collections.abc import Iterable
+
+from oddspan.mesh.radio import FREQUENCIES
+from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS
+from oddspan.mesh.routing.charge import FRAME_PAYLOAD
+from oddspan.mesh.routing.tree import Tree
+
+GAP_SLOTS = (RETRY_PERIODS + 1) * PERIOD_SLOTS + 1
+FIRST_SLOT = 1
+SPARE_SLOTS = 2 * GAP_SLOTS
+"""Room for repairs before the earliest planned frame. It delays every verdict by as much."""
+RESERVED_VALUE_BYTES = 1.5
+"""More than a value usually takes, so that a noisy round does not run into a sibling's slot."""
+SINK_SIZE = 24
+"""A moved subtree up to this size is planned earlier; a greater one makes its new ancestors later."""
+UNPLANNED = -1
+
+
+def reserved_frames(size: int) -> int:
+    return 1 + int(size * RESERVED_VALUE_BYTES) // FRAME_PAYLOAD
+
+
+class Schedule:
+    def __init__(self, tree: Tree, round_slots: int, cells: list[int] | None = None) -> None:
+        self.tree = tree
+        self.round_slots = round_slots
+        count = tree.graph.count
+        self.cell = [UNPLANNED] * count
+        self.frames = [0] * count
+        self._senders: dict[int, list[int]] = {}
+        self._border: list[bool] = tree.graph.border.tolist()
+        half = PLANNED_FREQUENCIES // 2
+        first = tree.graph.survey.gateway % 2 * half
+        self._border_frequencies = range(first, first + half)
+        self._moved: set[int] = set()
+        cells = cells or self._plan()
+        self._senders.clear()
+        for node in tree.below(tree.root):
+            self._book(node, cells[node])
+
+    @property
+    def end_slot(self) -> int:
+        return max(self.cell) // FREQUENCIES + 1
+
+    def slot(self, node: int) -> int:
+        return self.cell[node] // FREQUENCIES
+
+    def settle(self, nodes: Iterable[int]) -> set[int]:
+        """Restore the rules after these nodes changed parent, role or children. Returns who moved."""
+        tree = self.tree
+        depths: dict[int, int] = {}
+        for node in nodes:
+            self._unbook(node)
+            if not tree.holds(node):
+                self.cell[node] = UNPLANNED
+                continue
+            path = [node]
+            while not tree.trunk[path[-1]] and path[-1] not in depths:
+                path.append(tree.parent[path[-1]])
+            for depth, step in enumerate(reversed(path), depths.get(path[-1], 0)):
+                depths[step] = depth
+        self._moved = set()
+        end = self.end_slot
+        for node in sorted(depths, key=lambda node: (-depths[node], node)):
+            parent = tree.parent[node]
+            if tree.trunk[node]:
+                self._fit(node, end - 1, sink=False)
+            elif self.cell[parent] == UNPLANNED:
+                self._fit(node, end - 1 - depths[node] * GAP_SLOTS, sink=True)
+            else:
+                self._fit(node, self.slot(parent) - GAP_SLOTS, sink=tree.size[node] <= SINK_SIZE)
+        return self._moved
+
+    def _plan(self) -> list[int]:
+        cells = self._plan_backwards(spacing=1)
+        if self._span(cells) > self.round_slots // 3:
+            cells = self._plan_backwards(spacing=0)
+        span = self._span(cells)
+        spare = max(0, min(SPARE_SLOTS, self.round_slots // 5 - span))
+        return [cell + (FIRST_SLOT + spare + span) * FREQUENCIES for cell in cells]
+
+    @staticmethod
+    def _span(cells: list[int]) -> int:
+        return -(min(cells) // FREQUENCIES)
+
+    def _plan_backwards(self, spacing: int) -> list[int]:
+        """Cells that end in slot 0."""
+        tree = self.tree
+        self._senders.clear()
+        order = tree.below(tree.root)
+        height = [0] * tree.graph.count
+        for node in reversed(order):
+            if not tree.trunk[node]:
+                height[tree.parent[node]] = max(height[tree.parent[node]], height[node] + 1)
+        queue = [node for node in order if tree.trunk[node]]
+        for node in queue:
+            self._book(node, self._search(node, 0, -1))
+        for parent in queue:
+            last = self.slot(parent) - GAP_SLOTS
+            for twig in sorted(tree.twigs(parent), key=lambda twig: (-height[twig], -tree.size[twig])):
+                self._book(twig, self._search(twig, last - self._needs(twig), -1))
+                last = self.slot(twig) - spacing
+                queue.append(twig)
+        return self.cell.copy()
+
+    def _fit(self, node: int, last: int, sink: bool) -> None:
+        """Give a node a valid cell: one that ends by `last` if it can, and the one it has if that will do."""
+        self._unbook(node)
+        old, frames = self.cell[node], self._needs(node)
+        taken = self._sibling_slots(node)
+        latest = last if self.tree.trunk[node] else last - frames
+        if sink and self._earliest(node) > latest - 2 and latest > FIRST_SLOT + GAP_SLOTS:
+            for twig in self.tree.twigs(node):
+                self._fit(twig, latest - 2 - GAP_SLOTS, sink=self.tree.size[twig] <= SINK_SIZE)
+        earliest = self._earliest(node)
+        cell = old
+        if not (earliest <= old // FREQUENCIES <= latest and self._prober(node, taken).is_free(old)):
+            roomy = {slot + step for slot in taken for step in (-1, 0, 1)}
+            for avoided in (roomy, taken):
+                cell = self._search(node, latest, -1, avoided, earliest)
+                if cell != UNPLANNED:
+                    break
+            else:
+                cell = self._search(node, earliest, 1, taken)
+        self._book(node, cell)
+        if cell != old:
+            self._moved.add(node)
+
+    def _needs(self, node: int) -> int:
+        if self.tree.trunk[node]:
+            return int(self.tree.kept[node] > 1)
+        return reserved_frames(self.tree.size[node])
+
+    def _earliest(self, node: int) -> int:
+        ends = (self.slot(twig) + self.frames[twig] + GAP_SLOTS for twig in self.tree.twigs(node))
+        return max(ends, default=FIRST_SLOT)
+
+    def _sibling_slots(self, node: int) -> set[int]:
+        if self.tree.trunk[node]:
+            return set()
+        siblings = self.tree.twigs(self.tree.parent[node])
+        return {self.slot(twig) + frame for twig in siblings for frame in range(self.frames[twig])}
+
+    def _prober(self, node: int, taken: set[int]) -> "_Prober":
+        tree = self.tree
+        listeners = tree.twigs(node) if tree.trunk[node] else [tree.parent[node], *tree.twigs(node)]
+        at_border = self._border[node] or any(self._border[listener] for listener in listeners)
+        frequencies = self._border_frequencies if at_border else range(PLANNED_FREQUENCIES)
+        return _Prober(tree, self._senders, node, listeners, self._needs(node), frequencies, taken)
+
+    def _search(
+        self, node: int, slot: int, direction: int, taken: set[int] | None = None, bound: int | None = None
+    ) -> int:
+        """A free cell at or beyond `slot`. The stride grows, to get past a crowded stretch quickly."""
+        prober = self._prober(node, taken or set())
+        frequencies = prober.frequencies
+        misses = 0
+        while bound is None or slot >= bound:
+            if slot not in prober.taken:
+                for turn in range(node, node + len(frequencies)):
+                    cell = slot * FREQUENCIES + frequencies[turn % len(frequencies)]
+                    if prober.is_free(cell):
+                        return cell
+                misses += 1
+            slot += direction * (1 + node % (1 + misses))
+        return UNPLANNED
+
+    def _book(self, node: int, cell: int) -> None:
+        self.cell[node], self.frames[node] = cell, self._needs(node)
+        for frame in range(self.frames[node]):
+            self._senders.setdefault(cell + frame * FREQUENCIES, []).append(node)
+
+    def _unbook(self, node: int) -> None:
+        for frame in range(self.frames[node]):
+            self._senders[self.cell[node] + frame * FREQUENCIES].remove(node)
+        self.frames[node] = 0
+
+
+class _Prober:
+    """Tests cells for one sender."""
+
+    def __init__(
+        self,
+        tree: Tree,
+        senders: dict[int, list[int]],
+        node: int,
+        listeners: list[int],
+        frames: int,
+        frequencies: range,
+        taken: set[int],
+    ) -> None:
+        self.tree, self.senders, self.frames = tree, senders, frames
+        self.frequencies, self.taken = frequencies, taken
+        self.earshot = set(tree.graph.neighbours(node))
+        self.jammers: set[int] = set()
+        for listener in listeners:
+            self.jammers.update(tree.graph.neighbours(listener))
+
+    def is_free(self, cell: int) -> bool:
+        if cell % FREQUENCIES not in self.frequencies:
+            return False
+        tree, earshot = self.tree, self.earshot
+        for used in range(cell, cell + self.frames * FREQUENCIES, FREQUENCIES):
+            others = self.senders.get(used, ())
+            if used // FREQUENCIES in self.taken or not self.jammers.isdisjoint(others):
+                return False
+            for other in others:
+                if tree.parent[other] in earshot or not earshot.isdisjoint(tree.children[other]):
+                    return False
+        return True
