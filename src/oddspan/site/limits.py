@@ -1,0 +1,27 @@
+"""The largest site that is accepted. Each limit is checked before the work that it bounds."""
+
+from typing import Final
+
+MIN_ROUND_SECONDS: Final = 1
+MAX_ROUND_SECONDS: Final = 120
+"""A sensor loses the slot clock after this long in silence."""
+MAX_CHANNELS: Final = 64
+MAX_K: Final = 1_000
+MAX_TOP: Final = 100_000
+MAX_NAME_CHARS: Final = 100
+MAX_SETTINGS_BYTES: Final = 1_000_000
+
+MAX_SENSORS: Final = 1_000_000
+"""In tables, of which every process reads the roster and the links. A generated site may be larger."""
+MAX_GATEWAYS: Final = 10_000
+MAX_LINKS: Final = 20_000_000
+MAX_EVENTS: Final = 1_000_000
+MAX_ROUNDS: Final = 10_000_000
+MAX_READINGS: Final = 2_000_000_000
+"""Rounds times sensors, in tables."""
+MAX_TABLE_BYTES: Final = 1_000_000_000
+MAX_READINGS_BYTES: Final = 20_000_000_000
+
+MAX_SPANS: Final = 1_000
+MIN_SPAN_SENSORS: Final = 100
+MAX_SPAN_SENSORS: Final = 60_000

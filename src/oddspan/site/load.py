@@ -1,0 +1,65 @@
+"""Opening a site's folder."""
+
+import os
+from pathlib import Path
+from typing import Final
+
+from oddspan.errors import UserError
+from oddspan.site.model import Channel, Event, Site
+from oddspan.site.settings import read_settings, suggest
+
+__all__ = ["Channel", "Event", "Site", "load_site"]
+
+TABLES: Final = ("sensors.csv", "gateways.csv", "links.csv", "readings.csv", "readings.parquet")
+FILES: Final = ("site.toml", "events.csv", *TABLES)
+
+
+def load_site(folder: str | os.PathLike[str]) -> Site:
+    """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`."""
+    folder = Path(folder)
+    files = _find_files(folder)
+    settings = read_settings(files["site.toml"])
+    if settings.bridge is not None:
+        from oddspan.site.bridge import BridgeSite
+
+        for name in files.keys() & TABLES:
+            raise UserError(
+                f"{folder} has both {files[name].name} and a [bridge] table in site.toml; keep one"
+            )
+        return BridgeSite(folder, settings, files)
+
+    from oddspan.site.tables import TableSite
+
+    for name in ("sensors.csv", "gateways.csv"):
+        if name not in files:
+            raise UserError(f"{folder} has no {name}")
+    if "readings.csv" in files and "readings.parquet" in files:
+        raise UserError(f"{folder} has both readings.csv and readings.parquet; keep one")
+    if "readings.csv" not in files and "readings.parquet" not in files:
+        raise UserError(f"{folder} has no readings.csv or readings.parquet")
+    return TableSite(folder, settings, files)
+
+
+def _find_files(folder: Path) -> dict[str, Path]:
+    try:
+        paths = sorted(folder.iterdir())
+    except OSError as error:
+        raise UserError(f"{folder} is not a site's folder: {error.strerror}") from None
+    files: dict[str, Path] = {}
+    for path in paths:
+        if (name := path.name.lower()) in FILES:
+            if name in files:
+                raise UserError(f"{folder} has both {files[name].name} and {path.name}; keep one")
+            if not path.is_file():
+                raise UserError(f"{path} is not a file")
+            files[name] = path
+    if "site.toml" not in files:
+        raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
+    # An optional table under a wrong name would otherwise be left out without a word.
+    absent = [name for name in ("links.csv", "events.csv") if name not in files]
+    for path in paths:
+        if path.suffix.lower() in (".csv", ".txt", ".tsv") and path.name.lower() not in FILES:
+            for name in absent:
+                if suggest(path.name.split(".")[0], [name.removesuffix(".csv")], cutoff=0.85):
+                    raise UserError(f"{path} would not be read; name it {name}, or move it out of the site")
+    return files

@@ -1,0 +1,201 @@
+"""What every site offers, whether it is read from tables or generated.
+
+Nodes are numbered: sensors in roster order, then gateways. Everything beyond the settings and the roster is
+worked out when it is first asked for, so a process pays only for what it uses.
+"""
+
+import hashlib
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from dataclasses import astuple
+from functools import cached_property
+from pathlib import Path
+from typing import Final, Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from oddspan.site.settings import SLOTS_PER_SECOND, Channel, SiteSettings
+from oddspan.site.survey import Survey
+
+__all__ = ["Action", "Channel", "Event", "Links", "Readings", "Site", "hop_bytes", "to_steps"]
+
+SURVEY_FOREIGN: Final = 2000
+"""A gateway is told of at least this many sensors beyond its own, so that it can adopt them."""
+
+Action = Literal["sensor_off", "sensor_on", "link_loss", "gateway_off", "gateway_on"]
+Readings = Callable[[int], NDArray[np.float64]]
+
+
+class Event(NamedTuple):
+    slot: int
+    """Counted from the start of round 0. The event applies before anything else in this slot."""
+    action: Action
+    a: int
+    """A node number, or -1 for none."""
+    b: int
+    value: float
+    """The new loss of `link_loss`, else 0."""
+
+
+class Links(NamedTuple):
+    """Each link once, with `a < b`, sorted."""
+
+    a: NDArray[np.int64]
+    b: NDArray[np.int64]
+    loss: NDArray[np.float64]
+
+    def where(self, chosen: NDArray[np.bool_]) -> "Links":
+        return Links(self.a[chosen], self.b[chosen], self.loss[chosen])
+
+    def touching(self, nodes: ArrayLike) -> "Links":
+        return self.where(np.isin(self.a, nodes) | np.isin(self.b, nodes))
+
+
+def hop_bytes(loss: NDArray[np.float64]) -> NDArray[np.float64]:
+    """The expected air bytes for raw collection to carry one reading over one link."""
+    good = np.maximum(1 - loss, 1e-9)
+    return 28 / good**2 + 25 / good
+
+
+def to_steps(
+    values: NDArray[np.float64], zero: NDArray[np.float64] | float, resolution: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Whole steps, halves to even. NaN where there is no value, or it is beyond 32 bits."""
+    with np.errstate(over="ignore", invalid="ignore"):
+        steps = np.rint((values - zero) / resolution)
+    return np.where((steps >= -(2**31)) & (steps < 2**31), steps, np.nan)
+
+
+class Site(ABC):
+    sensors: int
+    gateways: int
+    names: Sequence[str]
+    """By node number."""
+
+    def __init__(self, folder: Path, settings: SiteSettings) -> None:
+        self.folder = folder
+        self.name = settings.name
+        self.round_slots = settings.round_slots
+        seconds = settings.round_slots / SLOTS_PER_SECOND
+        self.round_seconds: float = int(seconds) if seconds.is_integer() else seconds
+        self.channels = settings.channels
+        self.alarms = settings.alarms
+        self.burst_slots = settings.radio.burst_slots
+        """The mean length of a link's bad spell; None if each frame is lost independently."""
+        self.endless = False
+        """The readings never end, and `rounds` is merely the limit on any site's rounds."""
+
+    @property
+    @abstractmethod
+    def rounds(self) -> int: ...
+
+    @property
+    @abstractmethod
+    def channel_of(self) -> NDArray[np.int32]: ...
+
+    @property
+    @abstractmethod
+    def home(self) -> NDArray[np.int32]:
+        """For each sensor, the row of the gateway at the end of its cheapest path; -1 without a path."""
+
+    @property
+    @abstractmethod
+    def events(self) -> list[Event]:
+        """In the order in which they apply."""
+
+    @abstractmethod
+    def number(self, name: str) -> int:
+        """The node that has this name. Raises KeyError if none has."""
+
+    @abstractmethod
+    def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
+        """A row of x, y and z in metres for each node."""
+
+    @abstractmethod
+    def links(self, nodes: ArrayLike) -> Links:
+        """Every link that touches these nodes, as it stands before round 0."""
+
+    @abstractmethod
+    def raw_bytes(self, nodes: ArrayLike) -> NDArray[np.float64]:
+        """What raw collection spends on one reading of each node; 0 for a gateway, or without a path."""
+
+    @abstractmethod
+    def readings(self, nodes: ArrayLike) -> Readings:
+        """A function from a round to these nodes' readings in steps. NaN is none, as for any gateway."""
+
+    @abstractmethod
+    def members(self, gateway_row: int) -> NDArray[np.int64]:
+        """The sensors whose home this gateway is, rising."""
+
+    @abstractmethod
+    def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> NDArray[np.int64]:
+        """The host that simulates each node.
+
+        Hosts get whole gateways with their sensors. With more hosts than gateways, or with `cut_across`,
+        they get slices of about equal size instead.
+        """
+
+    @abstractmethod
+    def share(self, hosts: int, index: int, cut_across: bool = False) -> NDArray[np.int64]:
+        """The nodes that `owner` gives to one host, rising."""
+
+    @abstractmethod
+    def check(self) -> list[str]:
+        """Read everything. Raises UserError for a fault, and returns what the user should be told."""
+
+    @abstractmethod
+    def _roster_identity(self) -> object: ...
+
+    @cached_property
+    def fingerprint(self) -> str:
+        """A digest of all that gives a verdict its meaning: the round's length, the queries, the roster."""
+        queries = [astuple(channel)[:-1] for channel in self.channels]
+        identity = self.round_slots, queries, self._roster_identity()
+        return hashlib.sha256(ascii(identity).encode()).hexdigest()[:32]
+
+    def home_of(self, nodes: ArrayLike) -> NDArray[np.int64]:
+        """The gateway row of each node. A gateway is its own home."""
+        nodes = np.asarray(nodes, np.int64)
+        return np.where(
+            nodes < self.sensors, self.home[np.minimum(nodes, self.sensors - 1)], nodes - self.sensors
+        )
+
+    def neighbour_gateways(self, gateway_row: int) -> list[int]:
+        """The rows of the other gateways whose meshes have a link to this one's."""
+        links = self.links(np.append(self.members(gateway_row), self.sensors + gateway_row))
+        rows = np.unique(self.home_of(np.concatenate([links.a, links.b])))
+        return [row for row in rows.tolist() if row not in (gateway_row, -1)]
+
+    def survey(self, gateway_row: int) -> Survey:
+        gateway, own = self.sensors + gateway_row, self.members(gateway_row)
+        nodes = self._widen(np.append(own, gateway), max(len(own), SURVEY_FOREIGN))
+        links = self.links(nodes)
+        links = links.where(np.isin(links.a, nodes) & np.isin(links.b, nodes))
+        a, b = np.searchsorted(nodes, links.a), np.searchsorted(nodes, links.b)
+        rows, peers = np.concatenate([a, b]), np.concatenate([b, a])
+        order = np.argsort(rows * len(nodes) + peers)
+        channel = self.channel_of[nodes[:-1]]
+        sample_uc = np.array([each.sample_uc for each in self.channels], np.float64)[channel]
+        return Survey(
+            gateway=gateway,
+            nodes=nodes,
+            own=np.isin(nodes, own),
+            channel=np.append(channel, 0).astype(np.int32),
+            sample_uc=np.append(sample_uc, 0),
+            starts=np.append(0, np.cumsum(np.bincount(rows, minlength=len(nodes)))),
+            peers=peers[order].astype(np.int32),
+            loss=np.tile(links.loss, 2)[order],
+        )
+
+    def _widen(self, nodes: NDArray[np.int64], wanted: int) -> NDArray[np.int64]:
+        """Add up to `wanted` sensors, the fewest hops away first, and within a hop the best linked."""
+        frontier = nodes
+        while wanted and len(frontier):
+            links = self.links(frontier)
+            ends = np.concatenate([links.a, links.b])
+            found, ties = np.unique(ends[(ends < self.sensors) & ~np.isin(ends, nodes)], return_counts=True)
+            frontier = found[np.argsort(-ties, kind="stable")[:wanted]]
+            nodes = np.concatenate([nodes, frontier])
+            wanted -= len(frontier)
+        return np.sort(nodes)

@@ -1,0 +1,197 @@
+"""site.toml: the queries, the radio, and the shape of a generated bridge."""
+
+import math
+import tomllib
+from collections.abc import Iterable
+from dataclasses import dataclass
+from decimal import Decimal
+from difflib import get_close_matches
+from fractions import Fraction
+from pathlib import Path
+from typing import Any, Final
+
+from msgspec import Struct
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+
+SLOTS_PER_SECOND: Final = 100
+STEP_RANGE: Final = 2**32
+"""No two readings are this many steps apart."""
+
+
+@dataclass(frozen=True)
+class Channel:
+    name: str
+    unit: str
+    resolution: float
+    k: int
+    threshold_steps: int | None
+    top: int | None
+    sample_uc: float
+
+
+@dataclass(frozen=True)
+class Radio:
+    range_m: float | None
+    loss: float | None
+    burst_slots: float | None
+
+
+@dataclass(frozen=True)
+class Bridge:
+    spans: int = 1
+    sensors_per_span: int = 6000
+    rounds: int | None = None
+    """None: the readings never end."""
+    seed: int = 0
+
+
+class AlarmSettings(Struct, frozen=True):
+    on_rounds: int = 3
+    off_rounds: int = 10
+    unreached_rounds: int = 10
+
+
+@dataclass(frozen=True)
+class SiteSettings:
+    name: str
+    round_slots: int
+    channels: list[Channel]
+    radio: Radio
+    alarms: AlarmSettings
+    bridge: Bridge | None
+
+
+def suggest(word: str, known: Iterable[str], cutoff: float = 0.6) -> str:
+    """The end of a message about a word that is not known."""
+    spellings = {name.casefold(): name for name in known}
+    close = get_close_matches(word.casefold(), spellings, n=1, cutoff=cutoff)
+    return f"; did you mean {spellings[close[0]]!r}?" if close else ""
+
+
+class _Section:
+    """One TOML table, whose keys are all known."""
+
+    def __init__(self, where: str, table: Any, keys: str) -> None:
+        if not isinstance(table, dict):
+            raise UserError(f"{where} must be a table of settings, not {table}")
+        self.where, known = where, keys.split()
+        self.values: dict[str, Any] = {}
+        for key, value in table.items():
+            if key.lower() not in known:
+                hint = suggest(key, known) or f"; the settings here are {', '.join(known)}"
+                raise UserError(f"{where} has no setting {key!r}{hint}")
+            if key.lower() in self.values:
+                raise UserError(f"{where} sets {key.lower()} twice")
+            self.values[key.lower()] = value
+
+    def require(self, *keys: str) -> None:
+        for key in keys:
+            if key not in self.values:
+                raise UserError(f"{self.where} needs {key}")
+
+    def text(self, key: str, default: str) -> str:
+        value = self.values.get(key, default)
+        if not isinstance(value, str):
+            raise UserError(f"{self.where} {key} must be text in quotes, not {value}")
+        return value
+
+    def exact(self, key: str, low: float, high: float) -> Fraction | None:
+        value = self.values.get(key)
+        if value is None:
+            return None
+        if type(value) not in (int, Decimal):
+            raise UserError(f"{self.where} {key} must be a number without quotes, not {value!r}")
+        if not low <= float(Decimal(value)) <= high:
+            raise UserError(f"{self.where} {key} is {value}; it must be from {low:,} to {high:,}")
+        return Fraction(value) if float(value) else Fraction()
+
+    def number(self, key: str, low: float, high: float) -> float | None:
+        value = self.exact(key, low, high)
+        return None if value is None else float(value)
+
+    def whole(self, key: str, low: int, high: int) -> int | None:
+        value = self.exact(key, low, high)
+        if value is not None and value.denominator != 1:
+            raise UserError(f"{self.where} {key} is {self.values[key]}; it must be a whole number")
+        return None if value is None else int(value)
+
+
+def read_settings(path: Path) -> SiteSettings:
+    try:
+        if path.stat().st_size > limits.MAX_SETTINGS_BYTES:
+            raise UserError(f"{path} is larger than the limit of {limits.MAX_SETTINGS_BYTES:,} bytes")
+        text = path.read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError:
+        raise UserError(f"{path} is not UTF-8 text; save it as UTF-8") from None
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from None
+    return parse_settings(text, path)
+
+
+def parse_settings(text: str, path: Path) -> SiteSettings:
+    try:
+        table = tomllib.loads(text, parse_float=Decimal)
+    except (ValueError, ArithmeticError, RecursionError) as error:
+        raise UserError(f"{path} is not valid TOML: {error}") from None
+    top = _Section(f"{path}:", table, "name round_seconds radio channels alarms bridge")
+    seconds = top.exact("round_seconds", limits.MIN_ROUND_SECONDS, limits.MAX_ROUND_SECONDS) or Fraction(30)
+    if (seconds * SLOTS_PER_SECOND).denominator != 1:
+        raise UserError(f"{path}: round_seconds must be a whole number of 10 ms slots")
+    channels = top.values.get("channels")
+    if not isinstance(channels, dict) or not channels:
+        raise UserError(f"{path} needs at least one [channels.NAME] table")
+    if len(channels) > limits.MAX_CHANNELS:
+        raise UserError(f"{path} has {len(channels):,} channels; the limit is {limits.MAX_CHANNELS}")
+    radio = _Section(f"{path}: [radio]", top.values.get("radio", {}), "range_m loss burst_slots")
+    return SiteSettings(
+        name=top.text("name", path.resolve().parent.name),
+        round_slots=int(seconds * SLOTS_PER_SECOND),
+        channels=[_channel(path, name, table) for name, table in channels.items()],
+        radio=Radio(
+            radio.number("range_m", 0, 10**7),
+            radio.number("loss", 0, 1),
+            radio.number("burst_slots", 1, 10**6),
+        ),
+        alarms=_alarms(path, top.values.get("alarms", {})),
+        bridge=_bridge(path, top.values["bridge"]) if "bridge" in top.values else None,
+    )
+
+
+def _channel(path: Path, name: str, table: Any) -> Channel:
+    if not name or name != name.strip() or len(name) > limits.MAX_NAME_CHARS or not name.isprintable():
+        raise UserError(
+            f"{path}: the channel name {name!r} must be 1 to {limits.MAX_NAME_CHARS} printable characters, "
+            "with no space at either end"
+        )
+    section = _Section(f"{path}: [channels.{name}]", table, "unit resolution k threshold top sample_uc")
+    section.require("resolution", "k")
+    resolution, k = section.exact("resolution", 1e-30, 1e30), section.whole("k", 1, limits.MAX_K)
+    assert resolution is not None and k is not None
+    threshold, sample_uc = section.exact("threshold", 0, 1e40), section.number("sample_uc", 0, 10**10)
+    return Channel(
+        name=name,
+        unit=section.text("unit", ""),
+        resolution=float(resolution),
+        k=k,
+        threshold_steps=None if threshold is None else min(math.ceil(threshold / resolution), STEP_RANGE),
+        top=section.whole("top", 0, limits.MAX_TOP) or None,
+        sample_uc=40 if sample_uc is None else sample_uc,
+    )
+
+
+def _alarms(path: Path, table: Any) -> AlarmSettings:
+    section = _Section(f"{path}: [alarms]", table, " ".join(AlarmSettings.__struct_fields__))
+    return AlarmSettings(**{key: section.whole(key, 1, limits.MAX_ROUNDS) or 1 for key in section.values})
+
+
+def _bridge(path: Path, table: Any) -> Bridge:
+    section = _Section(f"{path}: [bridge]", table, "spans sensors_per_span rounds seed")
+    sensors = section.whole("sensors_per_span", limits.MIN_SPAN_SENSORS, limits.MAX_SPAN_SENSORS)
+    return Bridge(
+        spans=section.whole("spans", 1, limits.MAX_SPANS) or Bridge.spans,
+        sensors_per_span=sensors or Bridge.sensors_per_span,
+        rounds=section.whole("rounds", 1, limits.MAX_ROUNDS),
+        seed=section.whole("seed", 0, 2**63) or Bridge.seed,
+    )
