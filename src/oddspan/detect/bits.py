@@ -66,6 +66,13 @@ class Writer:
             for value in values
         ]
 
+    def numbers(self, values: Sequence[int]) -> None:
+        """Like `rice`, for numbers of very different sizes."""
+        if values:
+            order = max(0, sorted(values)[len(values) // 2].bit_length() - 1)
+            self.number(order, 2)
+            self._parts += [_number(value, order) for value in values]
+
     def rising(self, values: Iterable[int], origin: int = 0) -> None:
         """A set of numbers, cheapest when they lie near each other and near `origin`."""
         ordered = sorted(values)
@@ -137,6 +144,12 @@ class Reader:
             raise DecodeError("the message ends early")
         self._at = at
         return values
+
+    def numbers(self, count: int) -> list[int]:
+        if not count:
+            return []
+        order = self.number(2)
+        return [self.number(order) for _ in range(count)]
 
     def rising(self, origin: int = 0) -> list[int]:
         count = self.number()

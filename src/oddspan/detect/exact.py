@@ -1,0 +1,78 @@
+"""The centralized verdict: what the mesh's verdicts must equal."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from oddspan.detect.query import ChannelQuery
+
+Ints = NDArray[np.int64]
+
+FAR = 2**40
+"""Further than any two readings can be apart."""
+
+
+class Outlier(NamedTuple):
+    """In sensor numbers and steps."""
+
+    sensor: int
+    value: int
+    distance: int
+    certain: bool = True
+
+
+class Verdict(NamedTuple):
+    too_few: bool
+    threshold: list[Outlier]
+    top: list[Outlier]
+
+
+def kth_gap(places: Ints, total: int, k: int, gap: Callable[[Ints], Ints]) -> Ints:
+    """For some places in a sorted list of `total` readings, the k-th smallest gap to another reading.
+
+    `gap(others)` measures from each place to one other, and must grow outwards on both sides. The k nearest
+    are then a window around the place, and bisection finds how many of them lie to its left.
+    """
+
+    def reach(others: Ints) -> Ints:
+        inside = (others >= 0) & (others < total)
+        return np.where(others == places, 0, np.where(inside, gap(others.clip(0, total - 1)), FAR))
+
+    fewest, most = np.zeros_like(places), np.full_like(places, k)
+    best = np.full_like(places, FAR)
+    for _ in range((k + 1).bit_length()):
+        taken = ((fewest + most) // 2).clip(0, k)
+        left, right = reach(places - taken), reach(places + k - taken)
+        best = np.minimum(best, np.maximum(left, right))
+        fewest, most = np.where(left < right, taken + 1, fewest), np.where(left < right, most, taken - 1)
+    return best
+
+
+def distances(steps: ArrayLike, k: int) -> Ints:
+    """Each reading's gap to its k-th nearest other reading. There must be more than k, and no NaN."""
+    values = np.asarray(steps).astype(np.int64)
+    order = np.argsort(values, kind="stable")
+    ordered = values[order]
+    result = np.empty_like(values)
+    result[order] = kth_gap(np.arange(len(values)), len(values), k, lambda to: abs(ordered[to] - ordered))
+    return result
+
+
+def verdict(steps: ArrayLike, query: ChannelQuery, sensors: ArrayLike | None = None) -> Verdict:
+    """One channel's verdict. NaN is no reading. Sensors are numbered from 0 unless they are given."""
+    readings = np.asarray(steps, np.float64)
+    present = np.isfinite(readings)
+    numbers = (np.arange(len(readings)) if sensors is None else np.asarray(sensors))[present]
+    values = readings[present].astype(np.int64)
+    if len(values) <= query.k:
+        return Verdict(True, [], [])
+    distance = distances(values, query.k)
+    order = np.lexsort((numbers, -distance))
+
+    def listed(rows: NDArray[np.intp]) -> list[Outlier]:
+        return [Outlier(int(numbers[row]), int(values[row]), int(distance[row])) for row in rows]
+
+    beyond = order[:0] if query.threshold is None else order[distance[order] >= query.threshold]
+    return Verdict(False, listed(beyond), listed(order[: query.top or 0]))

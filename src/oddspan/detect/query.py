@@ -1,0 +1,256 @@
+"""What the station asks of the mesh.
+
+A query has a lane for each channel, and a lane cuts the 32-bit range of readings into zones:
+
+    COUNT    how many readings lie in each bucket of the zone's width
+    VALUES   the exact readings, without saying whose they are
+    NAMES    the exact readings, each with its sensor
+
+Readings outside every zone are ignored. A round's first query leaves no such gap.
+
+No query can flood a relay, however stale it is. A link carries at most `names` names for a lane, and beyond
+that only the values. It carries at most `cells` distinct values, and beyond that buckets of 2, 4, 8... steps.
+So one NAMES zone over the whole range is a histogram that finds its own scale.
+"""
+
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property, lru_cache
+from itertools import accumulate
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
+
+LOWEST: Final = -(2**31)
+HIGHEST: Final = 2**31 - 1
+MAX_CELLS: Final = 2**22
+"""The most buckets in a lane's COUNT zones, and the greatest of its limits."""
+MAX_SHIFT: Final = 32
+
+COUNT: Final = 0
+VALUES: Final = 1
+NAMES: Final = 2
+KINDS: Final = (COUNT, VALUES, NAMES)
+_SKIP: Final = 3
+
+Span = tuple[int, int]
+"""Lowest and highest reading, both included."""
+
+
+class ChannelQuery(NamedTuple):
+    """What the engineers want of a channel. The threshold is in steps."""
+
+    k: int
+    threshold: int | None = None
+    top: int | None = None
+
+
+class Zone(NamedTuple):
+    low: int
+    high: int
+    kind: int
+    width: int = 1
+
+
+class Scale:
+    """The zones of one kind laid end to end, so that each of their buckets has one number: its cell."""
+
+    def __init__(self, zones: Sequence[Zone], shift: int) -> None:
+        self.zones = zones
+        self.widths = [zone.width << shift for zone in zones]
+        sizes = ((zone.high - zone.low) // width + 1 for zone, width in zip(zones, self.widths, strict=True))
+        *self.bases, self.size = accumulate(sizes, initial=0)
+        self.origin = 0
+        """A cell near the lowest one that is likely to be occupied."""
+        if zones and zones[0].low == LOWEST:
+            self.origin = ((0 if zones[0].high == HIGHEST else zones[0].high) - LOWEST) // self.widths[0]
+
+    def locate(self, cell: int) -> tuple[int, int]:
+        """A cell's zone, and its place within that zone."""
+        zone = bisect_right(self.bases, cell) - 1
+        return zone, cell - self.bases[zone]
+
+
+@dataclass(frozen=True)
+class Lane:
+    zones: tuple[Zone, ...] = ()
+    """In rising order, and disjoint."""
+    cap: int = 1
+    """A link may report any greater count as this one. It takes k + 1 to prove a bucket crowded."""
+    count_cap: int = 1
+    """The same for COUNT zones, where the branches' counts may add up to the proof."""
+    cells: int = 1
+    names: int = 0
+    first: int = 0
+    """Also name this many sensors, the first in the roster that read within `among`. It settles ties."""
+    among: tuple[Span, ...] = ()
+    _scales: dict[tuple[int, int], Scale] = field(default_factory=dict, init=False, compare=False, repr=False)
+
+    def scale(self, kind: int, shift: int = 0) -> Scale:
+        if (kind, shift) not in self._scales:
+            self._scales[kind, shift] = Scale([zone for zone in self.zones if zone.kind == kind], shift)
+        return self._scales[kind, shift]
+
+    def cap_of(self, kind: int) -> int:
+        return self.count_cap if kind == COUNT else self.cap
+
+    @cached_property
+    def kinds(self) -> list[int]:
+        return sorted({zone.kind for zone in self.zones})
+
+    @cached_property
+    def lookup(self) -> tuple[list[int], list[tuple[int, int, int, int, int]]]:
+        """Each zone's low end, for bisection, and each zone with its first cell."""
+        bases = [iter(self.scale(kind).bases) for kind in KINDS]
+        return [zone.low for zone in self.zones], [(*zone, next(bases[zone.kind])) for zone in self.zones]
+
+
+@dataclass(frozen=True)
+class Query:
+    lanes: tuple[Lane, ...]
+
+    def encode(self) -> bytes:
+        out = Writer()
+        out.number(len(self.lanes))
+        before = None
+        for lane in self.lanes:
+            _write_zones(out, lane.zones)
+            out.number(lane.first)
+            if lane.first:
+                _write_zones(out, [Zone(*span, NAMES) for span in lane.among])
+            if lane.zones:
+                limits = lane.cap, lane.count_cap, lane.cells, lane.names
+                out.flag(limits != before)
+                if limits != before:
+                    for limit in limits:
+                        out.number(limit, 4)
+                before = limits
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(data: bytes) -> "Query":
+        return _decode(bytes(data))
+
+
+@lru_cache(maxsize=64)
+def _decode(data: bytes) -> Query:
+    source = Reader(data)
+    lanes = []
+    limits = [0, 0, 0, 0]
+    for _ in range(source.number()):
+        zones = _read_zones(source)
+        first = source.number()
+        among = tuple((zone.low, zone.high) for zone in _read_zones(source)) if first else ()
+        if not zones:
+            lanes.append(Lane(first=first, among=among))
+            continue
+        if source.flag():
+            limits = [source.number(4) for _ in limits]
+        cap, count_cap, cells, names = limits
+        lane = Lane(zones, cap, count_cap, cells, names, first, among)
+        if not (cap and count_cap and cells) or max(*limits, lane.scale(COUNT).size) > MAX_CELLS:
+            raise DecodeError("a query's limits are out of range")
+        lanes.append(lane)
+    return Query(tuple(lanes))
+
+
+def _write_zones(out: Writer, zones: Sequence[Zone]) -> None:
+    """Zones and the gaps between them, as kinds and lengths.
+
+    A follow-up's zones are runs of an earlier query's buckets, so most lengths are multiples of one unit.
+    """
+    parts: list[Zone] = []
+    for zone in zones:
+        if parts and parts[-1].high + 1 < zone.low:
+            parts.append(Zone(parts[-1].high + 1, zone.low - 1, _SKIP))
+        parts.append(zone)
+    out.number(len(parts))
+    if not parts:
+        return
+    from_lowest, to_highest = parts[0].low == LOWEST, parts[-1].high == HIGHEST
+    out.flag(from_lowest)
+    out.flag(to_highest)
+    edges = [part.low for part in parts[from_lowest:]] + ([] if to_highest else [parts[-1].high + 1])
+    after = _successors()
+    previous = (_SKIP, _SKIP)
+    for part in parts:
+        # A kind is predicted from the two before it, as zones come in repeating patterns.
+        out.flag(after[previous] != part.kind)
+        if after[previous] != part.kind:
+            out.fixed(part.kind, 2)
+        after[previous] = part.kind
+        previous = previous[1], part.kind
+    width = 0
+    for part in parts:
+        if part.kind == COUNT:
+            out.flag(part.width != width)
+            if part.width != width:
+                out.number(part.width - 1, 4)
+            width = part.width
+    if not edges:
+        return
+    out.signed(edges[0], 10)
+    bounded = parts[from_lowest : len(parts) - to_highest]
+    lengths = [part.high - part.low + 1 for part in bounded]
+    unit = _unit(lengths)
+    out.number(unit - 1, 2)
+    for kind in (*KINDS, _SKIP):
+        out.numbers([(n - 1) // unit for n, part in zip(lengths, bounded, strict=True) if part.kind == kind])
+    if unit > 1:
+        for length in lengths:
+            out.flag(length % unit != 0)
+            if length % unit:
+                out.fixed(-length % unit, (unit - 1).bit_length())
+
+
+def _read_zones(source: Reader) -> tuple[Zone, ...]:
+    count = source.number()
+    if not count:
+        return ()
+    from_lowest, to_highest = source.flag(), source.flag()
+    after = _successors()
+    previous = (_SKIP, _SKIP)
+    kinds = []
+    for _ in range(count):
+        kind = after[previous] = source.fixed(2) if source.flag() else after[previous]
+        kinds.append(kind)
+        previous = previous[1], kind
+    widths, width = [], 1
+    for kind in kinds:
+        if kind == COUNT and source.flag():
+            width = source.number(4) + 1
+        widths.append(width if kind == COUNT else 1)
+    edges = []
+    if count + 1 > from_lowest + to_highest:
+        start, unit = source.signed(10), source.number(2) + 1
+        bounded = kinds[from_lowest : count - to_highest]
+        units = [iter(source.numbers(bounded.count(kind))) for kind in (*KINDS, _SKIP)]
+        edges = [start]
+        for kind in bounded:
+            short = source.fixed((unit - 1).bit_length()) if unit > 1 and source.flag() else 0
+            edges.append(edges[-1] + (next(units[kind]) + 1) * unit - short)
+    edges = [LOWEST] * from_lowest + edges + [HIGHEST + 1] * to_highest
+    zones = [Zone(edges[i], edges[i + 1] - 1, kinds[i], widths[i]) for i in range(count)]
+    if not all(LOWEST <= zone.low <= zone.high <= HIGHEST and zone.width <= 2**32 for zone in zones):
+        raise DecodeError("a query's zones are out of order or out of range")
+    return tuple(zone for zone in zones if zone.kind != _SKIP)
+
+
+def _successors() -> dict[tuple[int, int], int]:
+    """The usual next kind: names lie between values, and values border everything else."""
+    usual = {(a, b): VALUES for a in (*KINDS, _SKIP) for b in (*KINDS, _SKIP)}
+    return usual | {(_SKIP, VALUES): NAMES, (COUNT, VALUES): NAMES, (NAMES, VALUES): _SKIP}
+
+
+def _unit(lengths: list[int]) -> int:
+    """The divisor that saves most bits, given that each length then needs a flag."""
+    common = [length for length, _ in Counter(lengths).most_common(4)]
+    options = {length // parts for length in common for parts in (1, 2, 3, 4) if length % parts == 0}
+    savings = {
+        unit: sum(length % unit == 0 for length in lengths) * (unit.bit_length() - 1) - len(lengths) - 8
+        for unit in sorted(options)
+    }
+    return max(savings, key=savings.__getitem__) if savings and max(savings.values()) > 0 else 1

@@ -1,0 +1,279 @@
+"""A subtree's answer to a query: how it is made, merged and put on the air.
+
+Merging loses nothing. Encoding applies the query's limits, so they hold for each radio link: a count may be
+cut to its cap, names may be dropped and buckets may be widened. What is left is still true, and a count at
+or above its cap means "at least".
+"""
+
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from itertools import accumulate, chain, repeat
+from operator import sub
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_SHIFT, NAMES, Lane, Query
+from oddspan.errors import DecodeError
+
+WIRED_FACTOR: Final = 8
+"""A gateway's wire carries this many times a link's limits, which bounds the station's work."""
+_MAX_NUMBER: Final = 2**31
+"""No count or sensor number reaches this."""
+_RUNS_ABOVE: Final = 2.5
+"""Above this many readings for each occupied cell, counts are shorter than one gap for each reading."""
+
+
+class Tally(NamedTuple):
+    """The readings in a lane's zones of one kind."""
+
+    counts: dict[int, int]
+    """For each occupied cell of the scale at `shift`."""
+    shift: int = 0
+    names: list[tuple[int, int]] | None = None
+    """Cell and sensor of every reading, if this is a NAMES tally that has kept them."""
+
+
+class LaneSummary(NamedTuple):
+    tallies: dict[int, Tally]
+    """By kind."""
+    first: list[tuple[int, int]]
+    """Sensor and reading, in roster order."""
+
+
+Summary = list[LaneSummary]
+
+
+def summarize(query: Query, readings: Iterable[tuple[int, int, int]]) -> Summary:
+    """Summarize (sensor, channel, value) triples."""
+    by_channel: list[list[tuple[int, int]]] = [[] for _ in query.lanes]
+    for sensor, channel, value in readings:
+        if channel < len(by_channel):
+            by_channel[channel].append((sensor, value))
+    return [_summarize_lane(lane, own) for lane, own in zip(query.lanes, by_channel, strict=True)]
+
+
+def _summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
+    lows, zones = lane.lookup
+    counts: list[dict[int, int]] = [{}, {}, {}]
+    names = []
+    for sensor, value in readings if zones else ():
+        low, high, kind, width, base = zones[bisect_right(lows, value) - 1]
+        if low <= value <= high:
+            cell = base + (value - low) // width
+            counts[kind][cell] = counts[kind].get(cell, 0) + 1
+            if kind == NAMES:
+                names.append((cell, sensor))
+    first = []
+    if lane.first and lane.among:
+        starts = [low for low, _ in lane.among]
+        for sensor, value in readings:
+            low, high = lane.among[bisect_right(starts, value) - 1]
+            if low <= value <= high:
+                first.append((sensor, value))
+    tallies = {kind: Tally(counts[kind], 0, names if kind == NAMES else None) for kind in lane.kinds}
+    return LaneSummary(tallies, sorted(first)[: lane.first])
+
+
+def merge(query: Query, summaries: Iterable[Summary]) -> Summary:
+    """Merge summaries of disjoint sets of readings. They are left as they are."""
+    parts = list(summaries)
+    if len(parts) <= 1:
+        return parts[0] if parts else summarize(query, ())
+    return [
+        LaneSummary(
+            {kind: _add(lane, kind, [part[row].tallies[kind] for part in parts]) for kind in lane.kinds},
+            sorted(chain.from_iterable(part[row].first for part in parts))[: lane.first],
+        )
+        for row, lane in enumerate(query.lanes)
+    ]
+
+
+def _add(lane: Lane, kind: int, tallies: list[Tally]) -> Tally:
+    shift = max(tally.shift for tally in tallies)
+    by_shift: dict[int, dict[int, int]] = {}
+    for tally in sorted(tallies, key=lambda tally: -len(tally.counts)):
+        if tally.shift in by_shift:
+            _add_into(by_shift[tally.shift], tally.counts)
+        else:
+            by_shift[tally.shift] = dict(tally.counts)
+    total = by_shift.pop(shift)
+    for finer, counts in by_shift.items():
+        _add_into(total, _widen(lane, kind, counts, finer, shift))
+    if any(tally.names is None for tally in tallies):
+        return Tally(total, shift)
+    return Tally(total, shift, [name for tally in tallies for name in tally.names or ()])
+
+
+def _add_into(total: dict[int, int], counts: dict[int, int]) -> None:
+    get = total.get
+    for cell, count in counts.items():
+        total[cell] = get(cell, 0) + count
+
+
+def _widen(lane: Lane, kind: int, counts: dict[int, int], shift: int, wider: int) -> dict[int, int]:
+    locate, bases = lane.scale(kind, shift).locate, lane.scale(kind, wider).bases
+    total: dict[int, int] = {}
+    for cell, count in counts.items():
+        zone, place = locate(cell)
+        cell = bases[zone] + (place >> wider - shift)
+        total[cell] = total.get(cell, 0) + count
+    return total
+
+
+def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> bytes:
+    """A gateway passes `wired`, so that the station gets all that the branches sent."""
+    out = Writer()
+    factor = WIRED_FACTOR if wired else 1
+    sensors: list[int] = []
+    for lane, (tallies, first) in zip(query.lanes, summary, strict=True):
+        for kind, (counts, shift, names) in tallies.items():
+            if kind == NAMES:
+                keep = names is not None and len(names) <= lane.names * factor
+                out.flag(keep)
+                if keep:
+                    ordered = sorted(names or ())
+                    _write_cells(out, [cell for cell, _ in ordered], lane.scale(kind).origin, even=False)
+                    sensors += [sensor for _, sensor in ordered]
+                    continue
+            if kind != COUNT:
+                while len(counts) > lane.cells * factor and shift < MAX_SHIFT:
+                    # Halving the cells takes at least one shift, so none of these overshoots.
+                    step = max(1, (len(counts) // (lane.cells * factor)).bit_length() - 1)
+                    wider = min(shift + step, MAX_SHIFT)
+                    counts, shift = _widen(lane, kind, counts, shift, wider), wider
+                out.number(shift)
+            cap = lane.cap_of(kind)
+            if not wired and counts and max(counts.values()) > cap:
+                counts = {cell: count if count < cap else cap for cell, count in counts.items()}
+            _write_counts(out, counts, lane.scale(kind, shift).origin)
+        if lane.first:
+            out.number(len(first), 2)
+            lowest = min((value for _, value in first), default=0)
+            out.signed(lowest, 8)
+            out.numbers([value - lowest for _, value in first])
+            out.rising(sensor for sensor, _ in first)
+    if sensors:
+        # A subtree's sensors usually lie close together in the roster. The base is rounded to be short.
+        base = min(sensors) >> 8
+        width = (max(sensors) - (base << 8)).bit_length()
+        out.number(base, 3)
+        out.fixed(width, 5)
+        for sensor in sensors:
+            out.fixed(sensor - (base << 8), width)
+    return out.to_bytes()
+
+
+def decode_summary(query: Query, data: bytes) -> Summary:
+    source = Reader(data)
+    summary = []
+    unnamed: list[tuple[list[int], list[tuple[int, int]]]] = []
+    for lane in query.lanes:
+        tallies = {}
+        for kind in lane.kinds:
+            if kind == NAMES and source.flag():
+                cells = _read_cells(source, lane.scale(kind).origin, even=False)
+                names: list[tuple[int, int]] = []
+                unnamed.append((cells, names))
+                tally = Tally(Counter(cells), 0, names)
+            else:
+                shift = 0 if kind == COUNT else source.number()
+                if shift > MAX_SHIFT:
+                    raise DecodeError("a summary's buckets are too wide")
+                scale = lane.scale(kind, shift)
+                most = scale.size if kind == COUNT else max(lane.cells * WIRED_FACTOR, len(scale.zones))
+                tally = Tally(_read_counts(source, scale.origin, most), shift)
+            size = lane.scale(kind, tally.shift).size
+            if tally.counts and not 0 <= min(tally.counts) <= max(tally.counts) < size:
+                raise DecodeError("a summary counts readings outside its query")
+            tallies[kind] = tally
+        summary.append(LaneSummary(tallies, _read_first(source, lane) if lane.first else []))
+    if any(cells for cells, _ in unnamed):
+        base, width = source.number(3) << 8, source.fixed(5)
+        if base >= _MAX_NUMBER:
+            raise DecodeError("a summary names a sensor beyond any roster")
+        for cells, names in unnamed:
+            names += [(cell, base + source.fixed(width)) for cell in cells]
+    return summary
+
+
+def _read_first(source: Reader, lane: Lane) -> list[tuple[int, int]]:
+    count, lowest = source.number(2), source.signed(8)
+    values = [lowest + above for above in source.numbers(count)]
+    sensors = source.rising()
+    if not len(sensors) == count <= lane.first or not all(
+        0 <= sensor < _MAX_NUMBER and LOWEST <= value <= HIGHEST
+        for sensor, value in zip(sensors, values, strict=True)
+    ):
+        raise DecodeError("a summary's first sensors are out of range")
+    return list(zip(sensors, values, strict=True))
+
+
+def _write_cells(out: Writer, cells: Sequence[int], origin: int, *, even: bool) -> None:
+    """A sorted list, repeats allowed. `even` says that its gaps are of about one size."""
+    out.number(len(cells), 2)
+    if cells:
+        out.signed(cells[0] - origin, 6)
+        (out.rice if even else out.numbers)(list(map(sub, cells[1:], cells)))
+
+
+def _read_cells(source: Reader, origin: int, *, even: bool) -> list[int]:
+    count = source.number(2)
+    if not count:
+        return []
+    start = origin + source.signed(6)
+    return list(accumulate((source.rice if even else source.numbers)(count - 1), initial=start))
+
+
+def _write_counts(out: Writer, counts: dict[int, int], origin: int) -> None:
+    crowded = sum(counts.values()) > _RUNS_ABOVE * len(counts)
+    out.flag(crowded)
+    if not crowded:
+        _write_cells(
+            out, sorted(chain.from_iterable(map(repeat, counts, counts.values()))), origin, even=True
+        )
+        return
+    cells = sorted(counts)
+    ordered = [counts[cell] for cell in cells]
+    ceiling = max(ordered)
+    _write_runs(out, cells, origin)
+    out.number(ceiling, 2)
+    _write_runs(out, [place for place, count in enumerate(ordered) if count == ceiling], 0)
+    out.rice([count - 1 for count in ordered if count != ceiling])
+
+
+def _read_counts(source: Reader, origin: int, most: int) -> dict[int, int]:
+    if not source.flag():
+        return Counter(_read_cells(source, origin, even=True))
+    cells = _read_runs(source, origin, most)
+    ceiling = source.number(2)
+    full = set(_read_runs(source, 0, len(cells)))
+    if not 0 <= min(full) <= max(full) < len(cells):
+        raise DecodeError("a summary's full buckets are not among its buckets")
+    rest = source.rice(len(cells) - len(full))
+    if not max(rest, default=0) < ceiling < _MAX_NUMBER:
+        raise DecodeError("a summary's counts are out of range")
+    others = iter(rest)
+    return {cell: ceiling if place in full else next(others) + 1 for place, cell in enumerate(cells)}
+
+
+def _write_runs(out: Writer, members: list[int], origin: int) -> None:
+    """A sorted set that is not empty, as runs of consecutive numbers."""
+    breaks = [i for i in range(1, len(members)) if members[i] - members[i - 1] > 1]
+    out.number(len(breaks), 1)
+    out.signed(members[0] - origin, 2)
+    out.numbers([end - start - 1 for start, end in zip([0, *breaks], [*breaks, len(members)], strict=True)])
+    out.numbers([members[i] - members[i - 1] - 2 for i in breaks])
+
+
+def _read_runs(source: Reader, origin: int, most: int) -> list[int]:
+    breaks = source.number(1)
+    start = origin + source.signed(2)
+    lengths, gaps = source.numbers(breaks + 1), source.numbers(breaks)
+    if sum(lengths) + len(lengths) > most:
+        raise DecodeError("a summary has more buckets than its query allows")
+    members: list[int] = []
+    for length, gap in zip(lengths, [*gaps, 0], strict=True):
+        members += range(start, start + length + 1)
+        start += length + gap + 2
+    return members

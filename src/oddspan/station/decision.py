@@ -1,0 +1,212 @@
+"""A round's result, in sensor numbers and steps, and its stored form."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Final, Literal, get_args
+
+from msgspec import Struct
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.exact import Outlier
+from oddspan.detect.exact import Verdict as ChannelVerdict
+from oddspan.errors import DecodeError
+
+__all__ = [
+    "Band",
+    "ChannelVerdict",
+    "Decision",
+    "Explanation",
+    "Fate",
+    "Outlier",
+    "Pass",
+    "Ranges",
+    "Status",
+    "members",
+    "ranges",
+    "refused",
+]
+
+_VERSION: Final = 1
+
+Status = Literal["complete", "partial", "incomplete", "refused"]
+Fate = Literal["pruned", "refined", "pulled"]
+Ranges = list[tuple[int, int]]
+"""Sensor numbers, as sorted and disjoint (start, stop) pairs. As in `range`, stop is not included."""
+
+
+class Band(Struct, frozen=True):
+    """One bar of a channel's histogram: the readings from `low` to `high` steps, both included."""
+
+    low: int
+    high: int
+    count: int
+    at_least: bool
+    """Relays stop counting a crowded bucket, so there may be more readings than `count`."""
+    fate: Fate
+    """pruned: the first counts were enough. refined: finer counts were. pulled: exact values came."""
+
+
+class Pass(Struct, frozen=True):
+    """One query of the round. The first is the standing plan, unless there was none."""
+
+    query_bytes: int
+    summary_bytes: int
+    """Over all gateways, as sent by wire."""
+
+
+class Explanation(Struct, frozen=True):
+    histograms: list[list[Band]] = []
+    """For each channel, in rising order. No covered reading lies between bands."""
+    passes: list[Pass] = []
+
+
+class Decision(Struct, frozen=True):
+    round: int
+    status: Status
+    reason: str | None
+    decided_slot: int
+    """Counted from the start of the round."""
+    covered: int
+    unreached: Ranges
+    no_reading: Ranges
+    channels: list[ChannelVerdict]
+    """Empty in a refusal made without knowing the site."""
+    explanation: Explanation = Explanation()
+
+    def encode(self) -> bytes:
+        out = Writer()
+        out.fixed(_VERSION, 8)
+        out.number(self.round, 16)
+        out.fixed(get_args(Status).index(self.status), 2)
+        out.flag(self.reason is not None)
+        if self.reason is not None:
+            out.blob(self.reason.encode())
+        out.number(self.decided_slot, 10)
+        out.number(self.covered, 12)
+        _write_ranges(out, self.unreached)
+        _write_ranges(out, self.no_reading)
+        out.number(len(self.channels))
+        for channel in self.channels:
+            _write_channel(out, channel)
+        out.number(len(self.explanation.histograms))
+        for bands in self.explanation.histograms:
+            _write_bands(out, bands)
+        out.number(len(self.explanation.passes))
+        for each in self.explanation.passes:
+            out.number(each.query_bytes, 6)
+            out.number(each.summary_bytes, 8)
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(data: bytes) -> "Decision":
+        source = Reader(data)
+        if (version := source.fixed(8)) != _VERSION:
+            raise DecodeError(f"a decision of version {version}; this program reads version {_VERSION}")
+        number, status = source.number(16), get_args(Status)[source.fixed(2)]
+        try:
+            reason = source.blob().decode() if source.flag() else None
+        except UnicodeDecodeError as error:
+            raise DecodeError("a decision's reason is not text") from error
+        return Decision(
+            number,
+            status,
+            reason,
+            source.number(10),
+            source.number(12),
+            _read_ranges(source),
+            _read_ranges(source),
+            [_read_channel(source) for _ in range(source.number())],
+            Explanation(
+                [_read_bands(source) for _ in range(source.number())],
+                [Pass(source.number(6), source.number(8)) for _ in range(source.number())],
+            ),
+        )
+
+
+def refused(round: int, reason: str, sensors: int = 0, channels: int = 0, decided_slot: int = 0) -> Decision:
+    """No verdict. All `sensors` are listed as unreached, as nothing is covered."""
+    verdicts = [ChannelVerdict(False, [], []) for _ in range(channels)]
+    return Decision(round, "refused", reason, decided_slot, 0, [(0, sensors)] * (sensors > 0), [], verdicts)
+
+
+def ranges(sensors: Iterable[int], others: Iterable[tuple[int, int]] = ()) -> Ranges:
+    """The union of single sensors and of ranges."""
+    joined: Ranges = []
+    for start, stop in sorted([*((sensor, sensor + 1) for sensor in sensors), *others]):
+        if joined and start <= joined[-1][1]:
+            joined[-1] = joined[-1][0], max(stop, joined[-1][1])
+        else:
+            joined.append((start, stop))
+    return joined
+
+
+def members(spans: Ranges) -> Iterator[int]:
+    for start, stop in spans:
+        yield from range(start, stop)
+
+
+def _write_ranges(out: Writer, spans: Sequence[tuple[int, int]]) -> None:
+    out.number(len(spans))
+    stops = [0, *(stop for _, stop in spans)]
+    out.numbers([start - before for (start, _), before in zip(spans, stops, strict=False)])
+    out.numbers([stop - start - 1 for start, stop in spans])
+
+
+def _read_ranges(source: Reader) -> Ranges:
+    count, stop = source.number(), 0
+    spans = []
+    for gap, extra in zip(source.numbers(count), source.numbers(count), strict=True):
+        start = stop + gap
+        stop = start + extra + 1
+        spans.append((start, stop))
+    return spans
+
+
+def _write_channel(out: Writer, channel: ChannelVerdict) -> None:
+    """Both lists are usually beginnings of one ranking, so what they share is written once."""
+    out.flag(channel.too_few)
+    shared = 0
+    for beyond, ranked in zip(channel.threshold, channel.top, strict=False):
+        if beyond._replace(certain=True) != ranked:
+            break
+        shared += 1
+    entries = [*channel.threshold, *channel.top[shared:]]
+    for count in len(channel.threshold), shared, len(channel.top) - shared:
+        out.number(count, 3)
+    lowest = min((entry.value for entry in entries), default=0)
+    out.signed(lowest, 10)
+    out.rice([entry.sensor for entry in entries])
+    out.rice([entry.value - lowest for entry in entries])
+    out.numbers([entry.distance for entry in entries])
+    for entry in entries:
+        out.flag(entry.certain)
+
+
+def _read_channel(source: Reader) -> ChannelVerdict:
+    too_few = source.flag()
+    beyond, shared, more = source.number(3), source.number(3), source.number(3)
+    count, lowest = beyond + more, source.signed(10)
+    columns = zip(source.rice(count), source.rice(count), source.numbers(count), strict=True)
+    entries = [Outlier(sensor, lowest + above, gap, source.flag()) for sensor, above, gap in columns]
+    top = [entry._replace(certain=True) for entry in entries[:shared]] + entries[beyond:]
+    return ChannelVerdict(too_few, entries[:beyond], top)
+
+
+def _write_bands(out: Writer, bands: list[Band]) -> None:
+    start = bands[0].low if bands else 0
+    out.signed(start, 10)
+    _write_ranges(out, [(band.low - start, band.high + 1 - start) for band in bands])
+    out.numbers([band.count for band in bands])
+    for band in bands:
+        out.flag(band.at_least)
+        out.fixed(get_args(Fate).index(band.fate), 2)
+
+
+def _read_bands(source: Reader) -> list[Band]:
+    start, spans = source.signed(10), _read_ranges(source)
+    bands = []
+    for (low, stop), count in zip(spans, source.numbers(len(spans)), strict=True):
+        at_least, fate = source.flag(), source.fixed(2)
+        if fate >= len(get_args(Fate)):
+            raise DecodeError("a band's fate is unknown")
+        bands.append(Band(start + low, start + stop - 1, count, at_least, get_args(Fate)[fate]))
+    return bands
