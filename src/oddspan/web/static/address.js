@@ -1,0 +1,29 @@
+// The page's address holds what it shows, so that every view has a link: #round=41&sensor=NAME.
+// Without `round` the page follows the newest one.
+
+import { h } from "./dom.js";
+
+export const parameters = () => new URLSearchParams(location.hash.slice(1));
+
+export function address() {
+  const given = parameters();
+  const round = /^\d{1,15}$/.test(given.get("round")) ? Number(given.get("round")) : null;
+  return { round, sensor: given.get("sensor") || null };
+}
+
+/** The present address with these changes. Null takes a part away. */
+export function link(changes) {
+  const parts = Object.entries({ ...address(), ...changes }).filter(([, value]) => value !== null);
+  return `#${new URLSearchParams(parts)}`;
+}
+
+export function go(changes) {
+  location.hash = link(changes);
+}
+
+/** `key` tells apart several links to the same thing in one list. */
+export const sensorLink = (name, key = "") =>
+  h("a", { class: "name", href: link({ sensor: name }), "data-key": `sensor ${key} ${name}` }, name);
+
+export const roundLink = (round, words, key = "") =>
+  h("a", { href: link({ round }), "data-key": `round ${key} ${round}` }, words);

@@ -1,0 +1,67 @@
+// Building the page. Strings only ever become text nodes, so no name or comment can become markup.
+
+export const byId = (id) => document.getElementById(id);
+
+const present = (children) => children.flat(Infinity).filter((child) => child != null && child !== false);
+
+/** An element. `on…` attributes are listeners; null and false attributes and children are left out. */
+export function h(tag, attributes, ...children) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes ?? {})) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (value != null && value !== false) element.setAttribute(name, value === true ? "" : value);
+  }
+  element.append(...present(children));
+  return element;
+}
+
+/**
+ * Replace an element's content. Content that has not changed is left alone, with any text selected in it.
+ * Otherwise the keyboard's focus moves to the new control with the same `data-key`.
+ */
+export function fill(parent, ...children) {
+  const fresh = [...h("div", null, children).childNodes];
+  const old = parent.childNodes;
+  if (fresh.length === old.length && fresh.every((node, at) => node.isEqualNode(old[at]))) return;
+  const key = parent.contains(document.activeElement) ? document.activeElement.dataset.key : undefined;
+  parent.replaceChildren(...fresh);
+  if (key === undefined) return;
+  const successor = [...parent.querySelectorAll("[data-key]")].find((each) => each.dataset.key === key);
+  (successor ?? parent).focus({ preventScroll: true });
+}
+
+/** The symbol that the elevation draws for this kind of sensor. */
+export const symbol = (kind) => h("span", { class: `symbol ${kind}`, "aria-hidden": "true" });
+
+export const note = (...children) => h("p", { class: "note" }, children);
+
+/** Headings are [title, class]; rows are `row()`s. */
+export function table(headings, rows) {
+  const cells = headings.map(([title, kind]) => h("th", { scope: "col", class: kind }, title));
+  for (const each of rows) headings.forEach(([, kind], at) => kind && (each.cells[at].className = kind));
+  return h("table", null, h("thead", null, h("tr", null, cells)), h("tbody", null, rows));
+}
+
+export const row = (cells, selected = false) =>
+  h("tr", { class: selected && "selected" }, cells.map((cell) => h("td", null, cell)));
+
+export const figure = (label, value, detail, kind) =>
+  h(
+    "div",
+    { class: `figure ${kind ?? ""}` },
+    h("div", { class: "label" }, label),
+    h("div", { class: "value" }, value),
+    h("div", { class: "detail" }, detail),
+  );
+
+export const legend = (entries) =>
+  h("ul", { class: "legend" }, entries.map(([kind, text]) => h("li", null, symbol(kind), text)));
+
+/** A bar filled to `share` of its length, with a tick at `mark` of it. */
+export function bar(share, mark) {
+  const length = (part) => `${Math.min(1, part) * 100}%`;
+  const [filled, tick] = [h("span", { class: "filled" }), h("span", { class: "tick" })];
+  filled.style.width = length(share);
+  tick.style.left = length(mark ?? 0);
+  return h("span", { class: "bar", "aria-hidden": "true" }, filled, mark != null && tick);
+}

@@ -1,0 +1,80 @@
+// What the mesh costs to run: air time, the busiest relays, battery life, and its weak points.
+
+import { sensorLink } from "./address.js";
+import { axis, chart, colour, line, scale, text, ticks } from "./canvas.js";
+import { bar, byId, figure, fill, h, note, row, table } from "./dom.js";
+import { count, percent, plural } from "./format.js";
+
+const MOST_SHARE = 0.2;
+const LEAST_LIFE_YEARS = 3;
+const RELAYS = 6;
+const SINGLE_PARENTS = 24;
+
+function drawShares(pen, width, height, shares) {
+  const [left, right, top, floor] = [38, width - 4, 10, height - 22];
+  const [first, last] = [shares[0][0], shares.at(-1)[0]];
+  const most = Math.max(MOST_SHARE * 1.15, ...shares.map(([, share]) => share));
+  const toX = scale(first - 0.5, Math.max(last, first + 19) + 0.5, left, right);
+  const toY = scale(0, most, floor, top);
+  for (const share of ticks(0, most, 4)) {
+    line(pen, colour("grid"), left, toY(share), right, toY(share));
+    text(pen, colour("muted"), `${Math.round(share * 100)}%`, left - 6, toY(share), "right");
+  }
+  const [within, beyond] = [colour("sensor"), colour("warning")];
+  for (const [round, share] of shares) {
+    pen.fillStyle = share > MOST_SHARE ? beyond : within;
+    pen.fillRect(toX(round - 0.4), toY(share), toX(round + 0.4) - toX(round - 0.4), floor - toY(share));
+  }
+  pen.setLineDash([4, 3]);
+  line(pen, colour("strong"), left, toY(MOST_SHARE), right, toY(MOST_SHARE));
+  pen.setLineDash([]);
+  text(pen, colour("strong"), `limit ${MOST_SHARE * 100}%`, right, toY(MOST_SHARE) - 8, "right");
+  axis(pen, ticks(first, last, width / 70).filter(Number.isInteger), toX, String, left, right, floor);
+}
+
+const showShares = chart(byId("share"), drawShares);
+
+const years = (life) => `${life.toFixed(1)} years`;
+
+function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median, single_parent_count }) {
+  const ratio = busiest.length > 0 && median > 0 && `${(busiest[0].radio_uc / median).toFixed(1)} × the median of ${count(median)} µC`;
+  return [
+    share !== null && figure("Share of raw", percent(share), `The limit is ${MOST_SHARE * 100}%`, share > MOST_SHARE ? "warning" : ""),
+    worst &&
+      figure(
+        "Shortest battery life",
+        years(worst.life_years),
+        [sensorLink(worst.place.name), ` · ${LEAST_LIFE_YEARS} are needed`],
+        worst.life_years < LEAST_LIFE_YEARS ? "warning" : "",
+      ),
+    busiest.length > 0 && figure("Busiest relay, radio a round", `${count(busiest[0].radio_uc)} µC`, ratio),
+    figure("Single-parent sensors", count(single_parent_count), "Only one neighbour nearer the gateway"),
+  ];
+}
+
+export function showHealth(health, site) {
+  const reported = health?.round != null;
+  byId("health-details").hidden = !reported;
+  if (!reported) return fill(byId("health-figures"), note("No meters have been reported yet."));
+  const whose = health.sensors < site.sensors ? `${count(health.sensors)} of ${count(site.sensors)} sensors` : plural(health.sensors, "sensor");
+  byId("health-period").textContent = `Meters of ${whose}, as of round ${health.round}`;
+  fill(byId("health-figures"), figures(health));
+
+  const shares = health.recent_shares;
+  byId("share").setAttribute("aria-label", shares.length ? `Share of raw in the last round: ${percent(shares.at(-1)[1])}` : "No rounds");
+  showShares(shares.length ? shares : null);
+
+  const relay = ({ place, radio_uc, life_years }) =>
+    row([sensorLink(place.name), bar(radio_uc / health.busiest[0].radio_uc), count(radio_uc), years(life_years)]);
+  const headings = [["Sensor"], ["Radio a round", "grow"], ["µC", "right"], ["Life", "right"]];
+  fill(byId("relays"), h("h3", null, "Busiest relays"), table(headings, health.busiest.slice(0, RELAYS).map(relay)));
+
+  const single = health.single_parents.slice(0, SINGLE_PARENTS);
+  fill(
+    byId("single-parents"),
+    h("h3", null, "Sensors with a single parent"),
+    h("div", { class: "names" }, single.map(({ name }) => sensorLink(name))),
+    single.length === 0 && note("None."),
+    health.single_parent_count > single.length && note(`and ${count(health.single_parent_count - single.length)} more`),
+  );
+}

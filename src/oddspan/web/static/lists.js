@@ -1,0 +1,126 @@
+// The tabs beside the sensor panel, and the lists of a round: flagged, absent and pending.
+
+import { sensorLink } from "./address.js";
+import { alarmList } from "./alarms.js";
+import { byId, fill, h, note, row, symbol, table } from "./dom.js";
+import { along, count, measure, moment, plural, reading } from "./format.js";
+import { MARK_NAMES } from "./scene.js";
+
+const MOST_ROWS = 300;
+
+const section = (title, detail, ...content) =>
+  h("section", { class: "group" }, h("header", null, h("h3", null, title, " ", h("span", { class: "note" }, detail))), content);
+
+const unlisted = (total, listed, view) =>
+  total > listed && note(`${count(total - listed)} more are listed at /api/rounds/${view.round}.`);
+
+function flaggedIn(channel, { scene, selected }) {
+  const verdict = scene.view.channels[channel.name];
+  const query = [`k = ${channel.k}`, channel.threshold !== null && `d = ${measure(channel.threshold, channel)}`];
+  const title = [channel.name, query.filter(Boolean).join(", ")];
+  if (!verdict || scene.view.status === "refused") return section(...title, note("No verdict."));
+  if (verdict.too_few) return section(...title, note("Too few readings to have a distance."));
+  if (verdict.flagged === 0) return section(...title, note("Nothing is flagged."));
+  const line = ({ sensor }) => {
+    const flag = scene.flags.get(sensor);
+    const kind = flag.fresh ? "fresh" : "flagged";
+    const standing = flag.threshold
+      ? [symbol(kind), MARK_NAMES[kind], flag.certain === false && ", not certain"]
+      : h("span", { class: "note" }, "Rank only");
+    const numbers = [along(flag), reading(flag.value, channel), reading(flag.distance, channel), flag.rank ?? ""];
+    return row([sensorLink(sensor), standing, ...numbers], sensor === selected);
+  };
+  const rows = verdict.flags.slice(0, MOST_ROWS).map(line);
+  const headings = [["Sensor"], ["Flag"], ["At", "right spare"], ["Value", "right"], ["Distance", "right"], ["Rank", "right spare"]];
+  return section(...title, table(headings, rows), unlisted(verdict.flagged, rows.length, scene.view));
+}
+
+function absentList({ scene: { view }, roster }) {
+  const part = (set, title, meaning) => {
+    const names = roster.sampled ? set.names : roster.within(set, MOST_ROWS).map(({ name }) => name);
+    return section(
+      `${title} ${count(set.count)}`,
+      meaning,
+      h("div", { class: "names" }, names.map((name) => sensorLink(name))),
+      unlisted(set.count, names.length, view),
+    );
+  };
+  return [
+    part(view.unreached, "Unreached", "their readings are not in this round"),
+    part(view.no_reading, "No reading", "heard, but they had none"),
+  ];
+}
+
+function pendingList({ pending, status }) {
+  const line = (round) => {
+    const outliers = Object.values(round.channels).flatMap(({ threshold }) => threshold);
+    const names = outliers.slice(0, MOST_ROWS).map(({ sensor }) => sensorLink(sensor, round.round));
+    return section(
+      `Round ${round.round}`,
+      `${moment(round.time)}, ${round.status}, ${count(round.covered)} covered, ${plural(outliers.length, "outlier")}`,
+      h("div", { class: "names" }, names),
+    );
+  };
+  return [
+    note("Decided but not saved: these may still change, and raise no alarm yet."),
+    pending.toReversed().map(line),
+    status?.pending > pending.length && note(`${count(status.pending - pending.length)} more are at /api/pending.`),
+  ];
+}
+
+const ofRound = (list) => (context) => (context.scene ? list(context) : note("There is no round to show."));
+
+const TABS = [
+  {
+    title: "Alarms",
+    size: ({ alarms }) => alarms && (alarms.counts.new ?? 0) + (alarms.counts.standing ?? 0),
+    content: alarmList,
+  },
+  {
+    title: "Flagged",
+    size: ({ scene }) => scene && Object.values(scene.view.channels).reduce((sum, each) => sum + each.flagged, 0),
+    content: ofRound((context) => context.site.channels.map((channel) => flaggedIn(channel, context))),
+  },
+  {
+    title: "Absent",
+    size: ({ scene }) => scene && scene.view.unreached.count + scene.view.no_reading.count,
+    content: ofRound(absentList),
+  },
+  { title: "Pending", size: ({ status }) => status?.pending, content: pendingList, when: ({ pending }) => pending },
+];
+
+let chosen = TABS[0];
+
+export function showLists(context) {
+  const tabs = TABS.filter((tab) => tab.when?.(context) ?? !tab.when);
+  if (!tabs.includes(chosen)) chosen = tabs[0];
+  const button = (tab) => {
+    const size = tab.size(context);
+    const attributes = {
+      role: "tab",
+      "aria-selected": String(tab === chosen),
+      "aria-controls": "list",
+      "data-key": tab.title,
+      tabindex: tab === chosen ? 0 : -1,
+    };
+    return h("button", attributes, tab.title, size != null && h("span", { class: "size" }, count(size)));
+  };
+  fill(byId("tabs"), tabs.map(button));
+  byId("list").setAttribute("aria-label", chosen.title);
+  fill(byId("list"), chosen.content(context));
+}
+
+export function watchTabs(changed) {
+  const choose = (button) => {
+    chosen = TABS.find(({ title }) => title === button.dataset.key);
+    button.focus();
+    byId("list").scrollTop = 0;
+    changed();
+  };
+  byId("tabs").addEventListener("click", ({ target }) => target.closest("button") && choose(target.closest("button")));
+  byId("tabs").addEventListener("keydown", ({ key, target }) => {
+    const all = byId("tabs");
+    if (key === "ArrowRight") choose(target.nextElementSibling ?? all.firstElementChild);
+    if (key === "ArrowLeft") choose(target.previousElementSibling ?? all.lastElementChild);
+  });
+}

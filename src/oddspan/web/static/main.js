@@ -1,0 +1,161 @@
+// The page is a function of its address and of what the stations have said. Anything that changes either
+// calls `changed`, and `render` then asks for what it lacks and shows what it has.
+
+import "./token.js";
+
+import { address, go } from "./address.js";
+import { showBanners } from "./banners.js";
+import { showControls, watchControls } from "./controls.js";
+import { byId, fill, legend } from "./dom.js";
+import { Elevation } from "./elevation.js";
+import { count, measure, where } from "./format.js";
+import { showHealth } from "./health.js";
+import { historyPath, showHistory } from "./history.js";
+import { showLists, watchTabs } from "./lists.js";
+import { noteDialog } from "./notes.js";
+import { Resource } from "./resource.js";
+import { Roster } from "./roster.js";
+import { MARK_NAMES, Scene } from "./scene.js";
+import { Stations } from "./stations.js";
+import { Stream } from "./stream.js";
+import { showStations, showSummary } from "./summary.js";
+import { showTimeline, timelinePath } from "./timeline.js";
+import { showWhy } from "./why.js";
+
+const MOST_ALARMS = 300;
+const MOST_PENDING = 20;
+
+let renderDue = false;
+let pressing = false;
+let notesSent = 0;
+let roster, elevation, scene, suggestion;
+
+const stations = new Stations(changed);
+const stream = new Stream(stations, changed);
+const resources = new Map();
+const failures = new Map();
+const act = noteDialog(stations, () => {
+  notesSent++;
+  changed();
+});
+
+/** Renders soon, once for any number of changes. A timer, since a hidden tab's title still counts alarms. */
+function changed() {
+  if (renderDue) return;
+  renderDue = true;
+  setTimeout(() => {
+    renderDue = false;
+    // Replacing a button between press and release would lose the click.
+    if (!pressing) render();
+  }, 10);
+}
+
+/** The latest answer about `what`. See Resource. */
+function want(what, path, version) {
+  if (!resources.has(what)) resources.set(what, new Resource(stations, changed));
+  const answer = resources.get(what).get(path, version);
+  if (answer.error) failures.set(what, answer.error);
+  return answer;
+}
+
+function describe(place) {
+  const flag = scene?.flags.get(place.name);
+  const kind = scene?.kinds.get(place.name) ?? scene?.absence(place);
+  const facts = [MARK_NAMES[kind], flag ? measure(flag.value, flag.channel) : place.channel?.name, where(place)];
+  return facts.filter(Boolean).join(" · ");
+}
+
+function setUp(site, layout) {
+  roster = new Roster(site, layout);
+  byId("site-name").textContent = site.name;
+  const sample = `a sample of ${count(roster.places.length)} of ${count(site.sensors)} sensors, and every outlier`;
+  byId("elevation-note").textContent = roster.sampled ? sample : "";
+  fill(byId("elevation-legend"), legend([...Object.entries(MARK_NAMES), ["gateway", "Gateway"]]));
+  byId("main").hidden = false;
+  elevation = new Elevation(roster.places, site.gateways, describe, ({ name }) => go({ sensor: name }));
+}
+
+/** The round that the address names, and the one before it. */
+function chosenRounds(round) {
+  if (round === null) return { view: stream.newest, before: stream.before };
+  const saved = round <= (stations.status?.last_saved ?? -1);
+  const { value: view, missing } = want("the round", `/api/rounds/${round}/view`, saved);
+  const before = view && round > 0 ? want("the round before", `/api/rounds/${round - 1}/view`).value : null;
+  return { view, before, missing };
+}
+
+/** Until the operator chooses a sensor, the most pressing one is shown. It stays while it is flagged. */
+function suggest() {
+  const pressingOnes = [...scene.marks.new, ...scene.marks.fresh, ...scene.flags.values()];
+  const outranked = scene.marks.new.length > 0 && scene.kinds.get(suggestion) !== "new";
+  if (outranked || !scene.flags.has(suggestion)) {
+    suggestion = (pressingOnes.find(({ name }) => scene.flags.has(name)) ?? pressingOnes[0])?.name;
+  }
+  return suggestion;
+}
+
+function renderSensor(site, name, version) {
+  const { value: history, missing } = name ? want("the sensor’s history", historyPath(name), version) : {};
+  const channel = site.channels.find((each) => each.name === history?.channel);
+  const place = scene?.flags.get(name) ?? (history && { ...history.place, channel });
+  const instead = missing ? `No sensor is called ${name}.` : name ? "Loading." : "Choose a sensor to see more of it.";
+  showWhy(scene, place, instead);
+  showHistory(history, site.round_seconds, changed);
+  return place;
+}
+
+function renderSite(site, { round, sensor }) {
+  const { status } = stations;
+  // A hidden tab has no stream, so versions come from the status as well.
+  const saved = Math.max(status?.last_saved ?? -1, stream.newest?.round ?? -1);
+  const version = `${saved} ${status?.notes} ${notesSent}`;
+  const alarms = want("the alarms", `/api/alarms?limit=${MOST_ALARMS}`, version).value;
+  const stuck = status?.pending > 0 && !status.saving;
+  const pending = stuck ? want("pending rounds", `/api/pending?limit=${MOST_PENDING}`, status.pending).value : null;
+  const { view, before, missing } = chosenRounds(round);
+  const marked = round === null ? alarms : null;
+  // While a round loads, the last one stays on the page under its own number.
+  if (missing) scene = undefined;
+  if (view && (scene?.view !== view || scene.before !== before || scene.alarms !== marked)) {
+    scene = new Scene(site, roster, view, before, marked);
+  }
+
+  const selected = sensor ?? (scene && suggest());
+  elevation.show(scene?.marks, renderSensor(site, selected, version));
+  showSummary(site, scene, alarms);
+  const flags = round === null ? scene?.flags : null;
+  showLists({ site, roster, scene, alarms, flags, selected, pending, status, held: round !== null, act });
+  showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
+  showHealth(want("mesh health", "/api/health", saved).value, site);
+  return { view: scene?.view, missing, pending };
+}
+
+function render() {
+  failures.clear();
+  const chosen = address();
+  const site = stations.status || roster ? want("the site", "/api/site").value : undefined;
+  if (site) stations.add(site.stations);
+  const layout = site && want("the layout", "/api/layout").value;
+  if (layout && !roster) setUp(site, layout);
+  const shown = roster ? renderSite(site, chosen) : {};
+  showControls(chosen.round, stream.newest?.round);
+  showStations(stations);
+  showBanners({ ...shown, stations, site, failures, round: chosen.round, newest: stream.newest, late: stream.late });
+}
+
+watchControls(
+  () => stream.newest?.round,
+  (letters, most) => roster?.search(letters, most) ?? [],
+);
+watchTabs(changed);
+addEventListener("hashchange", changed);
+addEventListener("pointerdown", ({ button, target }) => {
+  pressing = button === 0 && target.closest("main a, main button") !== null;
+});
+for (const release of ["pointerup", "pointercancel", "blur"]) {
+  addEventListener(release, () => {
+    pressing = false;
+    changed();
+  });
+}
+changed();

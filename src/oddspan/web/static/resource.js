@@ -1,0 +1,44 @@
+// One answer of the stations, kept fresh. The page says what it wants, and shows whatever has arrived.
+
+import { pause } from "./stations.js";
+
+const RETRY_MS = 1000;
+
+export class Resource {
+  #stations;
+  #changed;
+  #wanted = {};
+  #held = {};
+  #busy = false;
+
+  constructor(stations, changed) {
+    this.#stations = stations;
+    this.#changed = changed;
+  }
+
+  /**
+   * `{value}` for this path, `{missing: true}` if there is no such thing, or `{}` until that is known. It is
+   * asked for again when `version` changes, and meanwhile the old answer stands. If asking fails, `error`
+   * says why, and it is tried again.
+   */
+  get(path, version) {
+    this.#wanted = { path, version };
+    this.#refresh();
+    return this.#held.path === path ? this.#held : {};
+  }
+
+  async #refresh() {
+    const { path, version } = this.#wanted;
+    const held = this.#held.path === path ? this.#held : { path };
+    if (this.#busy || (held === this.#held && held.version === version && !held.error)) return;
+    this.#busy = true;
+    try {
+      this.#held = { path, version, value: await this.#stations.ask(path) };
+    } catch (error) {
+      this.#held = error.status === 404 ? { path, version, missing: true } : { ...held, error };
+      if (this.#held.error) await pause(RETRY_MS);
+    }
+    this.#busy = false;
+    this.#changed();
+  }
+}

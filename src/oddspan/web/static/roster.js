@@ -1,0 +1,47 @@
+// The sensors that the page can draw: all of them, or an even sample of a very large site.
+
+export class Roster {
+  /** Places (name, number, position), by rising number, each with its channel. */
+  places;
+
+  constructor(site, { numbers, names, channel, x, y, z }) {
+    this.places = numbers.map((number, at) => ({
+      name: names[at],
+      number,
+      position: [x[at], y[at], z[at]],
+      channel: site.channels[channel[at]],
+    }));
+    this.sampled = numbers.length < site.sensors;
+  }
+
+  /** The places of a sensor set, up to `most` of them. */
+  within({ ranges }, most = Infinity) {
+    const found = [];
+    for (const [first, end] of ranges) {
+      let at = this.#firstFrom(first);
+      while (found.length < most && this.places[at]?.number < end) found.push(this.places[at++]);
+    }
+    return found;
+  }
+
+  /** Up to `most` names that hold these letters, in any case. */
+  search(letters, most) {
+    const [found, wanted] = [[], letters.toLowerCase()];
+    for (const { name } of this.places) {
+      if (name.toLowerCase().includes(wanted) && found.push(name) === most) break;
+    }
+    return found;
+  }
+
+  #firstFrom(number) {
+    let [low, high] = [0, this.places.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (this.places[middle].number < number) low = middle + 1;
+      else high = middle;
+    }
+    return low;
+  }
+}
+
+export const holds = ({ ranges }, number) => ranges.some(([first, end]) => first <= number && number < end);

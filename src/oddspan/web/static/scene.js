@@ -1,0 +1,66 @@
+// What one round means for each sensor: its flag, whether that is new, and its mark on the elevation.
+
+import { holds } from "./roster.js";
+
+const outliersOf = (view) => Object.values(view.channels).flatMap(({ flags }) => flags.filter((flag) => flag.threshold));
+
+/** Whether `view` shows that this sensor was read and was no outlier. Missing data shows nothing. */
+function wasClear(view) {
+  const whole = Object.values(view?.channels ?? {}).every(({ flags, flagged }) => flags.length === flagged);
+  if (!view || !isExact(view) || !whole) return () => false;
+  const outliers = new Set(outliersOf(view).map((flag) => flag.number));
+  return (number) => !outliers.has(number) && !holds(view.unreached, number) && !holds(view.no_reading, number);
+}
+
+export const isExact = (view) => view.status === "complete" || view.status === "partial";
+
+export const outlierCount = (view) => Object.values(view.channels).reduce((sum, each) => sum + each.outliers, 0);
+
+export class Scene {
+  /** `before` is the round before `view`, if it is at hand. Only the newest round has `alarms`. */
+  constructor(site, roster, view, before, alarms) {
+    Object.assign(this, { view, before, alarms });
+    const clearBefore = wasClear(before);
+    /** Places with their `channel`, their reading, and `fresh` for an outlier that was none a round ago. */
+    this.flags = new Map();
+    for (const channel of site.channels) {
+      for (const flag of view.channels[channel.name]?.flags ?? []) {
+        const fresh = flag.threshold && clearBefore(flag.number);
+        this.flags.set(flag.sensor, { ...flag, name: flag.sensor, channel, fresh });
+      }
+    }
+
+    this.marks = { new: [], standing: [], shelved: [], fresh: [], flagged: [] };
+    /** The kind of mark of each sensor that is an outlier or has an outlier alarm. */
+    this.kinds = new Map();
+    const mark = (kind, place) => {
+      if (this.kinds.has(place.name)) return;
+      this.kinds.set(place.name, kind);
+      this.marks[kind].push(place);
+    };
+    for (const alarm of alarms?.alarms ?? []) {
+      if (alarm.kind === "outlier" && alarm.cleared === null) mark(alarm.state, alarm.place);
+    }
+    for (const flag of this.flags.values()) if (flag.threshold) mark(flag.fresh ? "fresh" : "flagged", flag);
+    // A refused round lists every sensor as unreached, which says nothing about any one of them.
+    this.marks.unreached = view.status === "refused" ? [] : roster.within(view.unreached);
+    this.marks.silent = roster.within(view.no_reading);
+  }
+
+  /** "unreached" or "silent" if this round has no reading of the sensor. */
+  absence({ number }) {
+    if (holds(this.view.unreached, number)) return "unreached";
+    return holds(this.view.no_reading, number) ? "silent" : null;
+  }
+}
+
+/** What each kind of mark is called. */
+export const MARK_NAMES = {
+  new: "New alarm",
+  standing: "Standing alarm",
+  shelved: "Shelved alarm",
+  fresh: "New outlier",
+  flagged: "Outlier",
+  unreached: "Unreached",
+  silent: "No reading",
+};

@@ -1,0 +1,122 @@
+// Which station the page reads from.
+//
+// Every station is asked for its status all the time, each on its own clock, so one that hangs delays no
+// other. The page stays with its station until another is in better shape. That covers a dead station, a
+// hung one, one that has not caught up, and one that answers but is cut off from the rest. Leaving a station
+// aborts every request to it, and those requests are then made again at the new one.
+
+import { askForToken, authorization, token } from "./token.js";
+
+const POLL_MS = 1000;
+const STATUS_PATIENCE_MS = 2500;
+const REQUEST_PATIENCE_MS = 30_000;
+// Stations learn of a saved round at slightly different moments, so being behind counts only if it lasts.
+const LAG_PATIENCE_MS = 4000;
+
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** A station's answer that is not a success. The message is the station's own. */
+export class Refusal extends Error {
+  constructor(status, detail) {
+    super(typeof detail === "string" ? detail : `the station answered ${status}`);
+    this.status = status;
+  }
+}
+
+async function open(url, signal, body) {
+  const headers = { ...authorization(token()), ...(body && { "Content-Type": "application/json" }) };
+  const method = body ? "POST" : "GET";
+  const response = await fetch(url, { method, headers, signal, body: JSON.stringify(body), cache: "no-store" });
+  if (response.ok) return response;
+  const problem = await response.json().catch(() => ({}));
+  throw new Refusal(response.status, problem.detail);
+}
+
+function fitness({ status, behind }) {
+  if (!status) return 0;
+  if (!status.serving) return 1;
+  if (behind && performance.now() - behind.since > LAG_PATIENCE_MS) return 2;
+  return status.saving ? 4 : 3;
+}
+
+export class Stations {
+  /** Each has a `name`, a `url` and a `status`: undefined until it is first asked, null while it is silent. */
+  all = [{ name: null, url: location.origin }];
+  current = this.all[0];
+  #leaving = new AbortController();
+  #changed;
+
+  constructor(changed) {
+    this.#changed = changed;
+    this.#poll(this.current);
+  }
+
+  get status() {
+    return this.current.status;
+  }
+
+  /** The station that served the page keeps the address by which the browser has reached it. */
+  add(urls) {
+    for (const [name, url] of Object.entries(urls)) {
+      if (this.all.some((station) => station.name === name)) continue;
+      this.all.push({ name, url: url.replace(/\/$/, "") });
+      this.#poll(this.all.at(-1));
+    }
+  }
+
+  /** A response from the current station, which is cut short when the page leaves that station. */
+  open(path, signal, body) {
+    return open(this.current.url + path, AbortSignal.any([signal, this.#leaving.signal]), body);
+  }
+
+  /** The JSON answer to a GET, or to a POST of `body`. Both are safe to repeat. */
+  async ask(path, body) {
+    for (let attempt = 1; ; attempt++) {
+      const station = this.current;
+      try {
+        return await (await this.open(path, AbortSignal.timeout(REQUEST_PATIENCE_MS), body)).json();
+      } catch (error) {
+        if (error instanceof Refusal && error.status < 500) throw error;
+        if (station === this.current) await this.#check(station);
+        if (station === this.current || attempt > this.all.length) throw error;
+      }
+    }
+  }
+
+  async #poll(station) {
+    for (;;) {
+      await this.#check(station);
+      await pause(POLL_MS);
+    }
+  }
+
+  async #check(station) {
+    const tried = token();
+    try {
+      const signal = AbortSignal.timeout(STATUS_PATIENCE_MS);
+      station.status = await (await open(`${station.url}/api/status`, signal)).json();
+      station.name ??= station.status.name;
+      station.locked = false;
+    } catch (error) {
+      station.status = null;
+      station.locked = error.status === 401;
+    }
+    this.#choose();
+    if (station.locked && this.all.every((each) => !each.status)) askForToken(tried);
+    this.#changed();
+  }
+
+  #choose() {
+    const saved = (station) => station.status?.last_saved ?? -1;
+    const furthest = Math.max(...this.all.map(saved));
+    for (const station of this.all) {
+      if (station.behind && saved(station) >= station.behind.round) station.behind = null;
+      if (saved(station) < furthest) station.behind ??= { round: furthest, since: performance.now() };
+    }
+    const best = this.all.reduce((kept, other) => (fitness(other) > fitness(kept) ? other : kept), this.current);
+    if (best === this.current) return;
+    this.current = best;
+    this.#leaving.abort();
+    this.#leaving = new AbortController();
+  }
+}

@@ -1,0 +1,40 @@
+// The token: taken from the address (#token=…) or asked for, and kept for this tab only.
+
+import { link, parameters } from "./address.js";
+import { byId } from "./dom.js";
+
+const KEY = "oddspan token";
+const dialog = byId("token-dialog");
+
+export const token = () => sessionStorage.getItem(KEY);
+
+/** Also wipes it from the address, so that a link copied from there does not give it away. */
+function takeFromAddress() {
+  const given = parameters().get("token");
+  if (given === null) return;
+  sessionStorage.setItem(KEY, given);
+  history.replaceState(null, "", link({}));
+}
+
+/** Ask for a token, because the stations turned down `tried`. */
+export function askForToken(tried) {
+  if (dialog.open || tried !== token()) return;
+  byId("token-error").textContent = tried === null ? "" : "That token was not accepted.";
+  dialog.showModal();
+}
+
+/** The header for a token. Headers carry bytes, one to a character. */
+export const authorization = (secret) =>
+  secret === null ? {} : { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(secret))}` };
+
+byId("token-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem(KEY, byId("token").value.trim());
+  event.target.reset();
+  dialog.close();
+});
+addEventListener("hashchange", () => {
+  takeFromAddress();
+  if (token() !== null) dialog.close();
+});
+takeFromAddress();

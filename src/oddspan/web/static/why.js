@@ -1,0 +1,61 @@
+// Why a reading was flagged, or why there is nothing to say about it.
+
+import { bar, byId, figure, fill, h, note, symbol } from "./dom.js";
+import { measure, ordinal, reading, where } from "./format.js";
+import { showHistogram } from "./histogram.js";
+import { MARK_NAMES } from "./scene.js";
+
+function flagged(flag) {
+  const { channel, distance } = flag;
+  const d = channel.threshold;
+  const nearest = channel.k === 1 ? "nearest" : `${ordinal(channel.k)} nearest`;
+  const gap = `The ${nearest} other ${channel.name} reading is ${measure(distance, channel)} away.`;
+  const verdict = flag.threshold
+    ? "That is at least d, so this is an outlier."
+    : `${d === null ? "This channel has no threshold" : "That is less than d"}, so it is listed for its rank only.`;
+  const doubt = flag.certain === false && " It is not proved to stay one, whatever the unreached sensors read.";
+  const longest = Math.max(distance, d ?? 0) * 1.1;
+  const against = d > 0 && [`${(distance / d).toFixed(1)} × d`, bar(distance / longest, d / longest)];
+  return [
+    h(
+      "div",
+      { class: "figures" },
+      figure("Value", reading(flag.value, channel), channel.unit),
+      figure("Distance", reading(distance, channel), flag.rank ? `${ordinal(flag.rank)} greatest` : channel.unit),
+      against && figure(`Against d = ${reading(d, channel)}`, ...against),
+    ),
+    h("p", null, gap, " ", verdict, doubt),
+  ];
+}
+
+function unflagged(scene, place, verdict) {
+  const { round, status, unreached, no_reading } = scene.view;
+  const absence = scene.absence(place);
+  if (status === "refused") return `Round ${round} has no verdict.`;
+  if (absence === "unreached") return `Unreached in round ${round}: the verdict does not cover it.`;
+  if (absence === "silent") return `Heard in round ${round}, but it had no reading.`;
+  if (verdict.too_few) return `In round ${round} its channel had too few readings to have a distance.`;
+  if (!unreached.exact || !no_reading.exact || verdict.flagged > verdict.flags.length) {
+    return `Round ${round} is too large to show whole. This sensor’s history below is exact.`;
+  }
+  if (status === "incomplete") return `Not proved an outlier in round ${round}, which is incomplete.`;
+  return `Covered and not flagged in round ${round}. Only flagged readings are saved.`;
+}
+
+/** `place` has its `channel`. Without a place, `instead` says why there is none. */
+export function showWhy(scene, place, instead) {
+  const kind = place && scene?.view.status !== "refused" && (scene?.kinds.get(place.name) ?? scene?.absence(place));
+  fill(
+    byId("sensor-title"),
+    place ? h("span", { class: "name" }, place.name) : "Sensor",
+    kind && h("span", { class: "kind" }, symbol(kind), MARK_NAMES[kind]),
+  );
+  const flag = place && scene?.flags.get(place.name);
+  const verdict = place && scene?.view.channels[place.channel.name];
+  fill(
+    byId("why"),
+    place ? note(`${place.channel.name} at ${where(place)}`) : note(instead),
+    place && scene && (flag ? flagged(flag) : h("p", null, unflagged(scene, place, verdict))),
+  );
+  showHistogram(place?.channel, verdict, flag, scene?.view.passes);
+}
