@@ -1,0 +1,126 @@
+"""What the stations save: a hash chain of rounds, a second chain of notes, and the log's identity.
+
+Each link holds the digest before it, so one link can be checked alone, and a `Tip` stands for everything up
+to it. A round's digest does not depend on the notes. A note holds the number of rounds saved before it, which
+puts both chains in one order that is the same on every station.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
+from typing import Annotated, Final, Literal, Self
+
+import msgspec
+from msgspec import Meta, Struct
+
+MAX_NOTE_BYTES: Final = 1 << 20
+
+Count = Annotated[int, Meta(ge=0, le=2**62)]
+Chain = Literal["round", "note"]
+
+
+def digest_of(*fields: object) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
+
+
+class Identity(Struct, frozen=True, array_like=True):
+    """Fixed at the first initialisation. Stations work together only if theirs are equal."""
+
+    log: str
+    start_s: Annotated[int, Meta(ge=0, le=2**36)]
+    """The time of round 0, in Unix seconds. It labels rounds, and decides nothing."""
+    site: str
+    """The site's fingerprint."""
+    stations: tuple[str, ...]
+
+    @classmethod
+    def new(cls, site: str, stations: Sequence[str], start_time: datetime) -> Self:
+        return cls(secrets.token_hex(8), int(start_time.timestamp()), site, tuple(stations))
+
+    @property
+    def start_time(self) -> datetime:
+        return datetime.fromtimestamp(self.start_s, UTC)
+
+
+class Entry(Struct, frozen=True, array_like=True, tag=0):
+    """A saved round."""
+
+    round: Count
+    previous: bytes
+    digest: bytes
+    body: bytes
+    """An encoded `Decision`."""
+
+    @property
+    def number(self) -> int:
+        return self.round
+
+    @property
+    def intact(self) -> bool:
+        return self.digest == digest_of("round", self.round, self.previous, self.body)
+
+
+class Note(Struct, frozen=True, array_like=True, tag=1):
+    """A saved note from an operator."""
+
+    number: Count
+    previous: bytes
+    digest: bytes
+    body: bytes
+    id: str
+    rounds_before: Count
+    """The note comes after this many rounds, and before the round that has this number."""
+
+    @property
+    def intact(self) -> bool:
+        fields = (self.number, self.previous, self.body, self.id, self.rounds_before)
+        return self.digest == digest_of("note", *fields)
+
+
+Link = Entry | Note
+
+
+class Tip(Struct, frozen=True, array_like=True):
+    """The end of both chains: how many links each has, and its last digest."""
+
+    rounds: Count = 0
+    round_digest: bytes = b""
+    notes: Count = 0
+    note_digest: bytes = b""
+
+    @classmethod
+    def origin(cls, identity: Identity) -> Self:
+        # Without the random part of the identity, so that a repeated run repeats its digests.
+        digest = digest_of("origin", identity.start_s, identity.site)
+        return cls(0, digest, 0, digest)
+
+    @property
+    def size(self) -> int:
+        return self.rounds + self.notes
+
+    def length(self, chain: Chain) -> int:
+        return self.rounds if chain == "round" else self.notes
+
+    def next_round(self, body: bytes) -> Entry:
+        digest = digest_of("round", self.rounds, self.round_digest, body)
+        return Entry(self.rounds, self.round_digest, digest, body)
+
+    def next_note(self, note_id: str, body: bytes) -> Note:
+        digest = digest_of("note", self.notes, self.note_digest, body, note_id, self.rounds)
+        return Note(self.notes, self.note_digest, digest, body, note_id, self.rounds)
+
+    def precedes(self, link: Link) -> bool:
+        """Whether `link` is sound and continues the log exactly here."""
+        if isinstance(link, Entry):
+            return link == self.next_round(link.body)
+        return link == self.next_note(link.id, link.body)
+
+    def after(self, links: Iterable[Link]) -> "Tip":
+        tip = self
+        for link in links:
+            if isinstance(link, Entry):
+                tip = Tip(link.round + 1, link.digest, tip.notes, tip.note_digest)
+            else:
+                tip = Tip(tip.rounds, tip.round_digest, link.number + 1, link.digest)
+        return tip

@@ -1,0 +1,346 @@
+"""One station's whole part in the pair: a `Replica`, its `Store`, and everything that feeds them.
+
+Inputs only queue, and may come from any thread. `step` takes them in, makes at most one synced write, and
+only then returns the messages to send and updates `status`. It reads no clock and opens no socket.
+
+If a write fails the station *stalls*: it keeps that write, tries it again, and meanwhile acts as if paused,
+except that it tells its peers why and answers those that recover with its last synced state. A store whose
+structure is damaged is set aside and the station starts again empty, which is just another start.
+"""
+
+import logging
+import secrets
+from collections import deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+from functools import partial
+from statistics import median
+from typing import Final
+
+from msgspec import structs
+
+from oddspan.errors import UserError
+from oddspan.station.decision import Decision, refused
+from oddspan.station.record import MAX_NOTE_BYTES, Chain, Identity, Link, Tip
+from oddspan.station.replica import Replica, Report, Role
+from oddspan.station.replica_election import BEAT_S, Election
+from oddspan.station.replica_intake import Intake, draft_of
+from oddspan.station.replica_messages import Beat, Chunk, Fetch, Mend, Message, Patch
+from oddspan.station.replica_status import Status, hindrance
+from oddspan.station.replica_transfer import Transfer
+from oddspan.station.store import BrokenStoreError, Store, StoreError, Write
+
+log = logging.getLogger(__name__)
+
+TICK_S: Final = 0.05
+"""Call `step` at least this often, and soon after any input."""
+RETRY_S: Final = 0.5
+MAX_QUEUED: Final = 1024
+MAX_LAG_S: Final = 10.0
+NOBODY_DECIDED: Final = "no station that could be reached had decided this round"
+
+
+def check_identity(identity: Identity, site: str, stations: Sequence[str]) -> str | None:
+    """Why a log does not belong to this site and cluster, if it does not."""
+    if identity.site != site:
+        return "holds the log of another site: the roster, the queries or the length of a round differ"
+    if identity.stations != tuple(stations):
+        return f"holds the log of another cluster, whose stations are {', '.join(identity.stations)}"
+    return None
+
+
+class Keeper:
+    """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint."""
+
+    def __init__(
+        self,
+        store: Store,
+        name: str,
+        stations: Sequence[str],
+        *,
+        site: str,
+        sensors: int,
+        channels: int,
+        new_start: Callable[[], int] = partial(secrets.randbits, 62),
+    ) -> None:
+        self.status = Status(name, reason="opening its store")
+        self.reader = store.reader(lambda chain, number: self._complaints.append((chain, number)))
+        """For any thread. It raises StoreError in place of damaged data, which then gets repaired."""
+        self.gateways = 0
+        """Set this to the number of gateways that the station is connected to."""
+        self._store = store
+        self._names = tuple(stations)
+        self._index = self._names.index(name)
+        self._site = site
+        self._refusal = lambda number: refused(number, NOBODY_DECIDED, sensors, channels).encode()
+        self._new_start = new_start
+        self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
+        self._complaints: deque[tuple[Chain, int]] = deque(maxlen=MAX_QUEUED)
+        self._decisions: deque[Decision] = deque()
+        self._submitted: deque[tuple[str, bytes, Future[None]]] = deque()
+        self._lags_s = deque([0.0] * 3, maxlen=3)
+        self._wrote_s: float | None = None
+        self._retry_s = float("-inf")
+        self._open = False
+
+    def receive(self, peer: str, message: Message) -> None:
+        self._messages.append((self._names.index(peer), message))
+
+    def decide(self, decision: Decision) -> None:
+        self._decisions.append(decision)
+
+    def submit(self, note_id: str, body: bytes) -> Future[None]:
+        """The future ends once this station has saved a note with this id. A cancelled one may still be."""
+        if len(body) > MAX_NOTE_BYTES:
+            raise UserError(f"a note may have {MAX_NOTE_BYTES:,} bytes, not {len(body):,}")
+        saved: Future[None] = Future()
+        self._submitted.append((note_id, body, saved))
+        return saved
+
+    def step(self, now_s: float) -> list[tuple[str, Message]]:
+        """`now_s` is from a monotonic clock. Raises UserError if the store is not this cluster's."""
+        if self._wrote_s is not None:
+            self._lags_s.append(min(now_s - self._wrote_s, MAX_LAG_S))
+            self._wrote_s = None
+        try:
+            if not self._open:
+                if now_s < self._retry_s:
+                    return []
+                self._start(now_s)
+            sends = self._wait_for_disk(now_s) if self._stuck else self._work(now_s)
+        except StoreError as error:
+            self._give_up(error, now_s)
+            return []
+        return [(self._names[peer], message) for peer, message in sends]
+
+    def close(self) -> None:
+        self._store.close()
+
+    def _start(self, now_s: float) -> None:
+        identity, state = self._store.open()
+        if identity and (fault := check_identity(identity, self._site, self._names)):
+            raise UserError(f"{self._store.path.parent} {fault}")
+        self._identity = identity
+        self._synced = Write(identity, state)
+        self._stuck: Write | None = None
+        self._replica = Replica(self._index, len(self._names), state, self._new_start())
+        self._election = Election(self._replica, now_s)
+        self._intake = Intake(self._store, self._refusal)
+        self._transfer = Transfer(self._store)
+        self._strangers: dict[int, str] = {}
+        self._forked: set[tuple[int, int]] = set()
+        self._mended: list[Link] = []
+        self._sent: dict[int, tuple[Beat, float]] = {}
+        self._backed_s = now_s
+        self._open = True
+
+    def _give_up(self, error: StoreError, now_s: float) -> None:
+        reason = f"its store cannot be used: {error}"
+        if reason != self.status.reason:
+            log.error("%s", reason)
+        self.status = Status(self.status.name, self.status.identity, reason=reason)
+        self._open, self._retry_s = False, now_s + RETRY_S
+        if isinstance(error, BrokenStoreError):
+            with suppress(StoreError):
+                self._store.set_aside()
+
+    def _work(self, now_s: float) -> list[tuple[int, Message]]:
+        replica, election, intake = self._replica, self._election, self._intake
+        sends: list[tuple[int, Message]] = []
+        for _ in range(len(self._messages)):
+            peer, message = self._messages.popleft()
+            if (reply := self._take(peer, message, now_s)) is not None:
+                sends.append((peer, reply))
+        for _ in range(len(self._decisions)):
+            if (decision := self._decisions.popleft()).round >= replica.state.saved.rounds:
+                intake.add_draft(draft_of(decision))
+        self._follow_notes()
+        intake.saved(replica.unstored)
+
+        election.gateways = self.gateways
+        election.frontier = max(replica.state.saved.rounds, intake.pending_end)
+        election.tick(now_s)
+        if replica.can_propose:
+            replica.propose(intake.choose(replica.state.saved, election.linked.values(), election.patient))
+
+        mended, self._mended = self._mended, []
+        if not self._write(
+            Write(self._identity, replica.state, replica.drain(), intake.drain(), mended), now_s
+        ):
+            return []
+        self._look_for_damage(now_s)
+        self._publish()
+        self._follow_notes()
+        sends += self._transfer.requests(replica.state.saved, election.beats, now_s)
+        return self._beats(self._beat, now_s) + sends
+
+    def _take(self, peer: int, message: Message, now_s: float) -> Message | None:
+        if isinstance(message, Beat):
+            self._hear(peer, message, now_s)
+        elif self._identity is None or peer not in self._election.beats:
+            pass
+        elif isinstance(message, Fetch):
+            return Chunk(self._identity.log, message.after, self._transfer.chunk(message.after))
+        elif isinstance(message, Mend):
+            return Patch(self._identity.log, self._transfer.patch(message))
+        elif message.log != self._identity.log:
+            pass
+        elif isinstance(message, Patch):
+            self._mended += (link for link in message.links if link.intact and self._transfer.damaged)
+        elif message.links and message.after == self._replica.state.saved:
+            self._replica.learn(message.links)
+            if message.after == self._replica.state.saved:
+                self._forked.add((peer, self._election.beats[peer].report.start))
+        return None
+
+    def _hear(self, peer: int, beat: Beat, now_s: float) -> None:
+        replica = self._replica
+        if (
+            self._identity is None
+            and beat.identity
+            and not check_identity(beat.identity, self._site, self._names)
+        ):
+            self._identity = beat.identity
+            replica.state = structs.replace(replica.state, saved=Tip.origin(beat.identity))
+        if fault := self._strangeness(peer, beat):
+            self._strangers[peer] = fault
+            self._election.beats.pop(peer, None)
+            replica.answers.pop(peer, None)
+            return
+        self._strangers.pop(peer, None)
+        self._election.hear(peer, beat, now_s)
+        replica.receive(peer, beat.report)
+        for note_id, body in beat.notes:
+            self._intake.add_note(note_id, body)
+
+    def _strangeness(self, peer: int, beat: Beat) -> str | None:
+        """Why nothing that this peer says may be believed."""
+        if beat.identity is None:
+            return "holds no log"
+        if beat.identity != self._identity:
+            return check_identity(beat.identity, self._site, self._names) or (
+                "holds a log that was initialised apart from this one"
+            )
+        mine, theirs = self._replica.state.saved, beat.report.state.saved
+        if mine.size == theirs.size and mine != theirs:
+            self._forked.add((peer, beat.report.start))
+        if (peer, beat.report.start) in self._forked:
+            return "has saved other rounds than this station, so one of them must be emptied"
+        return None
+
+    def _follow_notes(self) -> None:
+        for _ in range(len(self._submitted)):
+            note_id, body, saved = submitted = self._submitted.popleft()
+            if not saved.done():
+                self._submitted.append(submitted)
+                if not self._store.has_note(note_id):
+                    self._intake.add_note(note_id, body)
+                elif self.status.notes == self._synced.state.saved.notes:
+                    with suppress(InvalidStateError):
+                        saved.set_result(None)
+
+    def _write(self, write: Write, now_s: float) -> bool:
+        if write == self._synced:
+            return True
+        try:
+            self._store.write(write)
+        except BrokenStoreError:
+            raise
+        except StoreError as error:
+            reason = f"it cannot write to its store: {error}"
+            if self._stuck is None:
+                log.error("%s", reason)
+            self._stuck, self._retry_s = write, now_s + RETRY_S
+            was = self.status
+            self.status = Status(
+                was.name, was.identity, was.term, rounds=was.rounds, notes=was.notes, reason=reason
+            )
+            return False
+        self._synced, self._stuck, self._wrote_s = Write(write.identity, write.state), None, now_s
+        if write.mended:
+            self._transfer.recheck()
+        return True
+
+    def _wait_for_disk(self, now_s: float) -> list[tuple[int, Message]]:
+        assert self._stuck is not None
+        if now_s >= self._retry_s and self._write(self._stuck, now_s):
+            return []
+        replica, sends = self._replica, []
+        for _ in range(len(self._messages)):
+            peer, message = self._messages.popleft()
+            if isinstance(message, Beat):
+                replica.echoes[peer] = message.report.stamp
+            elif isinstance(message, Fetch | Mend) and (reply := self._take(peer, message, now_s)):
+                sends.append((peer, reply))
+
+        def beat(peer: int) -> Beat:
+            report = Report(self._synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer))
+            return Beat(self._synced.identity, report, hears=True, stalled=True)
+
+        return self._beats(beat, now_s) + sends
+
+    def _look_for_damage(self, now_s: float) -> None:
+        transfer = self._transfer
+        for chain, number in {self._complaints.popleft() for _ in range(len(self._complaints))}:
+            transfer.check(chain, number)
+        transfer.scrub(self._replica.state.saved, now_s)
+        # A file that still takes writes is given up only while all the others are sound, as emptying it
+        # is a loss of data. The waits differ so that two stations do not give up theirs together.
+        if transfer.broken is None or len(self._election.voters) < len(self._replica.peers):
+            self._backed_s = now_s
+        elif now_s - self._backed_s > self._index:
+            raise BrokenStoreError(transfer.broken)
+
+    def _beat(self, peer: int) -> Beat:
+        election, theirs = self._election, self._election.beats.get(peer)
+        leads = theirs is not None and theirs.report.role >= Role.CANDIDATE
+        return Beat(
+            self._identity,
+            self._replica.report(peer),
+            hears=theirs is not None,
+            led=election.leader is not None,
+            pair=election.pair,
+            reach=election.reach,
+            frontier=election.frontier,
+            lag_s=round(median(self._lags_s) * 4) / 4,
+            offer=self._intake.offer(theirs.report.state.saved.rounds) if theirs and leads else None,
+            notes=self._intake.notes,
+        )
+
+    def _beats(self, make: Callable[[int], Beat], now_s: float) -> list[tuple[int, Message]]:
+        """News goes at once, and is repeated in case it was lost."""
+        sends: list[tuple[int, Message]] = []
+        for peer in self._replica.peers:
+            beat, last = make(peer), self._sent.get(peer)
+            if last is None or beat != last[0] or now_s - last[1] >= BEAT_S:
+                self._sent[peer] = beat, now_s
+                sends.append((peer, beat))
+        return sends
+
+    def _publish(self) -> None:
+        replica, election, names = self._replica, self._election, self._names
+        saved = replica.state.saved
+        pair = election.pair or max((beat.pair for beat in election.linked.values()), default=())
+        pair = tuple(station for station in pair if station < len(names))
+        if election.leader is not None and not election.pair:
+            pair = ()
+        leader = pair[0] if pair else election.leader
+        awaiting, reason = hindrance(replica, election, names, self._strangers, bool(pair))
+        if self._identity is None:
+            reason = f"it holds no log, and awaits a copy (only `oddspan init` makes a new one); {reason}"
+        oldest = next(self._store.drafts(saved.rounds, 1), None) if election.frontier > saved.rounds else None
+        self.status = Status(
+            name=self.status.name,
+            identity=self._identity,
+            term=replica.state.term,
+            leader=None if leader is None else names[leader],
+            pair=tuple(names[station] for station in pair),
+            rounds=saved.rounds,
+            notes=saved.notes,
+            pending=election.frontier - oldest.round if oldest else 0,
+            serving=replica.role is not Role.RECOVERING,
+            duty=election.duty if self._identity else None,
+            awaiting=tuple(names[station] for station in awaiting),
+            reason=reason,
+        )
