@@ -87,7 +87,7 @@ def slice_ranks(ranks: NDArray[np.int64], count: int, hosts: int, gateways: int)
     Where slices might coincide with gateways' meshes, they are moved along by an eighth of a mesh.
     """
     shift = count // gateways // 8 if hosts <= gateways else 0
-    return np.maximum(ranks - shift, 0) * hosts // count
+    return np.asarray(np.maximum(ranks - shift, 0) * hosts // count)
 
 
 def _along(positions: NDArray[np.float64]) -> NDArray[np.float64]:

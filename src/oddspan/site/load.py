@@ -17,7 +17,9 @@ FILES: Final = ("site.toml", "events.csv", *TABLES)
 def load_site(folder: str | os.PathLike[str]) -> Site:
     """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`."""
     folder = Path(folder)
-    files = _find_files(folder)
+    files = find_files(folder)
+    if "site.toml" not in files:
+        raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
     settings = read_settings(files["site.toml"])
     if settings.bridge is not None:
         from oddspan.site.bridge import BridgeSite
@@ -40,7 +42,8 @@ def load_site(folder: str | os.PathLike[str]) -> Site:
     return TableSite(folder, settings, files)
 
 
-def _find_files(folder: Path) -> dict[str, Path]:
+def find_files(folder: Path) -> dict[str, Path]:
+    """The files of a site, by their names in lower case."""
     try:
         paths = sorted(folder.iterdir())
     except OSError as error:
@@ -53,8 +56,6 @@ def _find_files(folder: Path) -> dict[str, Path]:
             if not path.is_file():
                 raise UserError(f"{path} is not a file")
             files[name] = path
-    if "site.toml" not in files:
-        raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
     # An optional table under a wrong name would otherwise be left out without a word.
     absent = [name for name in ("links.csv", "events.csv") if name not in files]
     for path in paths:

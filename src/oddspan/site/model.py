@@ -55,7 +55,7 @@ class Links(NamedTuple):
 def hop_bytes(loss: NDArray[np.float64]) -> NDArray[np.float64]:
     """The expected air bytes for raw collection to carry one reading over one link."""
     good = np.maximum(1 - loss, 1e-9)
-    return 28 / good**2 + 25 / good
+    return np.asarray(28 / good**2 + 25 / good)
 
 
 def to_steps(
@@ -90,16 +90,16 @@ class Site(ABC):
     @abstractmethod
     def rounds(self) -> int: ...
 
-    @property
+    @cached_property
     @abstractmethod
     def channel_of(self) -> NDArray[np.int32]: ...
 
-    @property
+    @cached_property
     @abstractmethod
     def home(self) -> NDArray[np.int32]:
         """For each sensor, the row of the gateway at the end of its cheapest path; -1 without a path."""
 
-    @property
+    @cached_property
     @abstractmethod
     def events(self) -> list[Event]:
         """In the order in which they apply."""
@@ -161,6 +161,10 @@ class Site(ABC):
             nodes < self.sensors, self.home[np.minimum(nodes, self.sensors - 1)], nodes - self.sensors
         )
 
+    def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
+        """Part of `channel_of`, for a process that has no use for the whole."""
+        return self.channel_of[np.asarray(sensors, np.int64)]
+
     def neighbour_gateways(self, gateway_row: int) -> list[int]:
         """The rows of the other gateways whose meshes have a link to this one's."""
         links = self.links(np.append(self.members(gateway_row), self.sensors + gateway_row))
@@ -175,7 +179,7 @@ class Site(ABC):
         a, b = np.searchsorted(nodes, links.a), np.searchsorted(nodes, links.b)
         rows, peers = np.concatenate([a, b]), np.concatenate([b, a])
         order = np.argsort(rows * len(nodes) + peers)
-        channel = self.channel_of[nodes[:-1]]
+        channel = self.channels_of(nodes[:-1])
         sample_uc = np.array([each.sample_uc for each in self.channels], np.float64)[channel]
         return Survey(
             gateway=gateway,

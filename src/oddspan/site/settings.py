@@ -30,6 +30,10 @@ class Channel:
     top: int | None
     sample_uc: float
 
+    def in_units(self, steps: int) -> str:
+        """Exactly, so that it can be pasted into site.toml."""
+        return f"{(Decimal(str(self.resolution)) * steps).normalize():f}"
+
 
 @dataclass(frozen=True)
 class Radio:

@@ -32,9 +32,9 @@ def heading(cell: str) -> str:
 
 
 @contextmanager
-def open_text(path: Path) -> Iterator[TextIO]:
+def open_text(path: Path, errors: str = "strict") -> Iterator[TextIO]:
     try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
+        with path.open(encoding="utf-8-sig", errors=errors, newline="") as file:
             yield file
     except UnicodeDecodeError:
         raise UserError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from None
@@ -50,9 +50,15 @@ def check_size(path: Path, max_bytes: int) -> None:
 class Table:
     """A file whose header is the first row that has one of the spellings of each `needed` column."""
 
-    def __init__(self, path: Path, needed: Sequence[str], max_bytes: int = limits.MAX_TABLE_BYTES) -> None:
+    def __init__(
+        self,
+        path: Path,
+        needed: Sequence[str],
+        max_bytes: int = limits.MAX_TABLE_BYTES,
+        errors: str = "strict",
+    ) -> None:
         check_size(path, max_bytes)
-        self.path = path
+        self.path, self._errors = path, errors
         self.header_row, self.separator, header = self._find_header([column.split("|") for column in needed])
         self.header = [cell.strip() for cell in header]
         self.headings = [heading(cell) for cell in header]
@@ -60,8 +66,10 @@ class Table:
 
     def _find_header(self, needed: list[list[str]]) -> tuple[int, str, list[str]]:
         nearest: tuple[list[list[str]], int, list[str]] | None = None
-        with open_text(self.path) as file:
+        with open_text(self.path, self._errors) as file:
             for number, line in enumerate(islice(file, TITLE_ROWS), 1):
+                if number == 1 and line.startswith(('"TOA5"', "TOA5")) and needed != [["timestamp"]]:
+                    raise UserError(f"{self.path} is a logger's TOA5 file; `oddspan import-toa5` reads those")
                 for separator in SEPARATORS:
                     try:
                         cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
@@ -103,7 +111,7 @@ class Table:
 
     def batches(self, max_rows: int | None = None) -> Iterator["Rows"]:
         width, count = len(self.header), 0
-        with open_text(self.path) as file:
+        with open_text(self.path, self._errors) as file:
             lines = islice(file, self.header_row, None)
             reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True)
             first = self.header_row + 1
@@ -130,7 +138,7 @@ class Table:
             if "".join(row[width:]).strip():
                 raise self.error(
                     number,
-                    f"{len(row)} cells under a header of {width}; a cell that holds {self.separator!r} needs quotes",
+                    f"{len(row)} cells, but {width} columns; a cell with {self.separator!r} needs quotes",
                 )
             if "".join(row).strip():
                 kept.append(number)

@@ -48,7 +48,7 @@ class TableSite(Site):
         return ParquetSource(self._files["readings.parquet"], sensors, self.round_seconds)
 
     @cached_property
-    def _events(self) -> list[Event]:
+    def events(self) -> list[Event]:
         path = self._files.get("events.csv")
         return read_events(path, self, self._nodes.find) if path else []
 
@@ -60,17 +60,13 @@ class TableSite(Site):
             raise UserError(f"{self._source.path} has no readings")
         return self._rounds
 
-    @property
+    @cached_property
     def channel_of(self) -> NDArray[np.int32]:
         return self._roster.channel_of
 
-    @property
+    @cached_property
     def home(self) -> NDArray[np.int32]:
         return self._paths[0]
-
-    @property
-    def events(self) -> list[Event]:
-        return self._events
 
     def number(self, name: str) -> int:
         return self._nodes.numbers[name]

@@ -1,0 +1,118 @@
+"""Writing sites: the built-in bridge as a few settings, or as tables to edit."""
+
+import csv
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Final
+
+import numpy as np
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+from oddspan.site.bridge import BridgeSite
+from oddspan.site.settings import Bridge, parse_settings
+
+SPREADSHEET_COLUMNS: Final = 16_384
+CSV_READINGS: Final = 2_000_000
+"""More readings than this are written as Parquet."""
+PARQUET_ROWS: Final = 2**20
+
+SETTINGS: Final = """\
+name = "Tessaly Strait Crossing"
+round_seconds = 30        # also the deadline
+
+[channels.strain]         # readings are compared with all others of their channel, wherever they are
+unit = "microstrain"
+resolution = 0.1          # one step of the sensor's converter
+k = 10                    # a reading's distance is the gap to its k-th nearest other reading
+threshold = 20.0          # list the readings at this distance or more; `oddspan tune` suggests a value
+top = 10                  # list this many readings of greatest distance
+
+[channels.vibration]
+unit = "mg"
+resolution = 0.01
+k = 10
+threshold = 2.0
+top = 5
+sample_uc = 230           # charge for one reading; default 40
+"""
+
+
+def generated_settings(bridge: Bridge) -> str:
+    rounds = f"rounds = {bridge.rounds}" if bridge.rounds is not None else "# rounds = 120"
+    return (
+        f"{SETTINGS}\n[bridge]                  # sensors, links and readings are generated\n"
+        f"spans = {bridge.spans}\nsensors_per_span = {bridge.sensors_per_span}\nseed = {bridge.seed}\n"
+        f"{rounds:25} # without this, the readings never end\n"
+    )
+
+
+def write_generated(folder: Path, bridge: Bridge) -> None:
+    text = generated_settings(bridge)
+    parse_settings(text, folder / "site.toml")
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "site.toml").write_text(text, encoding="utf-8")
+
+
+@contextmanager
+def written_whole(path: Path) -> Iterator[Path]:
+    """A scratch path beside `path`, which takes its place only if the block ends well."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with TemporaryDirectory(prefix=".writing-", dir=path.parent) as scratch:
+        yield Path(scratch, path.name)
+        os.replace(Path(scratch, path.name), path)
+
+
+def write_csv(path: Path, header: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
+    with written_whole(path) as scratch, scratch.open("w", encoding="utf-8", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(header)
+        writer.writerows(rows)
+
+
+def write_tables(folder: Path, bridge: Bridge) -> None:
+    """site.toml is written last, so an interrupted folder is never taken for a site."""
+    site = BridgeSite(folder, parse_settings(generated_settings(bridge), folder / "site.toml"), {})
+    if site.sensors > limits.MAX_SENSORS or site.sensors * site.rounds > limits.MAX_READINGS:
+        raise UserError(
+            f"tables hold at most {limits.MAX_SENSORS:,} sensors and {limits.MAX_READINGS:,} readings; "
+            "add --generated for a larger bridge"
+        )
+    names, nodes = list(site.names), np.arange(len(site.names))
+    places = site.positions(nodes).tolist()
+    channels = [site.channels[channel].name for channel in site.channel_of]
+    roster = ((name, channel, *place) for name, channel, place in zip(names, channels, places, strict=False))
+    write_csv(folder / "sensors.csv", ["sensor", "channel", *"xyz"], roster)
+    gateways = ((names[node], *places[node]) for node in nodes[site.sensors :])
+    write_csv(folder / "gateways.csv", ["gateway", *"xyz"], gateways)
+    links = zip(*site.links(nodes), strict=True)
+    write_csv(folder / "links.csv", ["a", "b", "loss"], ((names[a], names[b], loss) for a, b, loss in links))
+    if site.sensors < SPREADSHEET_COLUMNS and site.sensors * site.rounds <= CSV_READINGS:
+        values = site.values(nodes[: site.sensors])
+        rows = ([number, *values(number).tolist()] for number in range(site.rounds))
+        write_csv(folder / "readings.csv", ["round", *names[: site.sensors]], rows)
+    else:
+        _write_parquet(folder / "readings.parquet", site)
+    (folder / "site.toml").write_text(SETTINGS, encoding="utf-8")
+
+
+def _write_parquet(path: Path, site: BridgeSite) -> None:
+    import polars as pl
+
+    names, values = pl.Series(site.names[: site.sensors]), site.values(np.arange(site.sensors))
+    step = max(PARQUET_ROWS // site.sensors, 1)
+    with written_whole(path) as scratch:
+        parts = []
+        for start in range(0, site.rounds, step):
+            rounds = np.arange(start, min(start + step, site.rounds), dtype=np.int32)
+            columns = {
+                "round": np.repeat(rounds, site.sensors),
+                "sensor": pl.concat([names] * len(rounds)),
+                "value": np.concatenate([values(number) for number in rounds.tolist()]),
+            }
+            parts.append(scratch.with_name(f"part-{start}.parquet"))
+            pl.DataFrame(columns).write_parquet(parts[-1], compression="lz4")
+        pl.scan_parquet(parts, glob=False).sink_parquet(scratch, row_group_size=PARQUET_ROWS // 8)
