@@ -1,0 +1,71 @@
+"""The medium written the plain way: every slot, every node. It has no wires, border or battery.
+
+Too slow for the product (journal/simulator-speed.md), but short enough to check by eye, so the tests hold the
+real medium against it.
+"""
+
+from collections import Counter
+
+from oddspan.mesh.radio import LISTEN, SAMPLE, SCAN, SEND
+
+
+def simulate(world):
+    """Returns the trace as (absolute slot, node, action, frequency, peer, payload size, ack) tuples."""
+    links, running, steps, trace = world.links, {}, {}, []
+    events = list(world.events)
+
+    def resume(node, result, earliest):
+        step = running[node].send(result)
+        steps[node] = (SCAN, earliest + step[1], *step[2:]) if step[0] == SCAN else step
+
+    def boot(node, slot, clock):
+        running[node] = world.boot(node, b"").run(clock)
+        resume(node, None, slot)
+
+    for node in world.nodes:
+        boot(node, 0, 0)
+    for slot in range(world.rounds * world.round_slots):
+        while events and events[0].slot == slot:
+            _, action, a, b, value = events.pop(0)
+            if action == "link_loss":
+                links.set_loss(a, b, value)
+            elif action.endswith("_off"):
+                steps.pop(a, None)
+            elif a not in steps:
+                boot(a, slot, slot if a >= world.first_gateway else None)
+        if slot % world.round_slots == 0:
+            readings = world.readings(slot // world.round_slots)
+            for node in [node for node, step in steps.items() if step == (SAMPLE, slot)]:
+                resume(node, None if readings[node] != readings[node] else int(readings[node]), slot)
+
+        sends = {node: step for node, step in steps.items() if step[:2] == (SEND, slot)}
+        acknowledged, results = Counter(), {}
+        for node, step in steps.items():
+            if step[0] == LISTEN and step[1] <= slot:
+                tuned = [cell & 15 for cell in step[2] if step[1] + (cell >> 4) == slot]
+                action, last = "listen", step[1] + (step[2][-1] >> 4)
+            elif step[0] == SCAN and step[1] <= slot:
+                tuned, action, last = [step[3]], "scan", step[1] + step[2] - 1
+            else:
+                continue
+            for frequency in tuned:
+                near = [p for p in links.peers.get(node, ()) if p in sends and sends[p][2] == frequency]
+                if len(near) == 1 and links.spares(sender := near[0], node, slot):
+                    _, _, _, to, payload, ask_ack = sends[sender]
+                    acks = ask_ack and to == node and action == "listen"
+                    acknowledged[sender] += acks and links.spares(node, sender, slot)
+                    trace.append(
+                        (slot, node, action, frequency, sender, len(payload), "sent" if acks else None)
+                    )
+                    results[node] = (slot, sender, to, payload)
+                else:
+                    trace.append((slot, node, action, frequency, None, None, None))
+                    if slot == last:
+                        results[node] = None
+        for node, (_, _, frequency, to, payload, ask_ack) in sends.items():
+            results[node] = bool(acknowledged[node])
+            ack = "got" if results[node] else "missed" if ask_ack else None
+            trace.append((slot, node, "send", frequency, None if to < 0 else to, len(payload), ack))
+        for node, result in results.items():
+            resume(node, result, slot + 1)
+    return sorted(trace)

@@ -1,0 +1,119 @@
+"""Keeping step with the hosts that simulate this one's radio neighbours.
+
+A slot has two halves: in the first, radios send; in the second, they hear and acknowledge. Half `2 * slot`
+is the first. A host promises each neighbour the earliest half in which any of its nodes on their common
+border can next do anything, and by then has passed on all that those nodes did before. It knows that half
+because a node does nothing but at its pending step: a listener that sleeps until slot 900 cannot send
+before slot 901, whatever happens around it.
+
+A host waits for a neighbour only in a slot in which one of its own border nodes listens, or awaits an
+acknowledgement from that neighbour. Each host promises past a half before it waits for that same half, so
+the host that is furthest behind can always go on. While the border sleeps, hosts run freely.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from heapq import heappop, heappush
+from typing import Annotated, Final
+
+from msgspec import Meta, Struct
+
+from oddspan.mesh.radio import FREQUENCIES, MAX_PAYLOAD
+
+NEVER: Final = 1 << 62
+
+Slot = Annotated[int, Meta(ge=0, le=NEVER)]
+Transmission = tuple[
+    Slot,
+    Annotated[int, Meta(ge=0, lt=FREQUENCIES)],
+    int,
+    int,
+    Annotated[bytes, Meta(max_length=MAX_PAYLOAD)],
+    bool,
+]
+"""Slot, frequency, sender, destination, payload, and whether it asks for an acknowledgement."""
+
+
+class Crossing(Struct, array_like=True, tag="x", gc=False):
+    """What one host's border nodes did since its last such message."""
+
+    promise: Slot
+    frames: list[Transmission]
+    acks: list[tuple[Slot, int]]
+    """The slot and the sender of each frame whose acknowledgement got through."""
+
+
+class Neighbour:
+    def __init__(self) -> None:
+        self.promise = 0
+        self.silent = False
+        """It is not waited for. Whatever it still says in time is heard."""
+        self.frames: list[Transmission] = []
+        self.acks: list[tuple[int, int]] = []
+        self.told = -1
+        self.halves: set[int] = set()
+        self.heap: list[int] = [NEVER]
+        self.cap = NEVER
+        """No promise may pass this until the nodes that sent in this slot have chosen their next steps."""
+
+
+class Border:
+    """`host_of` places every other host's node that has a link to this host. `send` must not block."""
+
+    def __init__(self, host_of: Mapping[int, int], send: Callable[[int, Crossing], None]) -> None:
+        self.neighbours = {host: Neighbour() for host in sorted(set(host_of.values()))}
+        self.across = {node: self.neighbours[host] for node, host in host_of.items()}
+        self.restless: Counter[Neighbour] = Counter()
+        """How many nodes may act in any slot: scanners, and gateways that wait for a station."""
+        self.frames: dict[int, list[Transmission]] = {}
+        self.acks: set[tuple[int, int]] = set()
+        self._send = send
+
+    def sides(self, peers: Iterable[int]) -> tuple[Neighbour, ...]:
+        """The neighbours that a node with these peers borders on."""
+        across = self.across
+        return tuple(dict.fromkeys([across[peer] for peer in peers if peer in across]))
+
+    def receive(self, host: int, crossing: Crossing, now: int) -> None:
+        """Frames of slots before `now` are dropped: nobody was listening, or nobody waited."""
+        neighbour = self.neighbours[host]
+        neighbour.promise = crossing.promise
+        for frame in crossing.frames:
+            if frame[0] >= now and self.across.get(frame[2]) is neighbour:
+                self.frames.setdefault(frame[0], []).append(frame)
+        self.acks.update(ack for ack in crossing.acks if ack[0] >= now)
+
+    def forget(self, before: int) -> None:
+        self.frames = {slot: frames for slot, frames in self.frames.items() if slot >= before}
+        self.acks = {ack for ack in self.acks if ack[0] >= before}
+
+    @staticmethod
+    def watch(sides: Iterable[Neighbour], half: int) -> None:
+        """A node on the border with `sides` may act in this half."""
+        for neighbour in sides:
+            if half not in neighbour.halves:
+                neighbour.halves.add(half)
+                heappush(neighbour.heap, half)
+
+    def hearing(self, slot: int) -> list[Neighbour]:
+        """The neighbours whose frames of this slot may be heard here."""
+        return [neighbour for neighbour in self.neighbours.values() if 2 * slot + 1 in neighbour.halves]
+
+    def publish(self, done: int, patient: bool = False) -> None:
+        """Tell the neighbours that every half before `done` is over.
+
+        `patient` keeps back a promise that only reaches `done`, when a better one is about to follow.
+        """
+        for host, neighbour in self.neighbours.items():
+            heap = neighbour.heap
+            while heap[0] < done:
+                neighbour.halves.remove(heappop(heap))
+            promise = min(heap[0], neighbour.cap)
+            news = promise != neighbour.told and not (patient and promise == done)
+            if news or neighbour.frames or neighbour.acks:
+                self._send(host, Crossing(promise, neighbour.frames, neighbour.acks))
+                neighbour.told, neighbour.frames, neighbour.acks = promise, [], []
+
+    def repeat(self, host: int) -> None:
+        """Make the last promise again, to a neighbour that may have missed it."""
+        self._send(host, Crossing(max(self.neighbours[host].told, 0), [], []))

@@ -1,0 +1,344 @@
+"""The medium: simulated time for a set of nodes, with their power, readings and wires.
+
+Only slots in which something happens are visited. In each, in this order: the last round closes, events
+apply, sensors sample and gateways use their wires, radios send, radios hear and acknowledge, and steps end.
+
+`advance` goes as far as it may and then returns, so the caller decides what waiting means. Three things stop
+it: the caller's `limit`; a gateway in WAIT that has reached the `grant`, beyond which a station's message
+could still arrive; and a neighbouring host that has not yet said what its nodes did (see border.py).
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from heapq import heappop
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from oddspan.mesh.radio import CLOCK_SLOTS, SAMPLE, SCAN, TELL, Firmware
+from oddspan.sim.border import NEVER, Border, Neighbour, Slot
+from oddspan.sim.links import Links
+from oddspan.sim.meter import Airtime, Meters
+from oddspan.sim.node import WAKES, Node
+from oddspan.sim.radios import Radios
+from oddspan.sim.trace import Trace
+from oddspan.site.model import Event
+
+
+class Outage(Struct, frozen=True, tag="outage"):
+    """A gateway lost power in this slot, or had none when this slot opened a round."""
+
+    gateway: int
+    """Its row in the site's list of gateways."""
+    slot: Slot
+
+
+@dataclass(frozen=True)
+class World:
+    """All that one medium simulates."""
+
+    nodes: Sequence[int]
+    """Rising, so the sensors come first. Meters and readings are in this order."""
+    first_gateway: int
+    links: Links
+    round_slots: int
+    rounds: int
+    meters: Meters
+    readings: Callable[[int], NDArray[np.float64]]
+    boot: Callable[[int, bytes], Firmware]
+    """Makes a node's firmware from its flash."""
+    flash: Mapping[int, bytes]
+    events: Sequence[Event] = ()
+    clock_slots: int = CLOCK_SLOTS
+
+
+class Medium:
+    """With `start`, everything boots in that slot as after a power cut; without, as installed, in slot 0."""
+
+    def __init__(
+        self,
+        world: World,
+        border: Border | None = None,
+        *,
+        start: int | None = None,
+        trace: Trace | None = None,
+        purpose: Callable[[bytes], str] | None = None,
+    ) -> None:
+        self.now = start or 0
+        """Nothing more will happen before this slot."""
+        self.finished = False
+        self.grant = 0
+        """Every station message that arrives before this slot has been delivered."""
+        self.awaited: list[Neighbour] = []
+        """The neighbours that stopped the last `advance`."""
+        self.told: list[Any] = []
+        """Gateways' messages and Outages, oldest first, for the caller to take."""
+        self.closed: list[Airtime] = []
+        """The rounds that have ended, for the caller to take."""
+        self.world = world
+        self.border = border or Border({}, lambda host, crossing: None)
+        self._trace = trace
+        self._nodes = {
+            number: Node(number, row, world.flash.get(number, b""), number >= world.first_gateway)
+            for row, number in enumerate(world.nodes)
+        }
+        self._sensors = [node for node in self._nodes.values() if node.inbox is None]
+        self._gateways = [node for node in self._nodes.values() if node.inbox is not None]
+        self.gateways = [node.number - world.first_gateway for node in self._gateways]
+        """The rows of this medium's gateways."""
+        self._radios = Radios(
+            self._nodes, world.links, self.border, world.first_gateway, world.clock_slots, trace, purpose
+        )
+        self._radios.airtime.round = self.now // world.round_slots
+        self._waiting: dict[Node, None] = {}
+        self._readings: list[float] = []
+        self._empty = world.meters.empty()
+        self._events = deque(world.events)
+        self._limit = 0
+        self._started = self._wires_from = self.now
+        self._power_up(installed=start is None)
+        self._slots = self._run()
+
+    @property
+    def waiting(self) -> bool:
+        """Whether a gateway is in WAIT with nothing on its way."""
+        return bool(self._waiting)
+
+    def advance(self, limit: int = NEVER) -> None:
+        """Simulate on, but no slot from `limit` on."""
+        self._limit = limit
+        next(self._slots, None)
+
+    def deliver(self, gateway: int, slot: int, message: object) -> None:
+        """A station's message reaches the gateway of this row in `slot`, or as soon after as it still can."""
+        node = self._nodes[self.world.first_gateway + gateway]
+        assert node.inbox is not None
+        node.inbox.append((slot, message))
+        if node in self._waiting:
+            self._wake(node, max(min(slot, node.step[2]), self._wires_from, self.now))
+
+    def powered(self) -> NDArray[np.bool_]:
+        """Which sensors have power."""
+        return np.array([node.firmware is not None for node in self._sensors], bool)
+
+    def powered_gateways(self) -> list[int]:
+        return [node.number - self.world.first_gateway for node in self._gateways if node.firmware]
+
+    def flash(self) -> dict[int, bytes]:
+        return {n: node.firmware.flash() if node.firmware else node.flash for n, node in self._nodes.items()}
+
+    def _power_up(self, installed: bool) -> None:
+        off = {node.number for node in self._sensors if self._empty[node.row]}
+        dead = off.copy()
+        while self._events and self._events[0].slot < self.now:
+            event = self._events.popleft()
+            if event.action == "link_loss":
+                self.world.links.set_loss(event.a, event.b, event.value)
+            elif event.action.endswith("_off"):
+                off.add(event.a)
+            elif event.a not in dead:
+                off.discard(event.a)
+        for number, node in self._nodes.items():
+            if self.border.neighbours:
+                node.sides = self.border.sides(self.world.links.peers.get(number, ()))
+            if number not in off:
+                self._boot(node, self.now, installed)
+        for event in self._events:
+            self._radios.agenda[event.slot]
+            if event.action.endswith("_on") and event.a in self._nodes:
+                self._radios.watch(self._nodes[event.a], 2 * event.slot)
+        self._radios.agenda[self.now + -self.now % self.world.round_slots]
+
+    def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
+        has_clock = installed or node.inbox is not None
+        if node.inbox is None:
+            node.clock_until = slot + self.world.clock_slots if installed else -1
+        node.booted = slot
+        node.firmware = self.world.boot(node.number, node.flash)
+        node.resume = node.firmware.run(slot if has_clock else None).send
+        self._radios.resume(node, None, slot)
+
+    def _cut_power(self, node: Node, slot: int) -> None:
+        assert node.firmware is not None
+        self._radios.cancel(node, slot)
+        self._stop_waiting(node)
+        node.flash, node.firmware, node.step = node.firmware.flash(), None, (None,)
+        del node.resume
+
+    def _run(self) -> Iterator[None]:
+        agenda, radios, border = self._radios.agenda, self._radios, self.border
+        round_slots = self.world.round_slots
+        end = self.world.rounds * round_slots
+        while self.now < end:
+            slot = agenda.slots[0]
+            stop = min(self._limit, self.grant) if self._waiting else self._limit
+            if slot >= stop:
+                self.now = max(self.now, stop)
+                border.publish(2 * self.now)
+                yield
+                continue
+            self.now = slot
+            if slot == end:
+                break
+            wakes, senders, ends = agenda[slot]
+            if slot % round_slots == 0:
+                self._turn_round(slot)
+            elif self._events:
+                self._apply_events(slot)
+            while wakes or self._waiting:
+                if wakes:
+                    self._wake_up(slot, wakes)
+                elif self.grant <= slot:
+                    border.publish(2 * slot)
+                    yield
+                elif not self._give_up_waiting(slot):
+                    break
+            self._wires_from = slot + 1
+            frames, owing = radios.transmit(slot, senders) if senders else ([], [])
+            if border.neighbours:
+                border.publish(2 * slot + 1)
+                yield from self._await(border.hearing(slot), 2 * slot)
+                frames += border.frames.pop(slot, ())
+            acknowledged = radios.hear(slot, frames) if frames else set()
+            if ends:
+                radios.end_listens(slot, ends)
+            if border.neighbours:
+                self._watch_restless(slot + 1)
+                if owing:
+                    border.publish(2 * slot + 2)
+                    yield from self._await(owing, 2 * slot + 1)
+            if senders:
+                radios.end_sends(slot, senders, acknowledged)
+            del agenda[heappop(agenda.slots)]
+            self.now = slot + 1
+            if border.neighbours:
+                for neighbour in border.neighbours.values():
+                    neighbour.cap = NEVER
+                border.publish(2 * slot + 2, patient=True)
+        self._close_round(end)
+        border.publish(NEVER)
+        self.finished = True
+
+    def _await(self, neighbours: Iterable[Neighbour], half: int) -> Iterator[None]:
+        while awaited := [n for n in neighbours if n.promise <= half and not n.silent]:
+            self.awaited = awaited
+            yield
+        self.awaited = []
+
+    def _watch_restless(self, slot: int) -> None:
+        if sides := [neighbour for neighbour, count in self.border.restless.items() if count]:
+            self._radios.agenda[slot]
+            Border.watch(sides, 2 * slot)
+            Border.watch(sides, 2 * slot + 1)
+
+    def _turn_round(self, slot: int) -> None:
+        self._close_round(slot)
+        self._apply_events(slot)
+        self._radios.agenda[slot + self.world.round_slots]
+        self.world.meters.open_round(self.powered())
+        self._readings = self.world.readings(slot // self.world.round_slots).tolist()
+        self.told += [self._outage(node, slot) for node in self._gateways if node.firmware is None]
+
+    def _close_round(self, slot: int) -> None:
+        if slot <= self._started:
+            return
+        radios, meters = self._radios, self.world.meters
+        charges = []
+        for node in self._nodes.values():
+            if node.step[0] != SAMPLE:
+                radios.settle(node, slot)
+            charges.append(node.charge)
+            node.charge = 0
+        meters.close_round(np.array(charges[: len(self._sensors)], np.int64))
+        self._empty = meters.empty()
+        for row in np.flatnonzero(self._empty):
+            if self._sensors[row].firmware:
+                self._cut_power(self._sensors[row], slot)
+        radios.forget(slot)
+        self.border.forget(slot)
+        if self._trace:
+            self._trace.close_round(radios.airtime.round, slot - self.world.round_slots)
+        self.closed.append(radios.airtime)
+        radios.airtime = Airtime(radios.airtime.round + 1)
+
+    def _apply_events(self, slot: int) -> None:
+        while self._events and self._events[0].slot <= slot:
+            event = self._events.popleft()
+            if event.action == "link_loss":
+                self.world.links.set_loss(event.a, event.b, event.value)
+            elif node := self._nodes.get(event.a):
+                self._switch(node, event.action.endswith("_on"), slot)
+
+    def _switch(self, node: Node, on: bool, slot: int) -> None:
+        sensor = node.inbox is None
+        if on == (node.firmware is not None) or (sensor and self._empty[node.row]):
+            return
+        if on:
+            self._boot(node, slot)
+        else:
+            self._cut_power(node, slot)
+        left_slots = -slot % self.world.round_slots
+        if sensor:
+            self.world.meters.switch(node.row, on, left_slots / self.world.round_slots)
+        elif left_slots and not on:
+            self.told.append(self._outage(node, slot))
+
+    def _outage(self, node: Node, slot: int) -> Outage:
+        return Outage(node.number - self.world.first_gateway, slot)
+
+    def _wake_up(self, slot: int, wakes: dict[Node, None]) -> None:
+        resume, readings = self._radios.resume, self._readings
+        opens_round = slot % self.world.round_slots == 0
+        nodes = tuple(wakes)
+        wakes.clear()
+        for node in nodes:
+            kind = node.step[0]
+            if kind == SAMPLE:
+                if not opens_round:
+                    raise node.refuse("samples in mid-round")
+                value = readings[node.row] if node.inbox is None else None
+                resume(node, None if value is None or value != value else int(value), slot)
+            elif kind == SCAN:
+                self._radios.start_scan(node, slot)
+            elif kind == TELL:
+                self.told.append(node.step[2])
+                resume(node, None, slot)
+            else:
+                self._read_wire(node, slot)
+
+    def _read_wire(self, node: Node, slot: int) -> None:
+        inbox, until = node.inbox, node.step[2]
+        assert inbox is not None
+        while inbox and inbox[0][0] < node.booted:
+            inbox.popleft()
+        if not inbox:
+            self._waiting[node] = None
+            self.border.restless.update(node.sides)
+            self._radios.agenda[until]
+        elif inbox[0][0] <= slot:
+            self._radios.resume(node, (slot, inbox.popleft()[1]), slot)
+        elif slot == until:
+            self._radios.resume(node, (slot, None), slot)
+        else:
+            self._wake(node, min(inbox[0][0], until))
+
+    def _wake(self, node: Node, slot: int) -> None:
+        self._stop_waiting(node)
+        node.queue = self._radios.agenda[slot][WAKES]
+        node.queue[node] = None
+        Border.watch(node.sides, 2 * slot)
+
+    def _stop_waiting(self, node: Node) -> None:
+        if node in self._waiting:
+            del self._waiting[node]
+            self.border.restless.subtract(node.sides)
+
+    def _give_up_waiting(self, slot: int) -> bool:
+        due = [node for node in self._waiting if node.step[2] <= slot]
+        for node in due:
+            self._stop_waiting(node)
+            self._radios.resume(node, (slot, None), slot)
+        return bool(due)

@@ -1,0 +1,81 @@
+"""The sensors' batteries, and the bytes on air.
+
+Charge is counted in whole hundredths of a µC, so that a sum does not depend on its order.
+"""
+
+from dataclasses import dataclass, field
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.mesh import radio
+
+PER_UC: Final = 100
+SEND: Final = round(radio.SEND_UC * PER_UC)
+SEND_BYTE: Final = round(radio.SEND_BYTE_UC * PER_UC)
+RECEIVE: Final = round(radio.RECEIVE_UC * PER_UC)
+RECEIVE_BYTE: Final = round(radio.RECEIVE_BYTE_UC * PER_UC)
+AWAIT_ACK: Final = radio.AWAIT_ACK_UC * PER_UC
+SEND_ACK: Final = radio.SEND_ACK_UC * PER_UC
+IDLE_LISTEN: Final = radio.IDLE_LISTEN_UC * PER_UC
+SCAN: Final = radio.SCAN_UC * PER_UC
+
+
+@dataclass(slots=True)
+class Airtime:
+    """What the radios of one medium sent in one round."""
+
+    round: int
+    frames: int = 0
+    payload_bytes: int = 0
+    acks: int = 0
+    purposes: dict[str, int] = field(default_factory=dict)
+    """Air bytes by purpose, if the medium was told how to find a payload's."""
+
+    @property
+    def air_bytes(self) -> int:
+        return radio.FRAME_BYTES * self.frames + self.payload_bytes + radio.ACK_BYTES * self.acks
+
+
+class Meters:
+    """Each sensor's charge so far: by radio, and at rest, which is sampling and sleep."""
+
+    def __init__(
+        self,
+        sample_uc: NDArray[np.float64],
+        round_seconds: float,
+        warmup: int = 0,
+        battery_uc: float = radio.BATTERY_UC,
+    ) -> None:
+        self.radio = np.zeros(len(sample_uc), np.int64)
+        self.rest = np.zeros(len(sample_uc), np.int64)
+        self.rounds = 0
+        self._sample = np.rint(sample_uc * PER_UC).astype(np.int64)
+        self._sleep = round(radio.SLEEP_UC_PER_SECOND * round_seconds * PER_UC)
+        self._battery = round(battery_uc * PER_UC)
+        self._warmup = warmup
+        self._before = (0, self.radio.copy(), self.rest.copy())
+
+    def open_round(self, powered: NDArray[np.bool_]) -> None:
+        """A powered sensor takes its reading whether or not its firmware has a use for it."""
+        self.rest += powered * (self._sample + self._sleep)
+
+    def switch(self, row: int, on: bool, share_of_round: float) -> None:
+        """Power came or went with this much of an open round left to sleep through."""
+        self.rest[row] += (1 if on else -1) * round(self._sleep * share_of_round)
+
+    def close_round(self, radio_charge: NDArray[np.int64]) -> None:
+        self.radio += radio_charge
+        self.rounds += 1
+        if self.rounds == self._warmup:
+            self._before = (self.rounds, self.radio.copy(), self.rest.copy())
+
+    def empty(self) -> NDArray[np.bool_]:
+        return self.radio + self.rest >= self._battery
+
+    def read(self) -> tuple[int, NDArray[np.float64], NDArray[np.float64]]:
+        """Rounds, radio µC and total µC since the warm-up; or since the start, until a round follows it."""
+        rounds, by_radio, at_rest = self._before if self.rounds > self._warmup else (0, 0, 0)
+        spent = self.radio - by_radio
+        return self.rounds - rounds, spent / PER_UC, (spent + self.rest - at_rest) / PER_UC

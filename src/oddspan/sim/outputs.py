@@ -1,0 +1,164 @@
+"""What a run leaves behind: each host's part, and the files that the parts add up to."""
+
+import csv
+import shutil
+import tempfile
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.sim.medium import World
+from oddspan.sim.meter import Airtime
+from oddspan.sim.trace import ACKS, ACTIONS, COLUMNS, ROW, Rows, Trace
+from oddspan.site.model import Site
+from oddspan.station.decision import Decision
+
+_PART: Final = "part.npz"
+_TRACE: Final = "trace"
+
+
+class RadioRow(NamedTuple):
+    round: int
+    air_bytes: int
+    payload_bytes: int
+    frames: int
+    raw_bytes: int
+
+
+@dataclass(frozen=True)
+class Part:
+    """The meters of some sensors, or of all, and what was sent around them."""
+
+    sensors: NDArray[np.int64]
+    rounds: int
+    """How many rounds the meters cover."""
+    radio_uc: NDArray[np.float64]
+    total_uc: NDArray[np.float64]
+    airtime: list[Airtime]
+    trace: Callable[[int], Rows] | None = None
+    """Gives a round's rows."""
+
+    @classmethod
+    def of(cls, world: World, airtime: list[Airtime], rows: Callable[[int], Rows] | None) -> "Part":
+        rounds, radio_uc, total_uc = world.meters.read()
+        return cls(
+            np.array(world.nodes[: len(radio_uc)], np.int64), rounds, radio_uc, total_uc, airtime, rows
+        )
+
+    def save(self, folder: Path) -> None:
+        np.savez(
+            folder / _PART,
+            sensors=self.sensors,
+            rounds=self.rounds,
+            radio_uc=self.radio_uc,
+            total_uc=self.total_uc,
+            airtime=np.frombuffer(msgspec.msgpack.encode(self.airtime), np.uint8),
+        )
+
+    @classmethod
+    def load(cls, folder: Path) -> "Part":
+        def rows(round: int) -> Rows:
+            with np.load(folder / _TRACE / f"{round}.npz") as saved:
+                return np.asarray(np.rec.fromarrays([saved[name] for name in COLUMNS], dtype=ROW))
+
+        with np.load(folder / _PART) as saved:
+            airtime = msgspec.msgpack.decode(saved["airtime"].tobytes(), type=list[Airtime])
+            traced = rows if (folder / _TRACE).is_dir() else None
+            return cls(
+                saved["sensors"], int(saved["rounds"]), saved["radio_uc"], saved["total_uc"], airtime, traced
+            )
+
+
+def start_part(folder: Path, traced: bool) -> Trace | None:
+    """Clear what an earlier run left in `folder`. The trace, if any, goes there round by round."""
+    (folder / _PART).unlink(missing_ok=True)
+    if (folder / _TRACE).exists():
+        shutil.rmtree(folder / _TRACE)
+    if not traced:
+        return None
+    (folder / _TRACE).mkdir()
+
+    def save(round: int, rows: Rows) -> None:
+        columns = {name: rows[name] for name in COLUMNS}
+        np.savez_compressed(folder / _TRACE / f"{round}.npz", allow_pickle=False, **columns)
+
+    return Trace(save)
+
+
+def merge(parts: Sequence[Part]) -> Part:
+    sensors = np.concatenate([part.sensors for part in parts])
+    order = np.argsort(sensors)
+    airtime = [
+        Airtime(
+            shares[0].round,
+            sum(share.frames for share in shares),
+            sum(share.payload_bytes for share in shares),
+            sum(share.acks for share in shares),
+            dict(sum((Counter(share.purposes) for share in shares), Counter[str]())),
+        )
+        for shares in zip(*(part.airtime for part in parts), strict=True)
+    ]
+    traces = [part.trace for part in parts if part.trace]
+
+    def rows(round: int) -> Rows:
+        joined = np.concatenate([each(round) for each in traces])
+        return joined[np.argsort(joined["slot"].astype(np.int64) << 32 | joined["node"], kind="stable")]
+
+    return Part(
+        sensors[order],
+        parts[0].rounds,
+        np.concatenate([part.radio_uc for part in parts])[order],
+        np.concatenate([part.total_uc for part in parts])[order],
+        airtime,
+        rows if traces else None,
+    )
+
+
+def radio_rows(site: Site, airtime: Iterable[Airtime], decisions: Iterable[Decision]) -> list[RadioRow]:
+    before = np.append(0, np.cumsum(site.raw_bytes(np.arange(site.sensors))))
+    rows = []
+    for air, decision in zip(airtime, decisions, strict=True):
+        left_out = sum(
+            before[stop] - before[start] for start, stop in decision.unreached + decision.no_reading
+        )
+        raw_bytes = round(before[-1] - left_out) if decision.covered else 0
+        rows.append(RadioRow(air.round, air.air_bytes, air.payload_bytes, air.frames, raw_bytes))
+    return rows
+
+
+def write_outputs(site: Site, out: Path, whole: Part, radio: Sequence[RadioRow]) -> None:
+    """Write radio.csv, meters.csv, and trace.parquet if there is a trace."""
+    with (out / "radio.csv").open("w", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerows([RadioRow._fields, *radio])
+    with (out / "meters.csv").open("w", newline="", encoding="utf-8") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(["sensor", "rounds", "radio_uc", "total_uc"])
+        meters = zip(whole.sensors.tolist(), whole.radio_uc.tolist(), whole.total_uc.tolist(), strict=True)
+        writer.writerows((site.names[sensor], whole.rounds, *charge) for sensor, *charge in meters)
+    (out / "trace.parquet").unlink(missing_ok=True)
+    if whole.trace:
+        _write_trace(site, out / "trace.parquet", [row.round for row in radio], whole.trace)
+
+
+def _write_trace(site: Site, path: Path, rounds: list[int], rows: Callable[[int], Rows]) -> None:
+    import polars as pl
+
+    names = pl.Series(list(site.names), dtype=pl.String)
+    words = {"node": names, "peer": names, "action": pl.Series(ACTIONS), "ack": pl.Series(ACKS)}
+    with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
+        pieces = [Path(scratch, f"{round}.parquet") for round in rounds]
+        for round, piece in zip(rounds, pieces, strict=True):
+            numbers = rows(round)
+            columns = {"round": pl.Series(np.full(len(numbers), round, np.int32))}
+            for name in COLUMNS:
+                column = pl.Series(numbers[name].astype(np.int32))
+                column = column.set(column < 0, None)
+                columns[name] = words[name].gather(column) if name in words else column
+            pl.DataFrame(columns).write_parquet(piece)
+        pl.scan_parquet(pieces, glob=False).sink_parquet(path)

@@ -1,0 +1,97 @@
+"""Setting a site, or one host's share of it, up for the medium."""
+
+from collections.abc import Callable, Iterable, Mapping
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.mesh.radio import BATTERY_UC, CLOCK_SLOTS, Firmware
+from oddspan.mesh.route import Protocol, Settings
+from oddspan.sim.links import Links
+from oddspan.sim.medium import World
+from oddspan.sim.meter import Meters
+from oddspan.site.model import Event, Site
+
+Boot = Callable[[int, bytes], Firmware]
+
+
+def settings_for(site: Site, protocol: Protocol) -> Settings:
+    """Only `raw` changes the round: it gets as many slots as it needs, and so has no deadline."""
+    round_slots = site.round_slots
+    if protocol == "raw":
+        from oddspan.mesh.raw import slots_needed
+
+        round_slots = max(round_slots, *(slots_needed(site.survey(row)) for row in range(site.gateways)))
+        round_slots += -round_slots % 16
+    return Settings(protocol, round_slots, len(site.channels), site.sensors)
+
+
+class Installer:
+    """Commissions and boots the real firmware of some of a site's nodes."""
+
+    def __init__(self, site: Site, settings: Settings, nodes: NDArray[np.int64]) -> None:
+        self._site = site
+        self._settings = settings
+        self._nodes = nodes
+        self.survey = cache(site.survey)
+        self.homes: list[int] = [row for row in np.unique(site.home_of(nodes)).tolist() if row >= 0]
+
+    def commission(self) -> dict[int, bytes]:
+        from oddspan.mesh import install
+
+        flash: dict[int, bytes] = {}
+        for row in self.homes:
+            flash |= install.commission(self.survey(row), self._settings)
+        return {node: flash.get(node, b"") for node in self._nodes.tolist()}
+
+    def boot(self, node: int, flash: bytes) -> Firmware:
+        from oddspan.mesh import install
+
+        if node >= self._site.sensors:
+            return install.boot_gateway(self.survey(node - self._site.sensors), flash, self._settings)
+        return install.boot_sensor(node, int(self._site.channel_of[node]), flash, self._settings)
+
+
+def build_world(
+    site: Site,
+    settings: Settings,
+    nodes: NDArray[np.int64],
+    boot: Boot,
+    flash: Mapping[int, bytes],
+    *,
+    seed: int = 0,
+    rounds: int | None = None,
+    warmup: int = 0,
+    events: Iterable[Event] = (),
+    battery_uc: float = BATTERY_UC,
+) -> World:
+    """`events` are added to the site's own. Their slots, like the site's, are those of unstretched rounds."""
+
+    def stretched(slots: int) -> int:
+        return -(-slots * settings.round_slots // site.round_slots)
+
+    sensors = nodes[nodes < site.sensors]
+    sample_uc = np.array([channel.sample_uc for channel in site.channels], np.float64)
+    timeline = sorted([*site.events, *events], key=lambda event: event.slot)
+    return World(
+        nodes=nodes.tolist(),
+        first_gateway=site.sensors,
+        links=Links(*site.links(nodes), seed, site.burst_slots or 0),
+        round_slots=settings.round_slots,
+        rounds=min(rounds or site.rounds, site.rounds),
+        meters=Meters(sample_uc[site.channel_of[sensors]], site.round_seconds, warmup, battery_uc),
+        readings=site.readings(nodes),
+        boot=boot,
+        flash=flash,
+        events=[event._replace(slot=stretched(event.slot)) for event in timeline],
+        clock_slots=stretched(CLOCK_SLOTS),
+    )
+
+
+def hosts_around(site: Site, world: World, hosts: int, cut_across: bool = False) -> dict[int, int]:
+    """The host of each node that has a link into `world` from outside it."""
+    outside = sorted(world.links.peers.keys() - set(world.nodes))
+    return dict(
+        zip(outside, site.owner(hosts, np.array(outside, np.int64), cut_across).tolist(), strict=True)
+    )

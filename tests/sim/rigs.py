@@ -1,0 +1,137 @@
+"""Stand-in firmware, and media to run it on."""
+
+import random
+from functools import partial
+
+import numpy as np
+
+from oddspan.mesh.radio import BROADCAST, LISTEN, SAMPLE, SCAN, SEND
+from oddspan.sim import trace
+from oddspan.sim.border import NEVER, Border
+from oddspan.sim.links import Links
+from oddspan.sim.medium import Medium, World
+from oddspan.sim.meter import Meters
+from oddspan.sim.outputs import Part, merge
+from oddspan.sim.world import hosts_around
+from oddspan.site.model import Event
+
+ROUND_SLOTS = 200
+
+
+class Script:
+    """Takes the given steps, and keeps their results."""
+
+    def __init__(self, *steps, time_sources=()):
+        self.steps, self.results, self.time_sources, self.boots = steps, [], time_sources, []
+
+    def run(self, slot):
+        self.boots.append(slot)
+        for step in self.steps:
+            self.results.append((yield step))
+
+    def flash(self):
+        return b"%d results" % len(self.results)
+
+
+class Chatter:
+    """Random steps on few frequencies. Each result feeds the next choice, so any difference spreads."""
+
+    time_sources = range(1 << 30)
+
+    def __init__(self, peers, node, flash=b"", pause_slots=4):
+        self.node, self.peers, self.pause_slots = node, peers.get(node, ()), pause_slots
+
+    def run(self, now):
+        state = self.node
+        while now is None:
+            if frame := (yield SCAN, 3, 40, self.node % 2):
+                now = frame[0] + 1
+        while True:
+            rng = random.Random(repr((state, now)))
+            slot, kind = now + rng.randrange(self.pause_slots), rng.random()
+            if kind < 0.02:
+                now += -now % ROUND_SLOTS
+                result = yield SAMPLE, now
+            elif kind < 0.4:
+                to, payload = rng.choice([*self.peers, BROADCAST]), rng.randbytes(rng.choice([0, 5, 110]))
+                result = yield SEND, slot, rng.randrange(2), to, payload, rng.random() < 0.8
+                now = slot + 1
+            elif kind < 0.97:
+                offsets = sorted(rng.sample(range(50), rng.choice([1, 1, 3, 8, 40])))
+                result = yield LISTEN, slot, tuple(16 * offset + rng.randrange(2) for offset in offsets)
+                now = 1 + (result[0] if result else slot + offsets[-1])
+            else:
+                result = yield SCAN, slot - now, 30, rng.randrange(3)
+                now = result[0] + 1 if result else slot + 30
+            state = rng.random(), result
+
+    def flash(self):
+        return b""
+
+
+def world_of(firmware, links, *, gateways=0, rounds=1, events=(), seed=0, burst_slots=0, **meters):
+    """`firmware` is a list by node number, and `links` are (a, b, loss)."""
+    a, b, loss = np.array(links, float).reshape(-1, 3).T
+    sensors = len(firmware) - gateways
+    return World(
+        nodes=range(len(firmware)),
+        first_gateway=sensors,
+        links=Links(a.astype(int), b.astype(int), loss, seed, burst_slots),
+        round_slots=ROUND_SLOTS,
+        rounds=rounds,
+        meters=Meters(np.full(sensors, 40.0), 30, **meters),
+        readings=lambda round: np.where(np.arange(len(firmware)) == 1, np.nan, 100.0 + round),
+        boot=lambda node, flash: firmware[node],
+        flash={},
+        events=[Event(*event, *(-1, -1, 0.0)[len(event) - 2 :]) for event in events],
+        clock_slots=4 * ROUND_SLOTS,
+    )
+
+
+def run(world):
+    return run_hosts([world], [{}])
+
+
+def run_hosts(worlds, around, shuffle=None):
+    """Returns the merged part. With a random generator, hosts and messages take turns in its order."""
+    traces, mail = [{} for _ in worlds], {}
+
+    def post(source, target, crossing):
+        mail.setdefault((source, target), []).append(crossing)
+
+    media = [
+        Medium(world, Border(around[host], partial(post, host)), trace=trace.Trace(traces[host].__setitem__))
+        for host, world in enumerate(worlds)
+    ]
+    while not all(medium.finished for medium in media):
+        for medium in [shuffle.choice(media)] if shuffle else media:
+            medium.grant = NEVER
+            medium.advance(medium.now + shuffle.randrange(40) if shuffle else NEVER)
+        for (source, target), crossings in mail.items():
+            while crossings and not (shuffle and shuffle.random() < 0.3):
+                media[target].border.receive(source, crossings.pop(0), media[target].now)
+    return merge(
+        [Part.of(m.world, m.closed, rows.__getitem__) for m, rows in zip(media, traces, strict=True)]
+    )
+
+
+def split(site, build, hosts):
+    worlds = [build(site.share(hosts, index)) for index in range(hosts)]
+    return worlds, [hosts_around(site, world, hosts) for world in worlds]
+
+
+def rows_of(part, round_slots=ROUND_SLOTS):
+    """The trace with absolute slots, words and None."""
+    return [
+        (
+            air.round * round_slots + slot,
+            node,
+            trace.ACTIONS[action],
+            frequency,
+            None if peer < 0 else peer,
+            None if size < 0 else size,
+            None if ack < 0 else trace.ACKS[ack],
+        )
+        for air in part.airtime
+        for slot, node, action, frequency, peer, size, ack in part.trace(air.round).tolist()
+    ]

@@ -1,0 +1,200 @@
+import itertools
+
+import numpy as np
+import pytest
+
+from oddspan.mesh.radio import BROADCAST, LISTEN, SAMPLE, SCAN, SEND, TELL, WAIT
+from oddspan.sim.links import Links
+from oddspan.sim.medium import Medium, Outage
+from oddspan.sim.node import FirmwareError
+from tests.sim.rigs import ROUND_SLOTS, Script, rows_of, run, world_of
+
+STAR = [(0, 1, 0), (0, 2, 0)]
+
+
+def send(slot, to=0, frequency=3, payload=b"hello", ask_ack=True):
+    return SEND, slot, frequency, to, payload, ask_ack
+
+
+def listen(*slots, frequency=3):
+    return LISTEN, 0, tuple(16 * slot + frequency for slot in slots)
+
+
+def test_an_acknowledged_frame_costs_what_the_meter_table_says():
+    nodes = [Script(listen(4, 5, 6, 7)), Script(send(6))]
+    part = run(world_of(nodes, STAR[:1]))
+    assert [node.results for node in nodes] == [[(6, 1, 0, b"hello")], [True]]
+    assert part.radio_uc.tolist() == pytest.approx([2 * 22 + 22 + 0.26 * 22 + 16, 14 + 0.4 * 22 + 20])
+    assert (part.total_uc - part.radio_uc).tolist() == pytest.approx([100, 100])
+    assert part.airtime[0].air_bytes == 28 + 25
+
+
+@pytest.mark.parametrize(("frequency", "loss", "heard"), [(3, 0, False), (3, 1, False), (4, 0, True)])
+def test_two_neighbours_on_one_frequency_collide_even_if_one_is_too_weak_to_hear(frequency, loss, heard):
+    nodes = [Script(listen(6)), Script(send(6)), Script(send(6, frequency=frequency))]
+    run(world_of(nodes, [(0, 1, 0), (0, 2, loss)]))
+    assert bool(nodes[0].results[0]) == nodes[1].results[0] == heard
+
+
+def test_a_sender_without_a_link_is_neither_heard_nor_in_the_way():
+    nodes = [Script(listen(6)), Script(send(6)), Script(send(6))]
+    run(world_of(nodes, STAR[:1]))
+    assert [node.results for node in nodes] == [[(6, 1, 0, b"hello")], [True], [False]]
+
+
+def test_neither_a_scan_nor_an_eavesdropper_acknowledges():
+    nodes = [Script(send(6, to=1)), Script((SCAN, 2, 50, 3)), Script(listen(6))]
+    part = run(world_of(nodes, STAR))
+    assert [node.results for node in nodes] == [[False], [(6, 0, 1, b"hello")], [(6, 0, 1, b"hello")]]
+    assert part.radio_uc[1] == 5 * 70
+
+
+def test_each_listener_and_each_acknowledgement_draws_its_own_loss():
+    slots = range(4000)
+    nodes = [Script(*(send(s, to=1) for s in slots)), *(Script(*map(listen, slots)) for _ in "ab")]
+    nodes[1].time_sources = nodes[2].time_sources = {0}
+    nodes[0].time_sources = {1}
+    run(world_of(nodes, [(0, 1, 0.3), (0, 2, 0.3)], rounds=20))
+    acked, first, second = (np.array([bool(result) for result in node.results]) for node in nodes)
+    shares = [each.mean() for each in (first, second, first & second, acked)]
+    assert shares == pytest.approx([0.7, 0.7, 0.49, 0.49], abs=0.03)
+
+
+@pytest.mark.parametrize(("loss", "burst_slots"), [(0.05, 0), (0.05, 20), (0.3, 8), (0.3, 1.5)])
+def test_bursts_have_the_stated_length_and_the_same_mean_loss(loss, burst_slots):
+    links = Links(np.zeros(20, int), np.arange(1, 21), np.full(20, loss), 7, burst_slots)
+    lost = [not links.spares(0, peer, slot) for peer in range(1, 21) for slot in range(8000)]
+    spells = [len(list(spell)) for bad, spell in itertools.groupby(lost) if bad]
+    assert np.mean(lost) == pytest.approx(loss, rel=0.12)
+    assert np.mean(spells) == pytest.approx(burst_slots or 1 / (1 - loss), rel=0.1)
+
+
+def test_a_node_with_hundreds_of_links_finds_just_its_own_among_a_few_radios():
+    links = Links(np.zeros(300, int), np.arange(2, 602, 2), np.zeros(300))
+    assert links.among(0, {1, 2, 7, 300, 600, 601}) == {2, 300, 600}
+    assert links.among(999, {1}) == set()
+
+
+@pytest.mark.parametrize(
+    ("ends", "heard"), [((1, 0), [False, True]), ((0, -1), [False, False]), ((-1, -1), [False, False])]
+)
+def test_link_loss_changes_the_links_it_names_from_its_slot_on(ends, heard):
+    nodes = [Script(send(4), send(5)), Script(listen(4), listen(5)), Script(listen(4), listen(5))]
+    run(world_of(nodes, STAR, events=[(5, "link_loss", *ends, 1.0)]))
+    assert all(node.results[0] for node in nodes[1:])
+    assert [bool(node.results[1]) for node in nodes[1:]] == heard
+
+
+def test_link_loss_never_creates_a_link():
+    nodes = [Script(), Script(listen(5)), Script(send(5, to=1))]
+    run(world_of(nodes, STAR, events=[(0, "link_loss", 1, 2, 0.0)]))
+    assert nodes[1].results == [None]
+
+
+def test_events_at_second_zero_come_before_the_reading():
+    nodes = [Script((SAMPLE, 0), (SAMPLE, ROUND_SLOTS)) for _ in range(4)]
+    events = [(ROUND_SLOTS, "sensor_off", 2), (ROUND_SLOTS + ROUND_SLOTS // 2, "sensor_off", 3)]
+    part = run(world_of(nodes, [], rounds=2, events=events))
+    assert [node.results for node in nodes] == [[100, 101], [None, None], [100], [100, 101]]
+    assert part.total_uc.tolist() == [200, 200, 100, 170]
+
+
+def test_listening_is_charged_to_the_round_it_falls_in_and_only_until_power_goes():
+    last = ROUND_SLOTS - 1
+    nodes = [Script(listen(*range(last - 30, last + 30))), Script((SCAN, last - 4, 100, 0))]
+    events = [(ROUND_SLOTS + 3, "sensor_off", node) for node in (0, 1)]
+    part = run(world_of(nodes, [], rounds=2, events=events, warmup=1))
+    assert (part.rounds, part.radio_uc.tolist()) == (1, [3 * 22, 3 * 70])
+    assert [len(part.trace(round)) for round in (0, 1)] == [31 + 5, 3 + 3]
+
+
+def test_a_reboot_keeps_the_flash_and_loses_the_clock():
+    script, flashes = Script((SCAN, 0, 2, 0)), []
+    world = world_of([script], [], events=[(5, "sensor_on", 0), (10, "sensor_off", 0), (20, "sensor_on", 0)])
+    object.__setattr__(world, "boot", lambda node, flash: flashes.append(flash) or script)
+    assert [row[0] for row in rows_of(run(world))] == [0, 1, 20, 21]
+    assert (script.boots, flashes) == ([0, None], [b"", b"1 results"])
+
+
+def test_a_sensor_with_an_empty_battery_stops_for_good():
+    nodes = [Script(*[(SCAN, 0, 1, 0)] * 1000), Script(*((SAMPLE, r * ROUND_SLOTS) for r in range(4)))]
+    events = [(3 * ROUND_SLOTS, "sensor_on", 0)]
+    part = run(world_of(nodes, [], rounds=4, events=events, battery_uc=1.5 * 70 * ROUND_SLOTS))
+    assert [len(node.results) for node in nodes] == [2 * ROUND_SLOTS, 4]
+    assert part.total_uc[0] == 2 * (70 * ROUND_SLOTS + 100)
+
+
+@pytest.mark.parametrize(
+    ("steps", "fault"),
+    [
+        ([send(5), send(5)], "before slot 6"),
+        ([send(5), listen(5)], "before slot 6"),
+        ([listen(5), (SAMPLE, 0)], "before slot 6"),
+        ([(LISTEN, 0, (16, 17))], "twice in one slot"),
+        ([(LISTEN, 0, ())], "no cell"),
+        ([send(5, payload=bytes(111))], "out of range"),
+        ([send(5, payload=(1, 2))], "out of range"),
+        ([send(5, frequency=16)], "out of range"),
+        ([(SCAN, -1, 5, 0)], "before slot 0"),
+        ([(SCAN, 0, 0, 0)], "no slot"),
+        ([(SAMPLE, 7)], "mid-round"),
+        ([(TELL, 0, "secret")], "no wire"),
+        ([(WAIT, 0, 5)], "no wire"),
+        ([(9, 0)], "unknown"),
+        ([send(4 * ROUND_SLOTS + 1)], "without the clock"),
+        ([listen(1, 4 * ROUND_SLOTS + 1)], "without the clock"),
+    ],
+)
+def test_firmware_that_breaks_a_rule_is_refused(steps, fault):
+    with pytest.raises(FirmwareError, match=fault):
+        run(world_of([Script(*steps)], []))
+
+
+def test_a_rebooted_sensor_may_not_send_before_it_has_scanned():
+    with pytest.raises(FirmwareError, match="without the clock"):
+        run(world_of([Script(send(50))], [], events=[(1, "sensor_off", 0), (2, "sensor_on", 0)]))
+
+
+@pytest.mark.parametrize("by_ack", [False, True])
+@pytest.mark.parametrize(("gateways", "sources", "keeps"), [(0, {1}, True), (1, (), True), (0, {2}, False)])
+def test_only_a_gateway_or_a_time_source_keeps_the_clock(by_ack, gateways, sources, keeps):
+    mine, theirs = (send(9, to=1), listen(9)) if by_ack else (listen(9), send(9, to=BROADCAST))
+    nodes = [Script(mine, send(4 * ROUND_SLOTS + 9), time_sources=sources), Script(theirs)]
+    world = world_of(nodes, STAR[:1], gateways=gateways, rounds=5)
+    if keeps:
+        run(world)
+        assert len(nodes[0].results) == 2
+    else:
+        with pytest.raises(FirmwareError, match="without the clock"):
+            run(world)
+
+
+def test_a_waiting_gateway_stops_at_the_grant_and_wakes_when_the_message_arrives():
+    gateway = Script((TELL, 10, "answer"), (WAIT, 10, 90), (WAIT, 40, 90), (WAIT, 40, 90), send(90))
+    medium = Medium(world_of([gateway], [], gateways=1))
+    medium.grant = 12
+    medium.advance()
+    assert (medium.now, medium.told, medium.waiting) == (12, ["answer"], True)
+    for slot, word in (15, "ask"), (20, "finish"), (91, "late"):
+        medium.deliver(0, slot, word)
+    medium.advance()
+    assert gateway.results == [None, (15, "ask"), (40, "finish"), (90, None), False]
+
+
+def test_a_gateway_without_power_is_reported_then_and_in_each_round_and_gets_no_old_message():
+    gateway = Script((WAIT, 450, 460))
+    events = [(30, "gateway_off", 0), (440, "gateway_on", 0)]
+    medium = Medium(world_of([gateway], [], gateways=1, rounds=3, events=events))
+    medium.deliver(0, 100, "while it was off")
+    medium.grant = 1000
+    medium.advance()
+    assert medium.told == [Outage(0, 30), Outage(0, 200), Outage(0, 400)]
+    assert (gateway.boots, gateway.results) == ([0, 440], [(460, None)])
+
+
+def test_a_medium_started_late_reboots_all_but_what_earlier_events_switched_off():
+    nodes = [Script(), Script(), Script()]
+    medium = Medium(world_of(nodes, [], gateways=1, rounds=3, events=[(30, "sensor_off", 0)]), start=250)
+    medium.advance()
+    assert [node.boots for node in nodes] == [[], [None], [250]]
+    assert [airtime.round for airtime in medium.closed] == [1, 2]
