@@ -9,21 +9,26 @@ from typing import Protocol
 from oddspan.site.load import Site
 from oddspan.station.decision import Decision
 from oddspan.station.health import HostHealth
-from oddspan.station.record import Entry
+from oddspan.station.record import Entry, Note
 from oddspan.web.models import Status
+
+
+class Unavailable(Exception):
+    """The station cannot answer now. Another one may."""
 
 
 class Backend(Protocol):
     """A station as the web sees it.
 
     `rounds`, `notes` and `start_time` are called from several worker threads at once. Everything else is
-    called on the event loop, and must not block.
+    called on the event loop, and must not block. Reads may raise `StoreError`.
     """
 
     @property
     def site(self) -> Site: ...
 
-    def status(self) -> Status: ...
+    def status(self) -> Status:
+        """`last_saved` and `notes` must describe one and the same moment of the log."""
 
     def start_time(self) -> datetime:
         """The time of round 0. Asked only of a station that is serving or has pending rounds."""
@@ -31,7 +36,7 @@ class Backend(Protocol):
     def rounds(self, first: int, limit: int) -> Sequence[Entry]:
         """Up to `limit` consecutive entries from round `first`. Only saved rounds are asked for."""
 
-    def notes(self, first: int, limit: int) -> Sequence[bytes]:
+    def notes(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
 
     async def pending(self, limit: int) -> Sequence[Decision]:

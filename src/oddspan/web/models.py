@@ -10,6 +10,7 @@ from typing import Literal
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
 AlarmKind = Literal["outlier", "unreached", "no_reading"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
+ChangeKind = Literal["raised", "cleared", "acknowledged", "shelved", "unshelved"]
 Position = tuple[float, float, float]
 
 
@@ -26,7 +27,8 @@ class Status:
 
     `saving`: the cluster can save rounds now. `serving`: this station has caught up and answers for rounds.
     `reason` says why either is false, and `awaiting` names the stations that it needs to hear from.
-    `notes` counts the saved operator notes, and `pending` the rounds that are decided but not saved.
+    `notes` counts the saved notes, and `pending` the rounds that are decided but not saved. By this
+    station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
     """
 
     name: str
@@ -40,6 +42,8 @@ class Status:
     notes: int = 0
     awaiting: tuple[str, ...] = ()
     reason: str | None = None
+    since_saved_s: float | None = None
+    pace_s: float | None = None
 
 
 @dataclass(frozen=True)
@@ -142,7 +146,7 @@ class Layout:
 class SensorSet:
     """`count` sensors, as rising half-open `ranges` of numbers, with the `names` of the first 20.
 
-    Beyond 20,000 ranges `exact` is false, and `ranges` is an even sample of them.
+    Beyond 20,000 ranges (1,000 in an alarm) `exact` is false, and `ranges` is an even sample of them.
     """
 
     count: int
@@ -167,11 +171,15 @@ class Flag:
 
 @dataclass(frozen=True)
 class Bucket:
-    """`count` readings from `low` to `high`, both included, and what the station did with them."""
+    """`count` readings from `low` to `high`, both included, and what the station did with them.
+
+    `at_least`: relays stopped counting this crowded bucket, so it may hold more.
+    """
 
     low: float
     high: float
     count: int
+    at_least: bool
     fate: Literal["pruned", "refined", "pulled"]
 
 
@@ -201,6 +209,17 @@ class RoundView:
     passes: int
     channels: dict[str, ChannelView]
     digest: str
+
+
+@dataclass(frozen=True)
+class Tally:
+    """A saved round in numbers. `outliers` counts the threshold outliers of all channels."""
+
+    round: int
+    time: str
+    status: RoundStatus
+    outliers: int
+    unreached: int
 
 
 @dataclass(frozen=True)
@@ -259,7 +278,7 @@ class AlarmList:
 class Change:
     """One change of an alarm. `shelved` says that the alarm was shelved when it happened."""
 
-    change: Literal["raised", "cleared", "acknowledged", "shelved", "unshelved"]
+    change: ChangeKind
     alarm: str
     kind: AlarmKind
     round: int
@@ -273,7 +292,7 @@ class Change:
 
 @dataclass(frozen=True)
 class Delivery:
-    """The body of a webhook's request. `sequence` counts from 0, and a repeat has the same content."""
+    """The body of a webhook's request. `sequence` rises, with gaps, and a repeat has the same content."""
 
     site: str
     sequence: int
@@ -317,16 +336,16 @@ class Load:
 class MeshHealth:
     """The meters of the `sensors` on the `hosts` that are reporting. Figures are null before any report.
 
-    `share_of_raw` is air bytes over raw collection's since the hosts started, and `last_share_of_raw` is the
-    same for the last round. `busiest` goes by radio charge; `worst` has the shortest life. `single_parents`
-    holds the first 100 of the sensors that have only one surveyed neighbour nearer to their gateway.
+    `share_of_raw` is air bytes over raw collection's since the hosts started, and `recent_shares` gives it
+    for single rounds, as (round, share). `busiest` goes by radio charge; `worst` has the shortest life.
+    `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
     """
 
     round: int | None
     hosts: int
     sensors: int
     share_of_raw: float | None
-    last_share_of_raw: float | None
+    recent_shares: list[tuple[int, float]]
     median_radio_uc: float | None
     busiest: list[Load]
     worst: Load | None

@@ -1,0 +1,80 @@
+"""The HTTP interface of one station."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from importlib.metadata import version
+from pathlib import Path
+
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from fastapi.middleware.cors import CORSMiddleware
+from fastapi.responses import FileResponse
+from fastapi.staticfiles import StaticFiles
+
+from oddspan.station.store import StoreError
+from oddspan.web import routes_alarms, routes_rounds, routes_site
+from oddspan.web.backend import Backend, Unavailable, WebOptions
+from oddspan.web.guard import Guard, origins
+from oddspan.web.models import Problem
+from oddspan.web.service import Service, answer
+
+STATIC = Path(__file__).with_name("static")
+
+
+def create_app(backend: Backend, options: WebOptions) -> FastAPI:
+    """The application. Its lifespan runs the alarms and the webhook."""
+    service = Service(backend, options)
+
+    @asynccontextmanager
+    async def lifespan(_: FastAPI) -> AsyncIterator[None]:
+        work = asyncio.create_task(service.run())
+        try:
+            yield
+        finally:
+            work.cancel()
+            await asyncio.wait([work])
+
+    app = FastAPI(
+        title="oddspan",
+        summary="Exact outliers across a sensor mesh, round by round",
+        version=version("oddspan"),
+        lifespan=lifespan,
+        # FastAPI's own pages load their scripts from another site.
+        docs_url=None,
+        redoc_url=None,
+        generate_unique_id_function=lambda route: route.name,
+        responses={
+            401: {"model": Problem, "description": "The station has a token, and the request lacks it"},
+            422: {"model": Problem, "description": "A parameter is wrong"},
+            503: {"model": Problem, "description": "This station cannot answer now; try another"},
+        },
+    )
+    app.state.service = service
+    for routes in (routes_rounds, routes_alarms, routes_site):
+        app.include_router(routes.router)
+    app.mount("/static", StaticFiles(directory=STATIC))
+
+    @app.api_route("/", methods=["GET", "HEAD"], include_in_schema=False)
+    async def dashboard() -> Response:
+        return FileResponse(STATIC / "index.html")
+
+    @app.exception_handler(Unavailable)
+    @app.exception_handler(StoreError)
+    async def unavailable(_: Request, error: Exception) -> Response:
+        return answer(Problem(str(error)), 503, {"Retry-After": "1"})
+
+    @app.exception_handler(RequestValidationError)
+    async def invalid(_: Request, error: RequestValidationError) -> Response:
+        causes = (f"{'.'.join(map(str, cause['loc']))}: {cause['msg']}" for cause in error.errors())
+        return answer(Problem("; ".join(causes)), 422)
+
+    stations = origins(options.stations.values())
+    app.add_middleware(Guard, stations=stations, token=options.token)
+    app.add_middleware(
+        CORSMiddleware,
+        allow_origins=stations,
+        allow_methods=["GET", "POST"],
+        allow_headers=["Authorization", "Last-Event-ID"],
+    )
+    return app

@@ -1,0 +1,91 @@
+"""Rounds as tables and files."""
+
+import csv
+import os
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
+from pathlib import Path
+from typing import Final, Literal
+
+from oddspan.errors import UserError
+from oddspan.web.models import Round
+
+Table = Literal["flags", "rounds", "missing"]
+Row = tuple[str | int | float | None, ...]
+
+_ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
+COLUMNS: Final[dict[Table, dict[str, type]]] = {
+    "flags": _ROUND
+    | {"channel": str, "query": str, "rank": int, "sensor": str}
+    | {"value": float, "distance": float, "certain": bool},
+    "rounds": _ROUND
+    | {"reason": str, "decided_after_s": float, "covered": int, "unreached": int, "no_reading": int}
+    | {"outliers": int, "digest": str},
+    "missing": _ROUND | {"sensor": str, "why": str},
+}
+_PART_ROWS: Final = 200_000
+
+
+def rows(rounds: Iterable[Round], table: Table) -> Iterator[Row]:
+    for each in rounds:
+        head = (each.round, each.time, each.status)
+        if table == "rounds":
+            outliers = sum(len(channel.threshold) for channel in each.channels.values())
+            coverage = (each.covered, len(each.unreached), len(each.no_reading))
+            yield (*head, each.reason, each.decided_after_s, *coverage, outliers, each.digest)
+        elif table == "missing":
+            yield from ((*head, sensor, "unreached") for sensor in each.unreached)
+            yield from ((*head, sensor, "no_reading") for sensor in each.no_reading)
+        else:
+            for name, channel in each.channels.items():
+                for rank, odd in enumerate(channel.threshold, 1):
+                    yield (*head, name, "threshold", rank, odd.sensor, odd.value, odd.distance, odd.certain)
+                for rank, top in enumerate(channel.top, 1):
+                    yield (*head, name, "top", rank, top.sensor, top.value, top.distance, None)
+
+
+def write_whole(path: Path, write: Callable[[Path], None]) -> None:
+    """An export that fails leaves no part of a file, and spares an older one."""
+    try:
+        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
+            write(Path(scratch, "whole"))
+            os.replace(Path(scratch, "whole"), path)
+    except OSError as error:
+        raise UserError(f"cannot write {path}: {error.strerror or error}") from None
+
+
+def write_lines(path: Path, lines: Iterable[bytes]) -> None:
+    with path.open("wb") as out:
+        out.writelines(line + b"\n" for line in lines)
+
+
+def write_csv(path: Path, columns: dict[str, type], table: Iterable[Row]) -> None:
+    # Without the byte-order mark, Excel misreads names that are not ASCII. Text is quoted so that it stays
+    # one cell in a spreadsheet that also splits at semicolons.
+    with path.open("w", encoding="utf-8-sig", newline="") as out:
+        writer = csv.writer(out, quoting=csv.QUOTE_NONNUMERIC)
+        writer.writerow(columns)
+        writer.writerows([_inert(cell) if isinstance(cell, str) else cell for cell in row] for row in table)
+
+
+def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) -> None:
+    """Goes through parts beside `path`, so that memory does not grow with the table."""
+    import polars as pl
+
+    remaining = iter(table)
+    parts: list[Path] = []
+    while (batch := list(islice(remaining, _PART_ROWS))) or not parts:
+        parts.append(path.with_name(f"part-{len(parts)}"))
+        frame = pl.DataFrame(batch, schema=columns, orient="row")
+        frame.with_columns(pl.col("time").str.to_datetime("%+", time_zone="UTC")).write_parquet(parts[-1])
+    pl.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
+
+
+def _inert(text: str) -> str:
+    """A spreadsheet runs a cell that begins like a formula, even a quoted one."""
+    return (
+        f"'{text}"
+        if text.lstrip().startswith(tuple("=+-@＝＋－＠")) or text.startswith(("\t", "\r"))
+        else text
+    )

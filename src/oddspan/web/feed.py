@@ -1,0 +1,124 @@
+"""Saved rounds as JSON, rendered once and shared by every reader.
+
+Readers pull: each remembers only the next round that it needs, so a slow one has no queue and delays nobody.
+Those who keep up all ask for the same round at the same moment, and share one rendering. Rendering runs in
+threads, with one kept for the newest rounds, so that a reader of history never stands in their way.
+"""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import Final
+
+from oddspan.station.record import Entry
+from oddspan.station.store import StoreError
+from oddspan.web.backend import Backend, Unavailable
+from oddspan.web.pulse import Pulse
+
+PAGE_BYTES: Final = 8 * 2**20
+"""A page ends with the round that takes it past this size."""
+CACHE_BYTES: Final = 32 * 2**20
+KEEP_ALIVE_S: Final = 2.0
+_STREAM_ROUNDS: Final = 32
+_READ_ROUNDS: Final = 32
+_WRITE_BYTES: Final = 64 * 1024
+"""The server copies what a slow client has not taken, so a huge round is written in pieces."""
+
+
+class Feed:
+    def __init__(self, backend: Backend, pulse: Pulse, render: Callable[[Entry], bytes]) -> None:
+        self._backend = backend
+        self._pulse = pulse
+        self._render = render
+        self._cache: OrderedDict[int, bytes] = OrderedDict()
+        self._cache_bytes = 0
+        self._rendering: dict[tuple[int, int], asyncio.Task[list[bytes]]] = {}
+        self.clients = 0
+        self._newest = asyncio.Lock()
+        self._older = asyncio.Lock()
+
+    async def page(self, first: int, limit: int) -> list[bytes]:
+        """Saved rounds from `first` on. Empty only if that round is not saved."""
+        page: list[bytes] = []
+        size = 0
+        stop = min(first + limit, self._pulse.rounds)
+        while (number := first + len(page)) < stop and size < PAGE_BYTES:
+            if number in self._cache:
+                self._cache.move_to_end(number)
+                more = [self._cache[number]]
+            else:
+                more = await self._fetch(number, min(stop - number, _READ_ROUNDS))
+            for body in more:
+                if size < PAGE_BYTES:
+                    page.append(body)
+                    size += len(body)
+        return page
+
+    async def events(self, first: int) -> AsyncIterator[bytes]:
+        """Server-sent events from round `first`, until the station cannot go on."""
+        clock = asyncio.get_running_loop().time
+        self.clients += 1
+        try:
+            yield b"retry: 1000\n\n"
+            written = clock()
+            while self._pulse.serving:
+                if first < self._pulse.rounds:
+                    page = asyncio.ensure_future(self.page(first, _STREAM_ROUNDS))
+                    try:
+                        # Millions of names take seconds to render, and the client must not give up meanwhile.
+                        while not (await asyncio.wait([page], timeout=KEEP_ALIVE_S))[0]:
+                            yield b": working\n\n"
+                    finally:
+                        page.cancel()
+                    for body in page.result():
+                        for piece in _event(first, body):
+                            yield piece
+                        first += 1
+                    written = clock()
+                elif clock() - written >= KEEP_ALIVE_S - Pulse.TICK_S:
+                    yield b": saving\n\n" if self._pulse.status.saving else b": not saving\n\n"
+                    written = clock()
+                else:
+                    await self._pulse.next_round_or_tick()
+        except (Unavailable, StoreError):
+            return
+        finally:
+            self.clients -= 1
+
+    async def _fetch(self, first: int, limit: int) -> list[bytes]:
+        key = (first, limit)
+        if key not in self._rendering:
+            task = self._rendering[key] = asyncio.create_task(self._fill(first, limit))
+            task.add_done_callback(lambda _: self._rendering.pop(key))
+        return await asyncio.shield(self._rendering[key])
+
+    async def _fill(self, first: int, limit: int) -> list[bytes]:
+        async with self._newest if first + _READ_ROUNDS >= self._pulse.rounds else self._older:
+            if first in self._cache:
+                return [self._cache[first]]
+            bodies = await asyncio.to_thread(self._read, first, limit)
+            for number, body in enumerate(bodies, first):
+                self._cache_bytes += len(body) - len(self._cache.pop(number, b""))
+                self._cache[number] = body
+            while self._cache_bytes > CACHE_BYTES and len(self._cache) > len(bodies) + 1:
+                self._cache_bytes -= len(self._cache.popitem(last=False)[1])
+            return bodies
+
+    def _read(self, first: int, limit: int) -> list[bytes]:
+        bodies = []
+        size = 0
+        for entry in self._backend.rounds(first, limit):
+            bodies.append(self._render(entry))
+            size += len(bodies[-1])
+            if size >= PAGE_BYTES:
+                break
+        if not bodies:
+            raise Unavailable(f"this station cannot read round {first} now")
+        return bodies
+
+
+def _event(number: int, body: bytes) -> Iterator[bytes]:
+    head = b"id: %d\nevent: round\ndata: " % number
+    for start in range(0, len(body), _WRITE_BYTES):
+        stop = start + _WRITE_BYTES
+        yield b"".join((b"" if start else head, body[start:stop], b"" if stop < len(body) else b"\n\n"))

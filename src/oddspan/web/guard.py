@@ -1,0 +1,107 @@
+"""Who may ask, and what a browser may do with the answer.
+
+With a token, every request for data must carry it. It is never a cookie, so another site's page has nothing
+to borrow. Without one the station listens on loopback only, and the danger is a page in the operator's own
+browser. Such a page can reach loopback in two ways. It can send a cross-site request, which names its
+origin; or it can point its own domain at 127.0.0.1, which shows in the Host header. Both are refused.
+"""
+
+import hmac
+import ipaddress
+from collections.abc import Iterable
+from urllib.parse import urlsplit
+
+from starlette.datastructures import MutableHeaders
+from starlette.requests import Request
+from starlette.responses import JSONResponse, Response
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+MAX_BODY_BYTES = 64 * 1024
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def origins(urls: Iterable[str]) -> list[str]:
+    """The origins as browsers spell them. An operator may well type `localhost` for a loopback address."""
+    found = set()
+    for url in map(urlsplit, urls):
+        host = url.hostname or ""
+        port = "" if url.port in (None, {"http": 80, "https": 443}.get(url.scheme)) else f":{url.port}"
+        found.add(f"{url.scheme}://{f'[{host}]' if ':' in host else host}{port}")
+        if is_loopback(host):
+            found.add(f"{url.scheme}://localhost{port}")
+    return sorted(found)
+
+
+class Guard:
+    def __init__(self, app: ASGIApp, stations: list[str], token: str | None) -> None:
+        self._app = app
+        self._stations = stations
+        self._token = token
+        self._headers = {
+            "Content-Security-Policy": (
+                "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
+                f"connect-src 'self' {' '.join(stations)}; "
+                "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+            ),
+            "X-Content-Type-Options": "nosniff",
+            "Referrer-Policy": "no-referrer",
+            "Cache-Control": "no-cache",
+        }
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_with_headers(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                MutableHeaders(scope=message).update(self._headers)
+            await send(message)
+
+        refusal = self._refusal(Request(scope)) if scope["type"] == "http" else None
+        await (refusal or self._app)(scope, receive, send_with_headers)
+
+    def _refusal(self, request: Request) -> Response | None:
+        headers = request.headers
+        host = headers.get("host", "")
+        if self._token is None:
+            if not is_loopback(_hostname(host)):
+                return _refuse(403, "without a token, this station answers only to a loopback address")
+        elif not _is_public(request.scope["path"]) and not self._has_token(request, self._token):
+            return _refuse(401, "this station needs its token", {"WWW-Authenticate": "Bearer"})
+        if request.method in ("GET", "HEAD"):
+            return None
+        if headers.get("origin") not in (None, f"{request.scope['scheme']}://{host}", *self._stations):
+            return _refuse(403, "only a station's own pages may send this request")
+        # A browser sends this type across sites only after a preflight, which only the stations pass.
+        if headers.get("content-type", "").partition(";")[0].strip().lower() != "application/json":
+            return _refuse(415, "the body must be application/json")
+        length = headers.get("content-length", "")
+        if not length.isdecimal() or "transfer-encoding" in headers:
+            return _refuse(411, "the request needs a Content-Length")
+        if int(length) > MAX_BODY_BYTES:
+            return _refuse(413, f"the body must be at most {MAX_BODY_BYTES:,} bytes")
+        return None
+
+    @staticmethod
+    def _has_token(request: Request, token: str) -> bool:
+        scheme, _, given = request.headers.get("authorization", "").partition(" ")
+        if scheme.lower() != "bearer":
+            # A browser's EventSource cannot set a header.
+            given = request.query_params.get("token", "")
+        return hmac.compare_digest(given.encode(), token.encode())
+
+
+def _is_public(path: str) -> bool:
+    """The dashboard's own files hold no data, and a browser must load them before it can present a token."""
+    return path == "/" or path.startswith("/static/")
+
+
+def _hostname(host: str) -> str:
+    return host[1:].partition("]")[0] if host.startswith("[") else host.partition(":")[0].lower()
+
+
+def _refuse(status: int, detail: str, headers: dict[str, str] | None = None) -> Response:
+    return JSONResponse({"detail": detail}, status, headers)

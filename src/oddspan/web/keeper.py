@@ -1,0 +1,152 @@
+"""Keeps the ledger abreast of the log, on a thread of its own.
+
+Trouble with the ledger never stops rounds from being served. A damaged or stale file is rebuilt; a full
+disk is waited out. Meanwhile questions about alarms are refused, since an old list would look like calm.
+"""
+
+import asyncio
+import logging
+import sqlite3
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Final, TypeVar
+
+import msgspec
+
+from oddspan.web.backend import Backend, Unavailable
+from oddspan.web.ledger import Ledger, Stale
+from oddspan.web.pulse import Pulse, Signal
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+PATIENCE_S: Final = 2.0
+RETRY_S: Final = 2.0
+_BATCH: Final = 256
+_DAMAGE: Final = (Stale, sqlite3.DatabaseError, msgspec.DecodeError)
+
+
+class Keeper:
+    def __init__(self, backend: Backend, pulse: Pulse, folder: Path) -> None:
+        self._backend = backend
+        self._pulse = pulse
+        self._path = folder / "derived.sqlite"
+        self._thread = ThreadPoolExecutor(1, "ledger")
+        self._ledger: Ledger | None = None
+        self._trouble: Exception | None = None
+        self._advanced = Signal()
+        self.rounds = 0
+        self.notes = 0
+        self._opened = False
+
+    async def ask(self, question: Callable[[Ledger], T]) -> T:
+        """Asks a ledger that holds all that is saved so far."""
+        rounds, notes = self._pulse.rounds, self._pulse.status.notes
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                while not self._opened or self.rounds < rounds or self.notes < notes:
+                    await self._advanced.wait()
+        except TimeoutError:
+            raise Unavailable(
+                f"alarms are worked out for {self.rounds:,} of {rounds:,} rounds so far"
+            ) from None
+        try:
+            return await self._on_thread(lambda: question(self._open()))
+        except _DAMAGE as error:
+            self._trouble = error
+            self._pulse.changed.fire()
+            raise Unavailable("the alarms could not be read, and are being worked out again") from error
+
+    async def run(self) -> None:
+        try:
+            while True:
+                try:
+                    await self._follow()
+                except Exception as error:
+                    await self._recover(error)
+        finally:
+            self._thread.submit(self._close)
+            self._thread.shutdown()
+
+    async def _follow(self) -> None:
+        while not self._pulse.serving:
+            await self._pulse.changed.wait()
+        await self._start()
+        while True:
+            if self._trouble:
+                raise self._trouble
+            rounds, notes = self._pulse.rounds, self._pulse.status.notes
+            if self._pulse.serving and (self.rounds < rounds or self.notes < notes):
+                self.rounds, self.notes = await self._on_thread(partial(self._take, rounds, notes))
+                self._advanced.fire()
+            else:
+                await self._pulse.changed.wait()
+
+    async def _start(self) -> None:
+        """Opens the ledger, and makes sure that it was made from a beginning of this log."""
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._ledger = await self._on_thread(lambda: Ledger(self._path, self._backend.site))
+        progress = self._ledger.progress
+        rounds, notes = progress.tracker.rounds, progress.notes
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                while rounds > self._pulse.rounds or notes > self._pulse.status.notes:
+                    await self._pulse.changed.wait()
+        except TimeoutError:
+            raise Stale from None
+
+        def matches() -> bool:
+            if rounds and self._backend.rounds(rounds - 1, 1)[0].digest != progress.round_digest:
+                return False
+            return not notes or self._backend.notes(notes - 1, 1)[0].digest == progress.note_digest
+
+        if not await self._on_thread(matches):
+            raise Stale
+        self.rounds, self.notes, self._opened = rounds, notes, True
+        self._advanced.fire()
+
+    async def _recover(self, error: Exception) -> None:
+        self._opened, self._trouble = False, None
+        self.rounds = self.notes = 0
+        await self._on_thread(self._close)
+        # Both are DatabaseErrors, but these two codes mean that the disk failed, not that the file is bad.
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if isinstance(error, _DAMAGE) and code not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR):
+            log.warning("%s is out of date or damaged (%r); rebuilding it from the log", self._path, error)
+            with suppress(OSError):
+                Ledger.delete(self._path)
+        else:
+            log.error("cannot keep %s; trying again", self._path, exc_info=error)
+        if not isinstance(error, Stale):
+            await asyncio.sleep(RETRY_S)
+
+    def _take(self, rounds: int, notes: int) -> tuple[int, int]:
+        ledger = self._open()
+        first_note = ledger.progress.notes
+        more = self._backend.notes(first_note, min(_BATCH, notes - first_note)) if notes > first_note else ()
+        if first_note + len(more) < notes:
+            rounds = more[-1].rounds_before
+        count = min(_BATCH, rounds - ledger.rounds)
+        try:
+            ledger.take(self._backend.rounds(ledger.rounds, count) if count > 0 else (), more)
+        except Exception:
+            # Its memory is now ahead of its file, and a question may be waiting on this thread.
+            self._close()
+            raise
+        return ledger.rounds, ledger.progress.notes
+
+    def _open(self) -> Ledger:
+        if self._ledger is None:
+            raise Unavailable("the alarms are not available at this station yet")
+        return self._ledger
+
+    def _close(self) -> None:
+        if self._ledger:
+            self._ledger.close()
+        self._ledger = None
+
+    async def _on_thread(self, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work)

@@ -1,0 +1,87 @@
+"""Prometheus metrics, read afresh at each scrape. A figure that is not known is left out, never zero."""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import Final, get_args
+
+import msgspec
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from oddspan.station.store import StoreError
+from oddspan.web.backend import Unavailable
+from oddspan.web.ledger import Ledger
+from oddspan.web.models import RoundStatus, RoundView
+from oddspan.web.service import Service
+from oddspan.web.views import YEAR_S
+
+CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
+
+
+class _Scrape:
+    def __init__(self) -> None:
+        self.metrics: list[Metric] = []
+
+    def collect(self) -> Iterable[Metric]:
+        return self.metrics
+
+    def gauge(self, name: str, meaning: str, value: float | None) -> None:
+        if value is not None:
+            self.metrics.append(GaugeMetricFamily(f"oddspan_{name}", meaning, value))
+
+    def gauges(self, name: str, meaning: str, label: str, values: Mapping[str, float]) -> None:
+        family = GaugeMetricFamily(f"oddspan_{name}", meaning, labels=[label])
+        for key, value in values.items():
+            family.add_metric([key], value)
+        self.metrics.append(family)
+
+    def counter(self, name: str, meaning: str, value: int) -> None:
+        self.metrics.append(CounterMetricFamily(f"oddspan_{name}", meaning, value))
+
+
+async def exposition(station: Service) -> bytes:
+    scrape, status, site = _Scrape(), station.pulse.timed_status(), station.backend.site
+    scrape.gauge("serving", "1 if this station has caught up", status.serving)
+    scrape.gauge("saving", "1 if the cluster can save rounds, as this station sees it", status.saving)
+    scrape.gauge("leader", "1 if this station leads", status.leader == status.name)
+    scrape.gauge("term", "The leader's term", status.term)
+    scrape.gauge("last_saved_round", "The last saved round's number", status.last_saved)
+    scrape.gauge("pending_rounds", "Rounds decided but not saved", status.pending)
+    scrape.gauge("round_seconds", "The length of a round", site.round_seconds)
+    scrape.gauge("sensors", "Sensors in the roster", site.sensors)
+    scrape.gauge("stream_clients", "Open streams", station.rounds.clients + station.round_views.clients)
+    if status.serving and status.last_saved is not None:
+        with suppress(Unavailable, StoreError):
+            (body,) = await station.round_views.page(status.last_saved, 1)
+            _add_round(scrape, msgspec.json.decode(body, type=RoundView))
+    with suppress(Unavailable):
+        scrape.gauges("alarms", "Alarms by state", "state", await station.ask(Ledger.counts))
+    if webhook := station.webhook:
+        scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)
+        scrape.counter("webhook_failures", "Deliveries that failed, and were tried again", webhook.failures)
+    health = await asyncio.to_thread(station.views.health, station.reports(), [])
+    scrape.gauge("hosts_reporting", "Hosts whose meters are reported", health.hosts)
+    scrape.gauge("share_of_raw_ratio", "Air bytes over raw collection's", health.share_of_raw)
+    if health.worst:
+        life_s = health.worst.life_years * YEAR_S
+        scrape.gauge("worst_life_seconds", "The worst-off sensor's projected life", life_s)
+        scrape.gauge(
+            "single_parent_sensors", "Sensors with only one possible parent", health.single_parent_count
+        )
+    return generate_latest(scrape)
+
+
+def _add_round(scrape: _Scrape, last: RoundView) -> None:
+    statuses = {status: status == last.status for status in get_args(RoundStatus)}
+    scrape.gauges("round_status", "1 for the last round's status", "status", statuses)
+    coverage = {
+        "covered": last.covered,
+        "unreached": last.unreached.count,
+        "no_reading": last.no_reading.count,
+    }
+    scrape.gauges("round_sensors", "The last round's sensors by coverage", "coverage", coverage)
+    outliers = {name: channel.outliers for name, channel in last.channels.items()}
+    scrape.gauges("round_outliers", "The last round's threshold outliers", "channel", outliers)
+    scrape.gauge("round_decided_after_seconds", "Radio time to the last verdict", last.decided_after_s)
+    scrape.gauge("round_passes", "Queries that the last round needed", last.passes)

@@ -1,0 +1,105 @@
+"""Rounds: one at a time, in pages, as a stream, and while they are pending."""
+
+import asyncio
+from typing import Annotated, Any, Final
+
+from fastapi import APIRouter, Header, HTTPException, Query, Response
+from fastapi.responses import StreamingResponse
+
+from oddspan.web.feed import PAGE_BYTES, Feed
+from oddspan.web.models import PendingRound, Problem, Round, RoundView, Status, Tally
+from oddspan.web.service import Station, answer
+
+router = APIRouter(prefix="/api")
+
+MAX_PAGE: Final = 1000
+After = Annotated[int, Query(ge=-1, description="The last round that the client has; -1 for none")]
+Limit = Annotated[int, Query(ge=0, description="At most 1,000 are given, and fewer if they pass 8 MiB")]
+_NOT_SAVED: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "Not saved"}}
+
+
+class EventStream(StreamingResponse):
+    media_type = "text/event-stream"
+
+
+@router.get("/status", response_model=Status)
+async def status(station: Station) -> Response:
+    """This station's view of the cluster. It answers even before it has caught up."""
+    return answer(station.pulse.timed_status())
+
+
+@router.get("/rounds", response_model=list[Round])
+async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Response:
+    """Saved rounds, in order. A page may be short; only an empty one means that there are no more."""
+    station.require_serving()
+    return _array(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
+
+
+@router.get("/rounds/{number}", response_model=Round, responses=_NOT_SAVED)
+async def one_round(station: Station, number: int) -> Response:
+    """One saved round."""
+    station.require_serving()
+    return await _one(station.rounds, number)
+
+
+@router.get("/rounds/{number}/view", response_model=RoundView, responses=_NOT_SAVED)
+async def round_view(station: Station, number: int) -> Response:
+    """One saved round, with positions and histograms."""
+    station.require_serving()
+    return await _one(station.round_views, number)
+
+
+@router.get("/timeline", response_model=list[Tally])
+async def timeline(
+    station: Station, before: Annotated[int | None, Query(ge=0)] = None, limit: Limit = 120
+) -> Response:
+    """The last saved rounds before a round, in numbers, the oldest first."""
+    station.require_serving()
+    stop = station.pulse.rounds if before is None else min(before, station.pulse.rounds)
+    first = max(0, stop - min(limit, MAX_PAGE))
+    return _array(await station.tallies.page(first, stop - first))
+
+
+@router.get("/stream", response_class=EventStream)
+async def stream(
+    station: Station,
+    after: After = -1,
+    view: bool = False,
+    last_event_id: Annotated[int | None, Header(ge=-1, description="Overrules `after`")] = None,
+) -> Response:
+    """Server-sent events: a `round` event for each saved round, with the round's number as its id.
+
+    The data is a Round or, with `view`, a RoundView.
+    """
+    station.require_serving()
+    feed = station.round_views if view else station.rounds
+    first = (after if last_event_id is None else last_event_id) + 1
+    return EventStream(feed.events(first), headers={"X-Accel-Buffering": "no"})
+
+
+@router.get("/pending", response_model=list[PendingRound])
+async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
+    """The oldest rounds that are decided but not saved. They may still change."""
+    decisions = await station.backend.pending(min(limit, MAX_PAGE)) if limit else []
+
+    def render() -> list[bytes]:
+        bodies: list[bytes] = []
+        size = 0
+        for decision in decisions:
+            bodies.append(station.views.pending(decision))
+            if (size := size + len(bodies[-1])) >= PAGE_BYTES:
+                break
+        return bodies
+
+    return _array(await asyncio.to_thread(render))
+
+
+async def _one(feed: Feed, number: int) -> Response:
+    page = await feed.page(number, 1) if number >= 0 else []
+    if not page:
+        raise HTTPException(404, f"round {number} is not saved")
+    return answer(page[0])
+
+
+def _array(bodies: list[bytes]) -> Response:
+    return answer(b"[%b]" % b",".join(bodies))

@@ -1,0 +1,38 @@
+"""The site, the health of its mesh, and metrics."""
+
+import asyncio
+
+from fastapi import APIRouter, Response
+from fastapi.responses import PlainTextResponse
+
+from oddspan.web.metrics import CONTENT_TYPE, exposition
+from oddspan.web.models import Layout, MeshHealth, SiteInfo
+from oddspan.web.service import Station, answer
+
+router = APIRouter()
+
+
+@router.get("/api/site", response_model=SiteInfo)
+async def site(station: Station) -> Response:
+    """The site's queries, gateways and stations."""
+    return answer(await asyncio.to_thread(station.views.site_info, station.options.stations))
+
+
+@router.get("/api/layout", response_model=Layout)
+async def layout(station: Station) -> Response:
+    """Where the sensors are."""
+    return answer(await asyncio.to_thread(lambda: station.views.layout))
+
+
+@router.get("/api/health", response_model=MeshHealth)
+async def health(station: Station) -> Response:
+    """What the hosts' meters say. It is not saved, and may differ a little between stations."""
+    return answer(
+        await asyncio.to_thread(station.views.health, station.reports(), list(station.recent_shares))
+    )
+
+
+@router.get("/metrics", response_class=PlainTextResponse)
+async def metrics(station: Station) -> Response:
+    """Prometheus metrics."""
+    return Response(await exposition(station), media_type=CONTENT_TYPE)

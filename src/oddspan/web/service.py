@@ -1,0 +1,91 @@
+"""What the routes of one station share."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Mapping
+from typing import Annotated, Final, TypeVar
+
+import msgspec
+from fastapi import Depends, Request, Response
+
+from oddspan.station.health import HostHealth
+from oddspan.web.backend import Backend, Unavailable, WebOptions
+from oddspan.web.feed import Feed
+from oddspan.web.keeper import Keeper
+from oddspan.web.ledger import Ledger
+from oddspan.web.pulse import Pulse
+from oddspan.web.views import Views
+from oddspan.web.webhook import Webhook
+
+T = TypeVar("T")
+
+RECENT_ROUNDS: Final = 120
+LAGGING_ROUNDS: Final = 10
+"""A host whose last report is this much older than the newest is taken to be down."""
+
+
+class Service:
+    def __init__(self, backend: Backend, options: WebOptions) -> None:
+        self.backend = backend
+        self.options = options
+        self.pulse = Pulse(backend)
+        self.views = Views(backend.site, backend.start_time)
+        self.rounds = Feed(backend, self.pulse, self.views.round)
+        self.round_views = Feed(backend, self.pulse, self.views.round_view)
+        self.tallies = Feed(backend, self.pulse, self.views.tally)
+        self.keeper = Keeper(backend, self.pulse, options.folder)
+        self.webhook = None
+        if options.webhook:
+            self.webhook = Webhook(options.webhook, backend, self.pulse, self.keeper, self.views)
+        self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.pulse.run())
+            tasks.create_task(self.keeper.run())
+            tasks.create_task(self._sample_shares())
+            if self.webhook:
+                tasks.create_task(self.webhook.run())
+
+    def require_serving(self) -> None:
+        self.pulse.refresh()
+        if not self.pulse.serving:
+            reason = self.pulse.status.reason
+            raise Unavailable("this station has not caught up" + (f": {reason}" if reason else ""))
+
+    async def ask(self, question: Callable[[Ledger], T]) -> T:
+        self.require_serving()
+        return await self.keeper.ask(question)
+
+    def reports(self) -> list[HostHealth]:
+        reports = self.backend.health()
+        newest = max((report.round for report in reports), default=0)
+        return [report for report in reports if report.round > newest - LAGGING_ROUNDS]
+
+    async def _sample_shares(self) -> None:
+        """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""
+        sampled = 0
+        while True:
+            if sampled != self.pulse.rounds:
+                sampled, reports = self.pulse.rounds, self.reports()
+                round = max((report.round for report in reports), default=0)
+                current = [report for report in reports if report.round == round]
+                if raw := sum(report.raw_bytes for report in current):
+                    if self.recent_shares and self.recent_shares[-1][0] == round:
+                        self.recent_shares.pop()
+                    self.recent_shares.append((round, sum(report.air_bytes for report in current) / raw))
+            await self.pulse.changed.wait()
+
+
+async def _service(request: Request) -> Service:
+    service: Service = request.app.state.service
+    return service
+
+
+Station = Annotated[Service, Depends(_service)]
+
+
+def answer(content: object, status: int = 200, headers: Mapping[str, str] | None = None) -> Response:
+    """`content` is a model, or JSON that is already encoded."""
+    body = content if isinstance(content, bytes) else msgspec.json.encode(content)
+    return Response(body, status, headers, "application/json")

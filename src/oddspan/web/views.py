@@ -1,0 +1,290 @@
+"""Turns sensor numbers, steps and round numbers into names, units and times."""
+
+from collections.abc import Callable, Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from fractions import Fraction
+from functools import cached_property
+from itertools import islice
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+
+from oddspan.mesh.radio import BATTERY_UC, SLOTS_PER_SECOND
+from oddspan.site.load import Site
+from oddspan.station.alarms import Run
+from oddspan.station.decision import ChannelVerdict, Decision, Ranges, members
+from oddspan.station.health import BUSIEST, NAMED_SINGLE_PARENTS, HostHealth, SensorLoad, median_radio_uc
+from oddspan.station.record import Entry
+from oddspan.web import models
+from oddspan.web.ledger import Deed, Episode, Happening, Origin
+
+YEAR_S: Final = 365.25 * 86_400
+LAYOUT_SENSORS: Final = 100_000
+VIEW_RANGES: Final = 20_000
+VIEW_FLAGS: Final = 2_000
+ALARM_RANGES: Final = 1_000
+NAMED: Final = 20
+_NAMES_AT_ONCE: Final = 20_000
+
+
+class Views:
+    """Safe to use from several threads."""
+
+    def __init__(self, site: Site, start_time: Callable[[], datetime]) -> None:
+        self._site = site
+        self._start_time = start_time
+        # Through the decimal, so that 4026 steps of 0.1 are 402.6 and not 402.60000000000002.
+        self._steps = [Fraction(str(channel.resolution)).as_integer_ratio() for channel in site.channels]
+
+    def round(self, entry: Entry) -> bytes:
+        """The JSON of a `models.Round`."""
+        chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}
+        return msgspec.json.encode(self._record(Decision.decode(entry.body)) | chain)
+
+    def pending(self, decision: Decision) -> bytes:
+        return msgspec.json.encode(self._record(decision))
+
+    def tally(self, entry: Entry) -> bytes:
+        decision = Decision.decode(entry.body)
+        outliers = sum(len(channel.threshold) for channel in decision.channels)
+        unreached = _count(self._unreached(decision))
+        return msgspec.json.encode(
+            models.Tally(entry.round, self.time(entry.round), decision.status, outliers, unreached)
+        )
+
+    def round_view(self, entry: Entry) -> bytes:
+        decision = Decision.decode(entry.body)
+        view = models.RoundView(
+            **self._head(decision),
+            unreached=self._set(self._unreached(decision), VIEW_RANGES),
+            no_reading=self._set(decision.no_reading, VIEW_RANGES),
+            passes=len(decision.explanation.passes),
+            channels={
+                channel.name: self._channel_view(decision, index)
+                for index, channel in enumerate(self._site.channels)
+            },
+            digest=entry.digest.hex(),
+        )
+        return msgspec.json.encode(view)
+
+    def alarm(self, episode: Episode) -> models.Alarm:
+        alarm = episode.origin.id
+        channel, reading = self._reading(episode.origin)
+        return models.Alarm(
+            id=str(alarm),
+            kind=alarm.kind,
+            state=episode.state,
+            raised_round=alarm.raised,
+            raised=self.time(alarm.raised),
+            cleared_round=episode.cleared,
+            cleared=None if episode.cleared is None else self.time(episode.cleared),
+            sensors=self._set(episode.sensors, ALARM_RANGES),
+            place=self.places([alarm.sensor])[0] if reading else None,
+            channel=channel,
+            reading=reading,
+            acknowledged=self._action(episode.acknowledged),
+            shelved=self._action(episode.shelved),
+        )
+
+    def change(self, happening: Happening) -> models.Change:
+        origin = happening.origin
+        channel, reading = self._reading(origin)
+        return models.Change(
+            change=happening.change,
+            alarm=str(origin.id),
+            kind=origin.id.kind,
+            round=happening.round,
+            time=self.time(happening.round),
+            shelved=happening.shelved,
+            sensors=self._set(origin.sensors, ALARM_RANGES),
+            channel=channel,
+            reading=reading,
+            action=self._action(happening.deed),
+        )
+
+    def run(self, run: Run) -> models.Run:
+        return models.Run(run.kind, run.first, run.last, self.time(run.first), self.time(run.last))
+
+    def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
+        site = self._site
+        channels = []
+        for index, each in enumerate(site.channels):
+            threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
+            channels.append(
+                models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top)
+            )
+        gateways = self.places(range(site.sensors, site.sensors + site.gateways))
+        return models.SiteInfo(
+            site.name, site.round_seconds, site.sensors, channels, gateways, dict(stations)
+        )
+
+    @cached_property
+    def layout(self) -> bytes:
+        site = self._site
+        numbers = _sample(site.sensors, LAYOUT_SENSORS)
+        names = [site.names[number] for number in numbers]
+        x, y, z = site.positions(numbers).round(1).T.tolist()
+        return msgspec.json.encode(models.Layout(numbers, names, site.channel_of[numbers].tolist(), x, y, z))
+
+    def health(self, reports: Sequence[HostHealth], shares: list[tuple[int, float]]) -> models.MeshHealth:
+        raw = sum(report.raw_bytes_total for report in reports)
+        busiest = sorted(
+            (load for report in reports for load in report.busiest), key=lambda load: -load.radio_uc
+        )
+        metered = (report.worst for report in reports if report.worst and report.worst.total_uc > 0)
+        worst = max(metered, key=lambda load: load.total_uc, default=None)
+        single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
+        return models.MeshHealth(
+            round=max((report.round for report in reports), default=None),
+            hosts=len(reports),
+            sensors=sum(report.sensors for report in reports),
+            share_of_raw=sum(report.air_bytes_total for report in reports) / raw if raw else None,
+            recent_shares=shares,
+            median_radio_uc=median_radio_uc(reports),
+            busiest=[self._load(load) for load in busiest[:BUSIEST] if load.total_uc > 0],
+            worst=self._load(worst) if worst else None,
+            single_parent_count=sum(report.single_parent_count for report in reports),
+            single_parents=self.places(single_parents[:NAMED_SINGLE_PARENTS]),
+        )
+
+    def places(self, nodes: Sequence[int]) -> list[models.Place]:
+        positions = self._site.positions(nodes).round(2).tolist() if nodes else []
+        return [
+            models.Place(self._site.names[node], node, (x, y, z))
+            for node, (x, y, z) in zip(nodes, positions, strict=True)
+        ]
+
+    def channel_name(self, sensor: int) -> str:
+        return self._site.channels[int(self._site.channel_of[sensor])].name
+
+    def time(self, round: int) -> str:
+        slots = self._site.round_slots
+        moment = self._start + timedelta(milliseconds=round * slots * 1000 // SLOTS_PER_SECOND)
+        return moment.isoformat(timespec="milliseconds" if slots % SLOTS_PER_SECOND else "seconds") + "Z"
+
+    @cached_property
+    def _start(self) -> datetime:
+        return self._start_time().astimezone(UTC).replace(tzinfo=None)
+
+    def _head(self, decision: Decision) -> dict[str, Any]:
+        return {
+            "round": decision.round,
+            "time": self.time(decision.round),
+            "status": decision.status,
+            "reason": decision.reason,
+            "decided_after_s": decision.decided_slot / SLOTS_PER_SECOND,
+            "covered": decision.covered,
+        }
+
+    def _record(self, decision: Decision) -> dict[str, Any]:
+        """Plain dictionaries, which are quicker to make than the models. A page has thousands."""
+        names, channels = self._site.names, {}
+        for index, channel in enumerate(self._site.channels):
+            verdict, (times, over) = _verdict(decision, index), self._steps[index]
+            channels[channel.name] = {
+                "too_few": verdict.too_few,
+                "threshold": [
+                    {
+                        "sensor": names[n],
+                        "value": value * times / over,
+                        "distance": gap * times / over,
+                        "certain": sure,
+                    }
+                    for n, value, gap, sure in verdict.threshold
+                ],
+                "top": [
+                    {"sensor": names[n], "value": value * times / over, "distance": gap * times / over}
+                    for n, value, gap, _ in verdict.top
+                ],
+            }
+        missing = {"unreached": self._unreached(decision), "no_reading": decision.no_reading}
+        return (
+            self._head(decision)
+            | {key: self._names(ranges) for key, ranges in missing.items()}
+            | {"channels": channels}
+        )
+
+    def _names(self, ranges: Ranges) -> msgspec.Raw:
+        """Encoded in pieces: millions of names at once would hold the interpreter, and gigabytes."""
+        names = map(self._site.names.__getitem__, members(ranges))
+        pieces = []
+        while some := list(islice(names, _NAMES_AT_ONCE)):
+            pieces.append(msgspec.json.encode(some)[1:-1])
+        return msgspec.Raw(b"[%b]" % b",".join(pieces))
+
+    def _unreached(self, decision: Decision) -> Ranges:
+        return [(0, self._site.sensors)] if decision.status == "refused" else decision.unreached
+
+    def _set(self, ranges: Ranges, most: int) -> models.SensorSet:
+        names = [self._site.names[number] for number in islice(members(ranges), NAMED)]
+        exact = len(ranges) <= most
+        shown = ranges if exact else [ranges[index] for index in _sample(len(ranges), most)]
+        return models.SensorSet(_count(ranges), shown, exact, names)
+
+    def _channel_view(self, decision: Decision, index: int) -> models.ChannelView:
+        verdict = _verdict(decision, index)
+        certain = {outlier.sensor: outlier.certain for outlier in verdict.threshold}
+        ranks = {outlier.sensor: rank for rank, outlier in enumerate(verdict.top, 1)}
+        flagged = {outlier.sensor: outlier for outlier in (*verdict.threshold, *verdict.top)}
+        shown = sorted(flagged.values(), key=lambda outlier: (-outlier.distance, outlier.sensor))[:VIEW_FLAGS]
+        flags = [
+            models.Flag(
+                sensor=place.name,
+                number=sensor,
+                position=place.position,
+                value=self._units(index, value),
+                distance=self._units(index, distance),
+                threshold=sensor in certain,
+                certain=certain.get(sensor),
+                rank=ranks.get(sensor),
+            )
+            for (sensor, value, distance, _), place in zip(
+                shown, self.places([o.sensor for o in shown]), strict=True
+            )
+        ]
+        histograms = decision.explanation.histograms
+        buckets = [
+            models.Bucket(self._units(index, b.low), self._units(index, b.high), b.count, b.at_least, b.fate)
+            for b in (histograms[index] if index < len(histograms) else [])
+        ]
+        return models.ChannelView(verdict.too_few, len(verdict.threshold), len(flagged), flags, buckets)
+
+    def _reading(self, origin: Origin) -> tuple[str, models.Outlier] | tuple[None, None]:
+        if origin.reading is None:
+            return None, None
+        sensor, (value, distance, certain) = origin.id.sensor, origin.reading
+        index = int(self._site.channel_of[sensor])
+        units = self._units(index, value), self._units(index, distance)
+        return self.channel_name(sensor), models.Outlier(self._site.names[sensor], *units, certain)
+
+    def _action(self, deed: Deed | None) -> models.Action | None:
+        if deed is None:
+            return None
+        round, act = deed
+        until = (round + act.rounds, self.time(round + act.rounds)) if act.rounds else (None, None)
+        return models.Action(round, self.time(round), act.operator, act.comment, *until)
+
+    def _load(self, load: SensorLoad) -> models.Load:
+        life_years = BATTERY_UC / load.total_uc * self._site.round_seconds / YEAR_S
+        return models.Load(self.places([load.sensor])[0], load.radio_uc, load.total_uc, life_years)
+
+    def _units(self, channel: int, steps: int) -> float:
+        times, over = self._steps[channel]
+        return steps * times / over
+
+
+def _verdict(decision: Decision, channel: int) -> ChannelVerdict:
+    return decision.channels[channel] if decision.channels else ChannelVerdict(False, [], [])
+
+
+def _count(ranges: Ranges) -> int:
+    return sum(stop - start for start, stop in ranges)
+
+
+def _sample(size: int, most: int) -> list[int]:
+    """A stride could fall in step with the roster, and miss a whole kind of sensor."""
+    if size <= most:
+        return list(range(size))
+    chosen: list[int] = np.sort(np.random.default_rng(0).choice(size, most, replace=False)).tolist()
+    return chosen

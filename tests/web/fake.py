@@ -1,0 +1,228 @@
+"""Stations that keep their log in memory, behind the real HTTP server.
+
+with served(site, tmp_path, stations=2) as cluster:
+    cluster.save(outliers={3: (900, 55)}, unreached=[(10, 20)])
+    httpx.get(cluster.urls[0] + "/api/rounds")
+    cluster.stop(0)
+"""
+
+import asyncio
+import socket
+import threading
+from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+import numpy as np
+
+from oddspan.detect import exact
+from oddspan.detect.query import ChannelQuery
+from oddspan.station.decision import (
+    ChannelVerdict,
+    Decision,
+    Explanation,
+    Outlier,
+    members,
+    ranges,
+    refused,
+)
+from oddspan.station.record import Tip
+from oddspan.web.backend import WebOptions
+from oddspan.web.models import Status
+from oddspan.web.server import serve
+
+START = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
+
+
+def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), status=None, **more):
+    """A made-up decision. `outliers` and `top` are sensors, or a map from sensor to (value, distance).
+
+    `too_few` (channel numbers), `certain` and `explanation` may also be given.
+    """
+    if status == "refused":
+        return refused(number, "no station was up", site.sensors, len(site.channels))
+
+    def listed(sensors, channel, certain=True):
+        known = sensors if isinstance(sensors, dict) else dict.fromkeys(sensors, (4026, 1632))
+        found = [Outlier(s, *known[s], certain) for s in known if site.channel_of[s] == channel]
+        return sorted(found, key=lambda outlier: (-outlier.distance, outlier.sensor))
+
+    channels = [
+        ChannelVerdict(
+            channel in more.get("too_few", ()),
+            listed(outliers, channel, more.get("certain", True)),
+            listed(outliers if top is None else top, channel),
+        )
+        for channel in range(len(site.channels))
+    ]
+    return Decision(
+        number,
+        status or ("partial" if unreached else "complete"),
+        "the deadline came first" if status == "incomplete" else None,
+        940,
+        site.sensors - sum(stop - start for start, stop in [*unreached, *no_reading]),
+        list(unreached),
+        list(no_reading),
+        channels,
+        more.get("explanation", Explanation()),
+    )
+
+
+def decide_exactly(site, number, steps, unreached=()):
+    """The true decision for a row of readings in steps."""
+    steps = np.array(steps, float)
+    silent = np.isnan(steps)
+    gone = list(members(list(unreached)))
+    steps[gone], silent[gone] = np.nan, False
+    channels = [
+        exact.verdict(
+            np.where(site.channel_of == i, steps, np.nan), ChannelQuery(c.k, c.threshold_steps, c.top)
+        )
+        for i, c in enumerate(site.channels)
+    ]
+    status, covered = "partial" if gone else "complete", int(np.isfinite(steps).sum())
+    no_reading = ranges(np.flatnonzero(silent).tolist())
+    return Decision(number, status, None, 940, covered, list(unreached), no_reading, channels)
+
+
+class Log:
+    """What the stations share. After changing `saving`, `leader` or `pending`, call `wake`."""
+
+    def __init__(self, site):
+        self.site = site
+        self.entries, self.notes, self.pending, self.health = [], [], [], []
+        self.tip = Tip()
+        self.saving, self.leader = True, "a"
+        self.listeners = []
+        self._lock = threading.RLock()
+
+    def save(self, decision=None, *, times=1, **made_up):
+        """Saves a decision, or `times` rounds made by `decide`."""
+        for _ in range(times):
+            with self._lock:
+                body = (decision or decide(self.site, self.tip.rounds, **made_up)).encode()
+                self._append(self.entries, self.tip.next_round(body))
+
+    def save_note(self, body):
+        with self._lock:
+            self._append(self.notes, self.tip.next_note(str(self.tip.notes), body))
+
+    def wake(self):
+        for loop, listener in list(self.listeners):
+            with suppress(RuntimeError):
+                loop.call_soon_threadsafe(listener)
+
+    def _append(self, chain, link):
+        chain.append(link)
+        self.tip = self.tip.after([link])
+        self.wake()
+
+
+class FakeBackend:
+    """One station. With `frozen` set to a Tip, it is cut off from the others at that point."""
+
+    def __init__(self, log, name="a"):
+        self.log, self.name, self.site = log, name, log.site
+        self.serving = True
+        self.frozen = None
+        self.rounds_read = 0
+
+    def status(self):
+        log = self.log
+        tip = self.frozen or log.tip
+        return Status(
+            name=self.name,
+            leader=log.leader,
+            pair=["a", "b"],
+            last_saved=tip.rounds - 1 if tip.rounds else None,
+            saving=log.saving and not self.frozen,
+            serving=self.serving,
+            term=1,
+            pending=len(log.pending),
+            notes=tip.notes,
+            awaiting=() if self.serving else ("b",),
+            reason=None if self.serving and log.saving else "waiting to hear from b",
+        )
+
+    def start_time(self):
+        return START
+
+    def rounds(self, first, limit):
+        entries = self.log.entries[first : first + limit]
+        self.rounds_read += len(entries)
+        return entries
+
+    def notes(self, first, limit):
+        return self.log.notes[first : first + limit]
+
+    async def pending(self, limit):
+        return self.log.pending[:limit]
+
+    async def submit(self, note):
+        while not self.status().saving:
+            await asyncio.sleep(0.01)
+        self.log.save_note(note)
+
+    def health(self):
+        return list(self.log.health)
+
+    def subscribe(self, wake):
+        self.log.listeners.append((asyncio.get_running_loop(), wake))
+
+
+class Cluster(Log):
+    """Stations a, b, …, each serving on a thread of its own."""
+
+    def __init__(self, site, folder, stations, **options):
+        super().__init__(site)
+        names = "abcde"[:stations]
+        self.backends = [FakeBackend(self, name) for name in names]
+        self._listeners = {index: socket.create_server(("127.0.0.1", 0)) for index in range(stations)}
+        ports = [listener.getsockname()[1] for listener in self._listeners.values()]
+        self.urls = [f"http{'s' * ('certificate' in options)}://127.0.0.1:{port}" for port in ports]
+        urls = dict(zip(names, self.urls, strict=True))
+        self.options = [
+            WebOptions(Path(folder, f"station-{name}"), port=port, stations=urls, **options)
+            for name, port in zip(names, ports, strict=True)
+        ]
+        self._running = {}
+
+    def start(self, index):
+        options = self.options[index]
+        listener = self._listeners.pop(index, None) or socket.create_server(("127.0.0.1", options.port))
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        stop = threading.Event()
+
+        async def main():
+            server = asyncio.create_task(serve(self.backends[index], options, listener))
+            await asyncio.to_thread(stop.wait)
+            server.cancel()
+            with suppress(asyncio.CancelledError):
+                await server
+
+        thread = threading.Thread(target=lambda: asyncio.run(main()), daemon=True)
+        thread.start()
+        self._running[index] = thread, stop
+
+    def stop(self, index):
+        thread, stop = self._running.pop(index)
+        stop.set()
+        thread.join()
+
+    def close(self):
+        for _, stop in self._running.values():
+            stop.set()
+        for index in list(self._running):
+            self.stop(index)
+
+
+@contextmanager
+def served(site, folder, stations=1, **options):
+    """Other arguments, such as `token` and `webhook`, go to `WebOptions`."""
+    cluster = Cluster(site, folder, stations, **options)
+    try:
+        for index in range(stations):
+            cluster.start(index)
+        yield cluster
+    finally:
+        cluster.close()
