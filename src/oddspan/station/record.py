@@ -42,6 +42,14 @@ class Identity(Struct, frozen=True, array_like=True):
     def start_time(self) -> datetime:
         return datetime.fromtimestamp(self.start_s, UTC)
 
+    def mismatch(self, site: str, stations: Sequence[str]) -> str | None:
+        """Why this log does not belong to that site and cluster, if it does not."""
+        if self.site != site:
+            return "holds the log of another site: the roster, the queries or the length of a round differ"
+        if self.stations != tuple(stations):
+            return f"holds the log of another cluster, whose stations are {', '.join(self.stations)}"
+        return None
+
 
 class Entry(Struct, frozen=True, array_like=True, tag=0):
     """A saved round."""

@@ -1,4 +1,4 @@
-"""Who leads and who conducts. Nothing here bears on safety, only on how soon and how steadily rounds are saved.
+"""Who leads and who conducts. Nothing here bears on safety, only on how soon rounds are saved.
 
 Every choice rests on *links*: a peer is linked if its beats arrive and they say that ours arrive too, so a
 one-way partition counts as a cut at both ends. A station campaigns only over a link to a voter that has no
@@ -14,7 +14,7 @@ from oddspan.station.replica_messages import BATCH_ROUNDS, Beat
 
 BEAT_S: Final = 0.2
 SILENCE_S: Final = 1.5
-"""A peer is given up after this long. Failover takes this long; less would mistake a busy machine for dead."""
+"""A peer is given up after this long, and so failover takes it. Less would take busy for dead."""
 LAGS_OF_SILENCE: Final = 3
 """A peer with a slow disk is given this many of its writes instead, if that is longer."""
 YIELD_S: Final = 3.0

@@ -14,7 +14,6 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
-from functools import partial
 from statistics import median
 from typing import Final
 
@@ -22,7 +21,7 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.station.decision import Decision, refused
-from oddspan.station.record import MAX_NOTE_BYTES, Chain, Identity, Link, Tip
+from oddspan.station.record import MAX_NOTE_BYTES, Chain, Link, Tip
 from oddspan.station.replica import Replica, Report, Role
 from oddspan.station.replica_election import BEAT_S, Election
 from oddspan.station.replica_intake import Intake, draft_of
@@ -41,15 +40,6 @@ MAX_LAG_S: Final = 10.0
 NOBODY_DECIDED: Final = "no station that could be reached had decided this round"
 
 
-def check_identity(identity: Identity, site: str, stations: Sequence[str]) -> str | None:
-    """Why a log does not belong to this site and cluster, if it does not."""
-    if identity.site != site:
-        return "holds the log of another site: the roster, the queries or the length of a round differ"
-    if identity.stations != tuple(stations):
-        return f"holds the log of another cluster, whose stations are {', '.join(identity.stations)}"
-    return None
-
-
 class Keeper:
     """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint."""
 
@@ -62,7 +52,7 @@ class Keeper:
         site: str,
         sensors: int,
         channels: int,
-        new_start: Callable[[], int] = partial(secrets.randbits, 62),
+        new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
         self.status = Status(name, reason="opening its store")
         self.reader = store.reader(lambda chain, number: self._complaints.append((chain, number)))
@@ -119,7 +109,7 @@ class Keeper:
 
     def _start(self, now_s: float) -> None:
         identity, state = self._store.open()
-        if identity and (fault := check_identity(identity, self._site, self._names)):
+        if identity and (fault := identity.mismatch(self._site, self._names)):
             raise UserError(f"{self._store.path.parent} {fault}")
         self._identity = identity
         self._synced = Write(identity, state)
@@ -178,13 +168,13 @@ class Keeper:
     def _take(self, peer: int, message: Message, now_s: float) -> Message | None:
         if isinstance(message, Beat):
             self._hear(peer, message, now_s)
-        elif self._identity is None or peer not in self._election.beats:
+        elif self._identity is None:
             pass
         elif isinstance(message, Fetch):
             return Chunk(self._identity.log, message.after, self._transfer.chunk(message.after))
         elif isinstance(message, Mend):
             return Patch(self._identity.log, self._transfer.patch(message))
-        elif message.log != self._identity.log:
+        elif message.log != self._identity.log or peer not in self._election.beats:
             pass
         elif isinstance(message, Patch):
             self._mended += (link for link in message.links if link.intact and self._transfer.damaged)
@@ -196,11 +186,7 @@ class Keeper:
 
     def _hear(self, peer: int, beat: Beat, now_s: float) -> None:
         replica = self._replica
-        if (
-            self._identity is None
-            and beat.identity
-            and not check_identity(beat.identity, self._site, self._names)
-        ):
+        if self._identity is None and beat.identity and not beat.identity.mismatch(self._site, self._names):
             self._identity = beat.identity
             replica.state = structs.replace(replica.state, saved=Tip.origin(beat.identity))
         if fault := self._strangeness(peer, beat):
@@ -219,7 +205,7 @@ class Keeper:
         if beat.identity is None:
             return "holds no log"
         if beat.identity != self._identity:
-            return check_identity(beat.identity, self._site, self._names) or (
+            return beat.identity.mismatch(self._site, self._names) or (
                 "holds a log that was initialised apart from this one"
             )
         mine, theirs = self._replica.state.saved, beat.report.state.saved
@@ -236,7 +222,7 @@ class Keeper:
                 self._submitted.append(submitted)
                 if not self._store.has_note(note_id):
                     self._intake.add_note(note_id, body)
-                elif self.status.notes == self._synced.state.saved.notes:
+                elif self.status.notes == self._synced.state.saved.notes:  # or a reader could miss it
                     with suppress(InvalidStateError):
                         saved.set_result(None)
 

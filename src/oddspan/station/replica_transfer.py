@@ -22,7 +22,7 @@ RETRY_S: Final = 1.0
 PATCH_LINKS: Final = 64
 SCRUB_S: Final = 1.0
 SCRUB_LINKS: Final = 64
-"""Links checked each `SCRUB_S`, which finds damage in what nobody reads: three years of rounds in 14 hours."""
+"""Links checked each `SCRUB_S`, to find damage that nobody reads: three years of rounds in 14 hours."""
 MAX_DAMAGED: Final = 1024
 
 

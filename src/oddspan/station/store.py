@@ -13,7 +13,7 @@ from contextlib import AbstractContextManager, closing, contextmanager
 from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
-from typing import Any, Final, TypeVar, cast
+from typing import Final, TypeVar, cast
 
 import msgspec
 
@@ -79,7 +79,7 @@ class Write:
 
 
 class Reader:
-    """Any read may raise StoreError. `complain` is told of the link at which one failed, to get it repaired."""
+    """Any read may raise StoreError. `complain` is told at which link, to get it repaired."""
 
     def __init__(self, folder: Path, complain: Callable[[Chain, int], None] = lambda *link: None) -> None:
         self.path = folder / FILE
@@ -87,7 +87,7 @@ class Reader:
 
     def head(self) -> tuple[Identity | None, State]:
         with self._connection() as db:
-            return _head(db, self.path)
+            return read_head(db, self.path)
 
     def rounds(self, first: int, limit: int) -> list[Entry]:
         """Up to `limit` consecutive saved rounds."""
@@ -171,10 +171,10 @@ class Store(Reader):
                     for statement in _SCHEMA:
                         db.execute(statement)
                     _set_meta(db, "version", VERSION)
-                    _set_head(db, None, State(lost=True))
+                    set_head(db, None, State(lost=True))
                 sync(self.path.parent)
                 sync(self.path.parent.parent)
-            head = _head(db, self.path)
+            head = read_head(db, self.path)
             # A process that was killed while syncing leaves a commit that can be read but is not durable.
             for path in self._files():
                 if path.name.endswith("-wal"):
@@ -188,7 +188,7 @@ class Store(Reader):
             # A write whose sync failed may yet have got through.
             if stored != write.state.saved:
                 _insert(db, write.links)
-            _set_head(db, write.identity, write.state)
+            set_head(db, write.identity, write.state)
             for draft in write.drafts:
                 value = msgspec.msgpack.encode(draft)
                 row = (draft.round, value, digest_of("pending", value))
@@ -277,10 +277,10 @@ def translated() -> Iterator[None]:
         raise (BrokenStoreError if broken else StoreError)(str(error)) from error
 
 
-def _meta(db: sqlite3.Connection, key: str, kind: type[T] | Any) -> T:
+def _meta(db: sqlite3.Connection, key: str, kind: type[T]) -> T:
     for value, digest in db.execute("SELECT value, digest FROM meta WHERE key = ?", (key,)).fetchall():
         if digest == digest_of(key, value):
-            return cast(T, msgspec.msgpack.decode(value, type=kind))
+            return msgspec.msgpack.decode(value, type=kind)
     raise BrokenStoreError(f"the record of {key!r} is damaged")
 
 
@@ -289,17 +289,16 @@ def _set_meta(db: sqlite3.Connection, key: str, value: object) -> None:
     db.execute("INSERT OR REPLACE INTO meta VALUES (?, ?, ?)", (key, encoded, digest_of(key, encoded)))
 
 
-def _head(db: sqlite3.Connection, path: Path) -> tuple[Identity | None, State]:
+def read_head(db: sqlite3.Connection, path: Path) -> tuple[Identity | None, State]:
     if (version := _meta(db, "version", int)) != VERSION:
         raise UserError(f"{path} has format {version}, and this oddspan reads format {VERSION}")
     state = _meta(db, "state", State)
     if state.saved != _meta(db, "saved", Tip):
         raise BrokenStoreError("the state and the end of the log disagree")
-    identity: Identity | None = _meta(db, "identity", Identity | None)
-    return identity, state
+    return _meta(db, "identity", cast(type[Identity | None], Identity | None)), state
 
 
-def _set_head(db: sqlite3.Connection, identity: Identity | None, state: State) -> None:
+def set_head(db: sqlite3.Connection, identity: Identity | None, state: State) -> None:
     _set_meta(db, "identity", identity)
     _set_meta(db, "state", state)
     # Readers need only this of the state, whose proposal can be large.

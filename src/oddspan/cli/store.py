@@ -1,0 +1,129 @@
+"""The commands that look after a station's store."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from oddspan.errors import UserError
+
+if TYPE_CHECKING:
+    from oddspan.cluster.config import Cluster
+    from oddspan.station.record import Tip
+    from oddspan.station.replica_messages import Beat
+
+Folder = Annotated[Path, typer.Argument(help="A station's folder, or a backup.", show_default=False)]
+
+
+def verify(folder: Folder) -> None:
+    """Check every saved round and note against the hash chain. Exits with 1 if anything is damaged."""
+    from oddspan.station import store_tools
+
+    with _progress("Checking") as progress:
+        findings = store_tools.verify(folder, progress)
+    if findings.faults:
+        print(f"{folder} is damaged:", *findings.faults, sep="\n  ")
+        raise typer.Exit(1)
+    print(f"{folder} is sound: {_contents(findings.saved)}")
+
+
+def backup(
+    folder: Folder, target: Annotated[Path, typer.Argument(help="A new or empty folder.", show_default=False)]
+) -> None:
+    """Copy a station's store, also while it runs, and check the copy."""
+    from oddspan.station import store_tools
+
+    with _progress("Copying and checking") as progress:
+        saved = store_tools.backup(folder, target, progress)
+    print(f"{target} holds a checked copy: {_contents(saved)}")
+
+
+def replace_station(
+    name: Annotated[str, typer.Argument(help="The station that is gone for good.", show_default=False)],
+    cluster: Annotated[Path, typer.Option(help="The cluster file.", show_default=False)],
+    data: Annotated[Path | None, typer.Option(help="Its new folder, if not the cluster file's.")] = None,
+    site: Annotated[Path | None, typer.Option(help="The site's folder, if not the cluster file's.")] = None,
+    keys: Annotated[Path | None, typer.Option(help="The keys' folder, if not the cluster file's.")] = None,
+    accept_loss: Annotated[
+        bool, typer.Option("--accept-loss", help="Go on even if saved rounds may have been lost.")
+    ] = False,
+    wait: Annotated[float, typer.Option(min=0, max=3600, help="Seconds to wait for the others.")] = 10.0,
+) -> None:
+    """Prepare a new folder for a lost station. Run it on the new machine, while all the others are running."""
+    import asyncio
+
+    from oddspan.cluster.config import load_cluster
+    from oddspan.cluster.files import exclusive
+    from oddspan.site.load import load_site
+    from oddspan.station.store_tools import prepare_replacement
+
+    config = load_cluster(cluster, site=site, keys=keys)
+    folder = data or config.folder(config.station(name).name)
+    fingerprint = load_site(Path(config.site)).fingerprint
+    with exclusive(folder):
+        survivors = asyncio.run(_hear_survivors(config, config.station(name).name, fingerprint, wait))
+        accepted = prepare_replacement(folder, fingerprint, config.station_names, survivors, accept_loss)
+    for survivor, beat in sorted(survivors.items()):
+        print(f"{survivor} has saved {beat.report.state.saved.rounds:,} rounds.")
+    print(f"A loss cannot be ruled out: {'; '.join(accepted)}." if accepted else "No saved round is lost.")
+    print(f"{folder} is ready. Start station {name}, and it will copy the rest from the others.")
+
+
+async def _hear_survivors(
+    cluster: "Cluster", name: str, fingerprint: str, wait_s: float
+) -> dict[str, "Beat"]:
+    """Connects as the lost station and only listens, as stations tell their peers everything unasked."""
+    import asyncio
+
+    from oddspan.cluster.transport import Endpoint, Handler
+    from oddspan.station.replica_messages import Beat, Message
+
+    others = [other for other in cluster.station_names if other != name]
+    beats: dict[str, Beat] = {}
+    heard_all = asyncio.Event()
+
+    def still_hear() -> list[str]:
+        return [peer for peer, beat in beats.items() if beat.hears and not beat.stalled]
+
+    def hear(peer: str, message: Message) -> None:
+        if isinstance(message, Beat):
+            beats[peer] = message
+            if len(beats) == len(others) and not still_hear():
+                heard_all.set()
+
+    endpoint = Endpoint(cluster, name, fingerprint, {"station": Handler(Message, hear)})
+    try:
+        for other in others:
+            endpoint.dial(other)
+        await asyncio.wait_for(heard_all.wait(), wait_s)
+    except TimeoutError:
+        if still_hear():
+            raise UserError(
+                f"{name} is still running, as {still_hear()[0]} hears it: stop it first"
+            ) from None
+        silent = " and ".join(other for other in others if other not in beats)
+        raise UserError(
+            f"every other station must answer, and {silent} did not. If another is gone for good too,"
+            " start it with an empty folder first"
+        ) from None
+    finally:
+        await endpoint.close()
+    return beats
+
+
+def _contents(saved: "Tip") -> str:
+    last = f"; round {saved.rounds - 1} has the digest {saved.round_digest.hex()}" if saved.rounds else ""
+    return f"{saved.rounds:,} rounds and {saved.notes:,} notes{last}"
+
+
+@contextmanager
+def _progress(title: str) -> Iterator[Callable[[int, int], None]]:
+    from rich.console import Console
+    from rich.progress import Progress
+
+    console = Console(stderr=True)
+    with Progress(console=console, transient=True, disable=not console.is_terminal) as bar:
+        task = bar.add_task(title, total=None)
+        yield lambda done, total: bar.update(task, completed=done, total=total)

@@ -1,0 +1,169 @@
+"""Disks for simulated stations: one in memory that loses unsynced writes, and a real folder."""
+
+from dataclasses import dataclass, field, replace
+from itertools import islice
+from pathlib import Path
+
+from oddspan.station.record import Entry, Tip
+from oddspan.station.replica import State
+from oddspan.station.store import BrokenStoreError, DamagedLinkError, Store, StoreError, initialise
+
+
+class PowerCut(BaseException):
+    """Ends a station in the middle of a write."""
+
+
+@dataclass(frozen=True)
+class Image:
+    """All that a store holds at one moment.
+
+    Images share their lists of links, which only grow, and `state.saved` says how much of them counts.
+    """
+
+    identity: object = None
+    state: State = field(default_factory=lambda: State(lost=True))
+    chains: dict = field(default_factory=lambda: {"round": [], "note": []})
+    pending: dict = field(default_factory=dict)
+
+
+class FakeDisk:
+    def __init__(self):
+        self.cached = self.synced = Image()
+        self.full = False
+        self.corrupt = False
+        self.damaged = set()
+        """(chain, number) of rows that have rotted."""
+        self.cut_power = None
+        """Where in the next sync the power fails: "before" or "after" it takes effect."""
+        self.syncs = 0
+        self.set_aside = 0
+        self.ever_synced = set()
+        """The digest of every link that has been durable here, saved or proposed."""
+        self._unsynced = []
+
+    def initialise(self, identity):
+        self.restore(Image(identity, State(saved=Tip.origin(identity))))
+
+    def store(self):
+        return FakeStore(self)
+
+    def write(self, image, links):
+        self.cached = image
+        self._unsynced += (link.digest for link in links)
+
+    def sync(self):
+        moment, self.cut_power = self.cut_power, None
+        if moment != "before":
+            self.synced = self.cached
+            self.syncs += 1
+            self.ever_synced.update(self._unsynced)
+            self._unsynced = []
+        if moment:
+            raise PowerCut
+
+    def lose_power(self):
+        self.cached, self._unsynced = self.synced, []
+
+    def restore(self, image):
+        """Puts back an earlier `synced`, or with `Image()` empties the disk."""
+        self.cached = self.synced = image
+        self.damaged, self.corrupt, self._unsynced = set(), False, []
+
+    def has_synced(self, link):
+        return link.digest in self.ever_synced
+
+
+class FakeStore:
+    """`Store` and `Reader`, over a FakeDisk."""
+
+    path = Path("fake/log.sqlite")
+
+    def __init__(self, disk, complain=lambda chain, number: None):
+        self.disk = disk
+        self._complain = complain
+
+    def open(self):
+        if self.disk.corrupt:
+            raise BrokenStoreError("file is not a database")
+        image = self.disk.cached
+        # From here on the log may grow apart from images that were kept, so it needs lists of its own.
+        chains = {chain: links[: image.state.saved.length(chain)] for chain, links in image.chains.items()}
+        self.disk.cached = replace(image, chains=chains)
+        return image.identity, image.state
+
+    def write(self, write):
+        disk, image = self.disk, self.disk.cached
+        if disk.full:
+            raise StoreError("database or disk is full")
+        for link in write.links:
+            chain = image.chains[_chain_of(link)]
+            assert link.number == len(chain), "a saved link was written twice, or out of order"
+            chain.append(link)
+        pending = image.pending | {draft.round: draft for draft in write.drafts}
+        pending = {number: draft for number, draft in pending.items() if number >= write.state.saved.rounds}
+        disk.damaged -= {(_chain_of(link), link.number) for link in write.mended}
+        proposed = write.state.proposal.links if write.state.proposal else ()
+        disk.write(Image(write.identity, write.state, image.chains, pending), (*write.links, *proposed))
+        self.sync()
+
+    def sync(self):
+        self.disk.sync()
+
+    def set_aside(self):
+        self.disk.set_aside += 1
+        self.disk.restore(Image())
+
+    def close(self):
+        pass
+
+    def reader(self, complain):
+        return FakeStore(self.disk, complain)
+
+    def links(self, chain, first, limit):
+        image = self.disk.cached
+        for number in range(first, min(first + limit, image.state.saved.length(chain))):
+            if (chain, number) in self.disk.damaged:
+                self._complain(chain, number)
+                raise DamagedLinkError(chain, number)
+            yield image.chains[chain][number]
+
+    def rounds(self, first, limit):
+        return list(self.links("round", first, limit))
+
+    def notes(self, first, limit):
+        return list(self.links("note", first, limit))
+
+    def drafts(self, first, limit):
+        pending = self.disk.cached.pending
+        return islice((pending[number] for number in sorted(pending) if number >= first), limit)
+
+    def pending_end(self):
+        return max(self.disk.cached.pending, default=-1) + 1
+
+    def has_note(self, note_id):
+        return any(note.id == note_id for note in self.disk.cached.chains["note"])
+
+
+class RealDisk:
+    """A folder with the real SQLite store. Tests damage its files themselves."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.syncs = 0
+
+    def initialise(self, identity):
+        initialise(self.folder, identity)
+
+    def store(self):
+        return Store(self.folder)
+
+    def lose_power(self):
+        pass
+
+    def has_synced(self, link):
+        """Only a fake disk can tell."""
+        return True
+
+
+def _chain_of(link):
+    return "round" if isinstance(link, Entry) else "note"

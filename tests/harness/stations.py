@@ -1,0 +1,244 @@
+"""Two or three real `Keeper`s in one process, on fake disks and a fake network, in simulated time.
+
+To drive it: call `step()`, give a Decision to `decide(name, ...)` for each station that has a `duty(name)`,
+and read what was saved from `rounds` and `notes`. Everything random comes from the seed. After every step of
+a station, whatever it newly serves is checked against all that any station has ever served.
+"""
+
+import heapq
+import random
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from itertools import count, permutations
+
+import msgspec
+
+from oddspan.station.decision import Decision
+from oddspan.station.record import Identity
+from oddspan.station.replica_keeper import NOBODY_DECIDED, TICK_S, Keeper
+from oddspan.station.replica_messages import Message
+from oddspan.station.store import StoreError
+from tests.harness.disk import FakeDisk, Image, PowerCut
+
+START_TIME = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
+_DECODER = msgspec.msgpack.Decoder(Message)
+
+
+class BrokenPromise(AssertionError):
+    pass
+
+
+@dataclass
+class Weather:
+    """How the network treats each message."""
+
+    loss: float = 0.0
+    repeat: float = 0.0
+    delay_s: float = 0.005
+    straggle: float = 0.0
+    """The share of messages that take up to 20 s."""
+
+
+@dataclass
+class Machine:
+    disk: object
+    keeper: Keeper | None = None
+    paused: bool = False
+    sync_s: float = 0.0
+    busy_until_s: float = 0.0
+    clock_offset_s: float = 0.0
+    clock_rate: float = 1.0
+    checked: dict | None = None
+
+
+class Stations:
+    def __init__(
+        self, seed=0, names="abc", *, sensors=10, channels=1, keeper=Keeper, disks=None, tick_s=TICK_S
+    ):
+        self.random = random.Random(seed)
+        self.names = tuple(names)
+        self.identity = Identity("log", int(START_TIME.timestamp()), "site", self.names)
+        self.machines = {name: Machine(disks[name] if disks else FakeDisk()) for name in self.names}
+        self.now_s = 0.0
+        self.tick_s = tick_s
+        self.weather = Weather()
+        self.cuts = set()
+        """(sender, receiver) pairs between which nothing passes."""
+        self.lost = set()
+        """The stations that have lost data and not yet caught up."""
+        self.rounds = []
+        self.notes = []
+        self.sent_bytes = 0
+        self._site = {"site": "site", "sensors": sensors, "channels": channels}
+        self._keeper = keeper
+        self._decided = set()
+        self._in_flight = []
+        self._order = count()
+        if disks is None:
+            for machine in self.machines.values():
+                machine.disk.initialise(self.identity)
+        for name in self.names:
+            self.start(name)
+
+    # Inputs and outputs
+
+    def status(self, name):
+        keeper = self.machines[name].keeper
+        return keeper and keeper.status
+
+    def running(self):
+        return [name for name, machine in self.machines.items() if machine.keeper and not machine.paused]
+
+    def duty(self, name):
+        return self.status(name).duty if name in self.running() else None
+
+    def leader(self):
+        """The running station that saves under the highest term, if any."""
+        statuses = [self.status(name) for name in self.running()]
+        leading = [status for status in statuses if status.saving and status.leader == status.name]
+        return max(leading, key=lambda status: status.term).name if leading else None
+
+    def decide(self, name, decision):
+        self._decided.add(decision.encode())
+        self.machines[name].keeper.decide(decision)
+
+    def submit(self, name, note_id, body=b"note"):
+        return self.machines[name].keeper.submit(note_id, body)
+
+    def decisions(self):
+        return [Decision.decode(entry.body) for entry in self.rounds]
+
+    # Time
+
+    def step(self):
+        self.now_s += self.tick_s
+        while self._in_flight and self._in_flight[0][0] <= self.now_s:
+            _, _, sender, receiver, data = heapq.heappop(self._in_flight)
+            if (keeper := self.machines[receiver].keeper) and (sender, receiver) not in self.cuts:
+                keeper.receive(sender, _DECODER.decode(data))
+        for name in self.running():
+            if self.machines[name].busy_until_s <= self.now_s:
+                self._step(name, self.machines[name])
+
+    def run(self, seconds, *each_step):
+        self.run_until(lambda: False, seconds, *each_step)
+
+    def run_until(self, done, limit_s, *each_step):
+        """The time that it took, or None if the limit came first."""
+        start_s = self.now_s
+        while not done():
+            if self.now_s - start_s >= limit_s:
+                return None
+            for act in each_step:
+                act()
+            self.step()
+        return self.now_s - start_s
+
+    def settled(self):
+        """Every station runs, serves all that was ever saved, has nothing pending and knows of a pair."""
+        statuses = [self.status(name) for name in self.running()]
+        return len(statuses) == len(self.names) and all(
+            (status.serving, status.saving, status.rounds, status.notes, status.pending)
+            == (True, True, len(self.rounds), len(self.notes), 0)
+            for status in statuses
+        )
+
+    # Faults
+
+    def start(self, name):
+        machine = self.machines[name]
+        if machine.keeper is None:
+            machine.paused, machine.busy_until_s, machine.checked = False, 0.0, {"round": 0, "note": 0}
+            machine.clock_offset_s = self.random.uniform(0, 1e6)
+            machine.keeper = self._keeper(
+                machine.disk.store(), name, self.names, **self._site, new_start=self._new_start
+            )
+
+    def kill(self, *names):
+        """A loss of power: unsynced writes go too."""
+        for name in names:
+            machine = self.machines[name]
+            if machine.keeper is not None:
+                machine.keeper.close()
+            machine.keeper = None
+            machine.disk.lose_power()
+
+    def restore(self, name, image=None):
+        """Kills a station, and gives it an earlier `disk.synced`, or an empty disk."""
+        self.kill(name)
+        self.lost.add(name)
+        self.machines[name].disk.restore(image or Image())
+
+    def corrupt(self, name):
+        self.kill(name)
+        self.lost.add(name)
+        self.machines[name].disk.corrupt = True
+
+    def isolate(self, name):
+        self.cuts |= {pair for pair in permutations(self.names, 2) if name in pair}
+
+    def heal(self):
+        """Ends every fault, and starts every station. What a disk has lost stays lost."""
+        self.cuts, self.weather = set(), Weather()
+        for name, machine in self.machines.items():
+            machine.paused, machine.sync_s = False, 0.0
+            machine.disk.full, machine.disk.cut_power = False, None
+            self.start(name)
+
+    def _new_start(self):
+        return self.random.getrandbits(62)
+
+    def _step(self, name, machine):
+        syncs = machine.disk.syncs
+        try:
+            sends = machine.keeper.step(machine.clock_offset_s + self.now_s * machine.clock_rate)
+        except PowerCut:
+            self.kill(name)
+            return
+        machine.busy_until_s = self.now_s + (machine.disk.syncs - syncs) * machine.sync_s
+        weather, chance = self.weather, self.random.random
+        for receiver, message in sends:
+            data = msgspec.msgpack.encode(message)
+            self.sent_bytes += len(data)
+            if (name, receiver) in self.cuts or chance() < weather.loss:
+                continue
+            for _ in range(1 + (chance() < weather.repeat)):
+                due_s = machine.busy_until_s + chance() * (
+                    20 if chance() < weather.straggle else weather.delay_s
+                )
+                heapq.heappush(self._in_flight, (due_s, next(self._order), name, receiver, data))
+        if machine.keeper.status.serving:
+            self.lost.discard(name)
+            self._check(name, machine)
+
+    def _check(self, name, machine):
+        status = machine.keeper.status
+        for chain, served, known in ("round", status.rounds, self.rounds), ("note", status.notes, self.notes):
+            first = machine.checked[chain]
+            if served <= first:
+                continue
+            try:
+                for link in machine.keeper.reader.links(chain, first, served - first):
+                    if link.number == len(known):
+                        self._check_new(name, chain, link)
+                        known.append(link)
+                    elif link != known[link.number]:
+                        raise BrokenPromise(f"{name} serves another {chain} {link.number} than was saved")
+                    machine.checked[chain] += 1
+            except StoreError:
+                pass  # Refusing to serve damage breaks no promise. It is tried again at the next step.
+
+    def _check_new(self, name, chain, link):
+        if sum(machine.disk.has_synced(link) for machine in self.machines.values()) < 2:
+            raise BrokenPromise(f"{name} serves {chain} {link.number}, which two stations have not synced")
+        if chain == "note":
+            if any(note.id == link.id for note in self.notes):
+                raise BrokenPromise(f"note {link.id} was saved twice")
+            return
+        decision = Decision.decode(link.body)
+        if decision.round != link.round or (
+            link.body not in self._decided and decision.reason != NOBODY_DECIDED
+        ):
+            raise BrokenPromise(f"round {link.round} is not what any station decided for it")
+        if self.rounds and link.previous != self.rounds[-1].digest:
+            raise BrokenPromise(f"round {link.round} does not continue the chain")
