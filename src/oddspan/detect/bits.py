@@ -4,7 +4,7 @@ Bits are held as text of '0' and '1': in CPython, joining, `find` and `int(..., 
 """
 
 from collections.abc import Iterable, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import Final
 
 from oddspan.errors import DecodeError
@@ -79,7 +79,7 @@ class Writer:
         self.number(len(ordered))
         if ordered:
             self.signed(ordered[0] - origin, 8)
-            self.rice([after - before - 1 for before, after in zip(ordered, ordered[1:], strict=False)])
+            self.rice([after - before - 1 for before, after in pairwise(ordered)])
 
     def to_bytes(self) -> bytes:
         bits = "".join(self._parts)

@@ -102,6 +102,11 @@ class Lane:
         return sorted({zone.kind for zone in self.zones})
 
     @cached_property
+    def whole(self) -> bool:
+        """Whether every reading falls in a zone."""
+        return sum(zone.high - zone.low + 1 for zone in self.zones) == HIGHEST - LOWEST + 1
+
+    @cached_property
     def lookup(self) -> tuple[list[int], list[tuple[int, int, int, int, int]]]:
         """Each zone's low end, for bisection, and each zone with its first cell."""
         bases = [iter(self.scale(kind).bases) for kind in KINDS]

@@ -1,0 +1,51 @@
+"""The baseline: equal buckets over the last round's range, then a pull of every bucket in doubt."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Final
+
+import numpy as np
+
+from oddspan.detect import spans
+from oddspan.detect.cost import Scene
+from oddspan.detect.plan import Planner
+from oddspan.detect.query import COUNT, MAX_CELLS, NAMES, Lane, Query
+from oddspan.detect.refine import limited
+
+_MOST_BUCKETS: Final = 4096
+_SPARE_BUCKETS: Final = 8
+"""On each side, so that a drift seldom calls for a new plan."""
+
+
+def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
+    """Pull the buckets in doubt, with those that may hold their neighbours."""
+    lanes = []
+    for scene in scenes:
+        finding, picture = scene.finding, scene.finding.picture
+        doubt = finding.doubt
+        reach = spans.between((picture.low - finding.upper)[doubt], (picture.high + finding.upper)[doubt])
+        wanted = doubt | (spans.touches(reach, picture.low, picture.high) & (~picture.exact | picture.more))
+        region = picture.spans(wanted)
+        region = spans.join(region, ~spans.touches(picture.spans(~wanted), *spans.gaps(region).T))
+        lanes.append(limited(scene, Lane(spans.zones((region, NAMES, 1)))) if doubt.any() else Lane())
+    return Query(tuple(lanes))
+
+
+class ClassicPlanner(Planner):
+    """Buckets are as wide as the deciding distance, the widest that can prove itself crowded."""
+
+    def observe(self, scenes: Sequence[Scene]) -> None:
+        self.plan = Query(tuple(map(_lane, self.plan.lanes, scenes)))
+
+
+def _lane(current: Lane, scene: Scene) -> Lane:
+    if not len(scene.sample):
+        return current
+    low, high = int(scene.sample[0]), int(scene.sample[-1])
+    width = max(scene.bar, (high - low) // _MOST_BUCKETS + 1)
+    for zone in current.scale(COUNT).zones:
+        if zone.low <= low and high <= zone.high and 0.7 * width <= zone.width <= width * 1.05:
+            return current
+    counted = spans.grown(np.array([[low, high]]), _SPARE_BUCKETS * width)
+    zones = spans.zones((counted, COUNT, width), (spans.EVERYTHING, NAMES, 1))
+    return replace(current, zones=zones, count_cap=MAX_CELLS)

@@ -1,0 +1,122 @@
+"""The cost model: what a query would cost the busiest relay, in µC.
+
+A gateway's neighbour receives and resends each byte of a query and of its branch's summary, and each pass has
+a fixed cost besides. Bytes are predicted by rehearsal: readings are scattered to fit what is known, one
+branch's share of them goes through the real encoder, and the real bounds say what would be left in doubt.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from oddspan.detect.bounds import Finding, judge
+from oddspan.detect.exact import Ints, distances
+from oddspan.detect.picture import Picture
+from oddspan.detect.query import ChannelQuery, Lane, Query
+from oddspan.detect.summary import LaneSummary, Tally, decode_summary, encode_summary, merge, summarize_lane
+
+BYTE_UC: Final = 0.66
+"""To receive one payload byte and send it on."""
+FRAME_UC: Final = 48
+FRAME_BYTES: Final = 107
+PASS_UC: Final = 220
+"""To wake for one more pass, whatever it carries."""
+MEAN_BYTE_UC: Final = BYTE_UC + FRAME_UC / FRAME_BYTES
+"""Channels share frames, so a lane is charged for its part of one."""
+_SAMPLE_READINGS: Final = 12_000
+"""Crowded pieces are thinned to keep a rehearsal near this size."""
+
+
+class Mesh(NamedTuple):
+    """What a query's cost depends on."""
+
+    share: float
+    """The part of all readings that the busiest branch holds. 0 if no query uses the radio."""
+    sensors: int
+    """The roster's length for one gateway, which sets the size of a name."""
+
+
+class Price(NamedTuple):
+    lane: Lane
+    now_uc: float
+    later_uc: float
+    """Of the bytes of any further pass."""
+    another: float
+    """The chance that a further pass is needed."""
+
+
+@dataclass(frozen=True)
+class Scene:
+    """A channel as far as it is known, and a guess at the rest."""
+
+    query: ChannelQuery
+    finding: Finding
+    readings: int
+    mesh: Mesh
+
+    @cached_property
+    def counts(self) -> Ints:
+        return self.finding.picture.estimate(self.readings)
+
+    @cached_property
+    def sample(self) -> Ints:
+        """Like all the readings, as far as sparse places go."""
+        crowded = self.finding.picture.more
+        most = max(6 * (self.query.k + 1), _SAMPLE_READINGS // max(1, int(crowded.sum())))
+        counts = np.where(crowded, self.counts.clip(max=most), self.counts)
+        return self.finding.picture.scatter(counts, np.random.default_rng(0))
+
+    @cached_property
+    def branch(self) -> list[tuple[int, int]]:
+        """Like the busiest branch's sensors and readings."""
+        rng = np.random.default_rng(1)
+        values = self.finding.picture.scatter(rng.binomial(self.counts, self.mesh.share), rng)
+        sensors = rng.integers(0, self.mesh.sensors, len(values))
+        return list(zip(sensors.tolist(), values.tolist(), strict=True))
+
+    @cached_property
+    def likely_cut(self) -> int:
+        """A distance that the n-th greatest is unlikely to fall below."""
+        top = self.query.top or 0
+        rank = top + int(2 * top**0.5) + 2
+        if len(self.sample) <= max(rank, self.query.k):
+            return 0
+        return int(np.partition(distances(self.sample, self.query.k), -rank)[-rank])
+
+    @cached_property
+    def bar(self) -> int:
+        """The least distance that is likely to matter."""
+        bars = [] if self.query.threshold is None else [self.query.threshold]
+        return max(1, min([*bars, self.likely_cut] if self.query.top else bars, default=2**32))
+
+    def sent(self, lane: Lane) -> bytes:
+        """The busiest branch's likely summary."""
+        return encode_summary(Query((lane,)), [summarize_lane(lane, self.branch)])
+
+    def pass_uc(self, lane: Lane) -> float:
+        """The cost of a lane's bytes down and up."""
+        return (len(Query((lane,)).encode()) + len(self.sent(lane))) * MEAN_BYTE_UC
+
+    def rehearse(self, lane: Lane, known: Picture) -> "Scene":
+        """The likely scene once `lane` is answered on top of `known`."""
+        query = Query((lane,))
+        (link,) = decode_summary(query, self.sent(lane))
+        losses = {kind: Tally({}, shift, names and []) for kind, (_, shift, names) in link.tallies.items()}
+        whole = summarize_lane(lane, list(enumerate(self.sample.tolist())))
+        (summary,) = merge(query, [[whole], [LaneSummary(losses, [])]])
+        finding = judge(self.query, known.overlay(lane, summary), len(self.sample))
+        return Scene(self.query, finding, self.readings, self.mesh)
+
+
+def cheapest(options: Sequence[Sequence[Price]], pass_uc: float) -> tuple[list[Price], float]:
+    """One option for each channel, and their cost. A further pass is paid once, however many need it."""
+
+    def choose(each_pass_uc: float) -> tuple[list[Price], float]:
+        chosen = [min(own, key=lambda p: p.now_uc + p.later_uc + p.another * each_pass_uc) for own in options]
+        another = 1 - float(np.prod([1 - price.another for price in chosen]))
+        return chosen, sum(price.now_uc + price.later_uc for price in chosen) + another * pass_uc
+
+    return min(choose(1e9), choose(pass_uc), choose(0), key=lambda choice: choice[1])

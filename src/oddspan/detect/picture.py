@@ -1,0 +1,107 @@
+"""What the station knows of one channel's readings: disjoint pieces of the range, each with a count.
+
+Every covered reading lies in a piece, and a piece one step wide is an exact value. Each query's summary
+replaces what was known within its zones. A piece that a zone cuts through keeps its other parts with an
+unknown count, so a picture is true for any list of queries, even one planned under another coverage.
+"""
+
+from dataclasses import dataclass, field
+from typing import Final
+
+import numpy as np
+
+from oddspan.detect import spans
+from oddspan.detect.exact import Ints
+from oddspan.detect.query import HIGHEST, LOWEST, NAMES, Lane, Scale
+from oddspan.detect.spans import Mask, Spans
+from oddspan.detect.summary import LaneSummary
+
+EVERYONE: Final = 2**40
+"""A horizon beyond every sensor number."""
+
+
+@dataclass(frozen=True)
+class Picture:
+    low: Ints
+    high: Ints
+    count: Ints
+    more: Mask
+    """The piece may hold more readings than its count."""
+    age: Ints
+    """Which query gave the piece, counting from 0."""
+    named: dict[int, int] = field(default_factory=dict)
+    """The reading of each sensor that has been named."""
+    horizons: tuple[tuple[Spans, int], ...] = ()
+    """Within these spans, every sensor up to this number has been named."""
+    queries: int = 0
+
+    @staticmethod
+    def blank() -> "Picture":
+        none = np.zeros(1, np.int64)
+        return Picture(none + LOWEST, none + HIGHEST, none, np.ones(1, bool), none)
+
+    @property
+    def exact(self) -> Mask:
+        return np.asarray(self.low == self.high)
+
+    def spans(self, chosen: Mask) -> Spans:
+        return spans.between(self.low[chosen], self.high[chosen])
+
+    def horizon(self) -> Ints:
+        """For each exact piece, the sensor number up to which all its readings are named; else -1."""
+        horizon = np.full(len(self.low), -1)
+        for region, sensor in self.horizons:
+            inside = self.exact & spans.touches(region, self.low, self.high)
+            horizon[inside] = np.maximum(horizon[inside], sensor)
+        return horizon
+
+    def overlay(self, lane: Lane, summary: LaneSummary) -> "Picture":
+        parts = [self._beyond(spans.of((zone.low, zone.high) for zone in lane.zones))]
+        named, horizons = dict(self.named), list(self.horizons)
+        for kind, (counts, shift, names) in summary.tallies.items():
+            scale = lane.scale(kind, shift)
+            low, high = _edges(scale, np.fromiter(counts, np.int64, len(counts)))
+            count = np.fromiter(counts.values(), np.int64, len(counts))
+            more = (count >= lane.cap_of(kind)) & (names is None)
+            parts.append((low, high, count, more, np.full(len(low), self.queries)))
+            if kind == NAMES and names is not None:
+                cells, sensors = np.array(names, np.int64).reshape(-1, 2).T
+                named.update(zip(sensors.tolist(), _edges(scale, cells)[0].tolist(), strict=True))
+                horizons.append((spans.of((zone.low, zone.high) for zone in scale.zones), EVERYONE))
+        if lane.first:
+            named.update(summary.first)
+            last = summary.first[-1][0] if len(summary.first) == lane.first else EVERYONE
+            horizons.append((spans.of(lane.among), last))
+        low, high, count, more, age = (np.concatenate(column) for column in zip(*parts, strict=True))
+        order = np.argsort(low)
+        columns = low[order], high[order], count[order], more[order], age[order]
+        return Picture(*columns, named, tuple(horizons), self.queries + 1)
+
+    def _beyond(self, asked: Spans) -> tuple[Ints, Ints, Ints, Mask, Ints]:
+        rest = spans.outside(asked)
+        first, stop = spans.overlap(rest, self.low, self.high)
+        shares = stop - first
+        piece = np.repeat(np.arange(len(shares)), shares)
+        row = np.arange(len(piece)) + np.repeat(stop - np.cumsum(shares), shares)
+        low, high = np.maximum(self.low[piece], rest[row, 0]), np.minimum(self.high[piece], rest[row, 1])
+        cut = (low > self.low[piece]) | (high < self.high[piece])
+        return low, high, np.where(cut, 0, self.count[piece]), self.more[piece] | cut, self.age[piece]
+
+    def estimate(self, readings: int) -> Ints:
+        """Counts, with the readings that caps have hidden shared among the pieces that may hold them."""
+        hidden = max(0, readings - int(self.count.sum()))
+        weight = (self.count + 1) * self.more
+        totals = np.rint(np.append(0, np.cumsum(weight)) * (hidden / max(1, int(weight.sum()))))
+        return np.asarray(self.count + totals[1:] - totals[:-1], np.int64)
+
+    def scatter(self, counts: Ints, rng: np.random.Generator) -> Ints:
+        """Sorted readings that would give these counts. They guide costs and plans, never a verdict."""
+        return np.sort(rng.integers(np.repeat(self.low, counts), np.repeat(self.high, counts) + 1))
+
+
+def _edges(scale: Scale, cells: Ints) -> tuple[Ints, Ints]:
+    zone = np.searchsorted(scale.bases, cells, "right") - 1
+    lows, highs = np.array([(each.low, each.high) for each in scale.zones]).T
+    width = np.array(scale.widths)[zone]
+    low = lows[zone] + (cells - np.array(scale.bases)[zone]) * width
+    return low, np.minimum(low + width - 1, highs[zone])

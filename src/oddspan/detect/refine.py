@@ -1,0 +1,141 @@
+"""The next query: refine or pull.
+
+A piece in doubt needs its readings' names. Their distances need exact values only in a ring around it, from
+its lower to its upper bound; nearer pieces matter by their counts alone. So there are three ways on:
+
+    pull     names in doubt and values in the rings, which normally decides the round
+    values   values in both, or as fine a histogram as a link allows; names follow in a further pass
+    split    counts in buckets a third of the deciding distance, then a smaller pull
+
+Each is priced at the busiest relay, with the pass that would follow it. With time for one pass only, or where
+queries cost nothing, the answer is always a pull.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Final
+
+import numpy as np
+
+from oddspan.detect import spans
+from oddspan.detect.cost import PASS_UC, Price, Scene, cheapest
+from oddspan.detect.query import COUNT, MAX_CELLS, NAMES, VALUES, Lane, Query
+from oddspan.detect.spans import Mask, Spans
+
+RELAY_READINGS: Final = 2048
+"""The most names, or values, that a relay is asked to hold for a channel: about 6 KB."""
+SPLIT_CELLS: Final = 192
+_EDGE_BITS: Final = 7
+"""What one more zone adds to a query. A gap whose readings cost less is not worth leaving out."""
+_VALUE_BITS: Final = 5
+_GUESS_SAVING_UC: Final = 15
+"""Guessing the top-n cut risks a further pass, so it must save at least this."""
+
+
+def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
+    """The cheapest query that takes every undecided channel on."""
+    open_rows = [row for row, scene in enumerate(scenes) if not scene.finding.decided]
+    lanes = [Lane()] * len(scenes)
+    for row in open_rows:
+        lanes[row] = pull(scenes[row], guess=passes_left > 1)
+    costs = {row: scenes[row].pass_uc(lanes[row]) for row in open_rows if scenes[row].mesh.share}
+    # Later passes are dearer than their charge, as they bring the verdict near the deadline.
+    pass_uc = PASS_UC * max(1, scenes[0].finding.picture.queries)
+    if passes_left > 1 and sum(costs.values()) > pass_uc:
+        options = [
+            [_price(scenes[row], lane) for lane in (lanes[row], *refinements(scenes[row]))]
+            for row in open_rows
+        ]
+        for row, price in zip(open_rows, cheapest(options, pass_uc)[0], strict=True):
+            lanes[row] = price.lane
+    return Query(tuple(lanes))
+
+
+def _price(scene: Scene, lane: Lane) -> Price:
+    after = scene.rehearse(lane, scene.finding.picture)
+    if after.finding.decided:
+        return Price(lane, scene.pass_uc(lane), 0, 0)
+    return Price(lane, scene.pass_uc(lane), after.pass_uc(pull(after)), 1)
+
+
+def pull(scene: Scene, guess: bool = True) -> Lane:
+    sure = _pull(scene, *_wanted(scene, scene.finding.cut))
+    if guess and scene.mesh.share and scene.query.top and scene.likely_cut > scene.finding.cut:
+        doubt, rings = _wanted(scene, scene.likely_cut)
+        if doubt.any():
+            likely = _pull(scene, doubt, rings)
+            if scene.pass_uc(likely) + _GUESS_SAVING_UC < scene.pass_uc(sure):
+                return likely
+    return sure
+
+
+def refinements(scene: Scene) -> list[Lane]:
+    picture = scene.finding.picture
+    doubt, rings = _wanted(scene, max(scene.finding.cut, scene.likely_cut))
+    vague = (doubt & ~picture.exact) | rings
+    if not vague.any():
+        return []
+    region = _bridged(scene, picture.spans(vague), _VALUE_BITS)
+    values = limited(scene, Lane(spans.zones((region, VALUES, 1))))
+    lanes = [values, replace(values, cells=max(SPLIT_CELLS, 2 * len(region)))]
+    width = scene.bar // 3
+    if width > 1 and spans.lengths(region).sum() // width < min(MAX_CELLS // 2, 8 * scene.readings):
+        lanes.append(limited(scene, Lane(spans.zones((region, COUNT, width)))))
+    return lanes
+
+
+def limited(scene: Scene, lane: Lane) -> Lane:
+    """Give a follow-up its limits. They grow if a round drags on, so that every round can end."""
+    growth = 2 * max(0, scene.finding.picture.queries - 3) if scene.mesh.share else 11
+    most, cap = min(RELAY_READINGS << growth, MAX_CELLS), min(scene.query.k + 1, MAX_CELLS)
+    return replace(lane, cap=cap, count_cap=cap, cells=most, names=most)
+
+
+def _wanted(scene: Scene, cut: int) -> tuple[Mask, Mask]:
+    """The pieces in doubt if the n-th greatest distance is `cut` or more, and those that their rings need."""
+    finding, picture, threshold = scene.finding, scene.finding.picture, scene.query.threshold
+    ranked = finding.top_doubt & (finding.upper >= cut)
+    doubt = finding.threshold_doubt | ranked
+    least = np.where(ranked, cut, threshold or 0)
+    if threshold is not None:
+        least = np.where(finding.threshold_doubt, least.clip(max=threshold), least)
+    vague = doubt & ~(picture.exact & (finding.lower == finding.upper))
+    low, high = picture.low[vague], picture.high[vague]
+    near, far = np.maximum(finding.lower, least)[vague], finding.upper[vague]
+    ring = spans.between(np.append(low - far, low + near), np.append(high - near, high + far))
+    within = spans.between(low - far, high + far)
+    uncounted = (
+        picture.more & (picture.count <= scene.query.k) & spans.touches(within, picture.low, picture.high)
+    )
+    return doubt, uncounted | (~picture.exact & spans.touches(ring, picture.low, picture.high))
+
+
+def _pull(scene: Scene, doubt: Mask, rings: Mask) -> Lane:
+    finding, picture, top = scene.finding, scene.finding.picture, scene.query.top or 0
+    # These can at best tie with the n-th, so only the first n of them in the roster can be listed.
+    tied = doubt & ~finding.threshold_doubt & (finding.lower == finding.cut) & (finding.upper == finding.cut)
+    # Narrow, crowded pieces most likely hold such ties, at distance 0.
+    stuck = scene.counts > 2 * (scene.query.k + 1) * (picture.high - picture.low + 1)
+    tied |= doubt & stuck & ((scene.query.threshold or 0) > 0 or scene.query.threshold is None)
+    if scene.counts[tied].sum() * (scene.mesh.share or 1) <= top or picture.queries > 5:
+        tied &= picture.exact & (scene.counts[tied].sum() > RELAY_READINGS)
+    name_bits = scene.mesh.sensors.bit_length()
+    names = _bridged(scene, picture.spans(doubt & ~tied), name_bits, picture.spans(tied))
+    values = _bridged(scene, spans.union(names, picture.spans(rings | (tied & ~picture.exact))), _VALUE_BITS)
+    lane = Lane(spans.zones((names, NAMES, 1), (values, VALUES, 1)))
+    if lane.zones:
+        lane = limited(scene, lane)
+    if tied.any() and top:
+        among = picture.spans(tied)
+        empty = ~spans.touches(picture.spans(~tied), *spans.gaps(among).T)
+        lane = replace(lane, first=top, among=tuple(map(tuple, spans.join(among, empty).tolist())))
+    return lane
+
+
+def _bridged(scene: Scene, region: Spans, bits: int, barred: Spans | None = None) -> Spans:
+    """Close the gaps whose readings, at so many bits each, cost the busiest relay less than two edges."""
+    picture, between = scene.finding.picture, spans.gaps(region)
+    totals = np.append(0, np.cumsum(scene.counts))
+    first, stop = spans.overlap(np.column_stack([picture.low, picture.high]), *between.T)
+    close = (totals[stop] - totals[first]) * (scene.mesh.share or 1) * bits <= 2 * _EDGE_BITS
+    return spans.join(region, close if barred is None else close & ~spans.touches(barred, *between.T))

@@ -1,0 +1,280 @@
+"""A station's side of each round, from the gateways' first Answers to one Decision. No I/O, no wall clock.
+
+The conductor waits until every gateway that it expects has answered, then takes one step:
+
+1. Gateways that hold other queries than the rest, or that count a sensor twice, are asked again.
+2. If the Answers decide every channel, the round ends.
+3. If not, all are asked one more query. A gateway that can no longer be asked drops out of every count.
+4. With no time or nobody left to ask, the round ends with the best record that the Answers prove.
+
+A step depends on the latest Answers alone, so a new leader carries on from those that it overheard.
+
+In lockstep it waits for as long as it takes. When paced, each gateway has a cut-off on the slot clock, so
+that a silent one costs its own sensors and does not make the others late.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
+from typing import Any, Final
+
+from numpy.typing import NDArray
+
+from oddspan.detect.method import CLASSIC, DETECTOR
+from oddspan.detect.query import ChannelQuery, Query
+from oddspan.mesh.radio import EXCHANGE_SLOTS
+from oddspan.mesh.route import Settings
+from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.station.coverage import Adoption, Roster
+from oddspan.station.decision import Decision, refused
+from oddspan.station.evidence import Case, Court, Report
+
+KEPT_ROUNDS: Final = 8
+"""Rounds of overheard Answers from which a new leader can still decide."""
+FIRST_ANSWER: Final = 0.6
+"""The part of a round that a gateway may take, repairs included, unless it is known to be slower."""
+GRACE: Final = 0.05
+"""The part of a round by which a gateway may be later than expected."""
+LAST_CALL: Final = 0.98
+"""Once there are Answers in hand, the rest of the round is left for saving the verdict."""
+MOST_STEPS: Final = 48
+"""Ends a round in which coverage never settles, even if asking takes no time."""
+
+Word = tuple[int, int, Ask | Finish]
+"""A gateway's row, the absolute slot of sending, and the message."""
+
+
+class _Round:
+    def __init__(self, number: int, start_slot: int, court: Court) -> None:
+        self.number, self.court = number, court
+        self.slot = start_slot
+        """The latest absolute slot of anything that was waited for, or said."""
+        self.steps = 0
+        self.queries: list[bytes] = []
+        self.asked: dict[int, int] = {}
+        """The gateways that owe an Answer to an Ask, and their cut-offs."""
+        self.late: set[int] = set()
+        self.exclude: dict[int, set[int]] = defaultdict(set)
+
+
+class Conductor:
+    def __init__(
+        self,
+        channels: Sequence[ChannelQuery],
+        channel_of: NDArray[Any],
+        home: NDArray[Any],
+        gateways: int,
+        settings: Settings,
+        lockstep: bool,
+        neighbours: Callable[[int], list[int]] | None = None,
+    ) -> None:
+        """`neighbours` gives the gateways that might reach a gateway's sensors; by default, nearby rows."""
+        self._channels, self._lockstep, self._round_slots = list(channels), lockstep, settings.round_slots
+        self._roster = Roster(channel_of, home, gateways, len(channels))
+        self._adoption = Adoption(self._roster, neighbours)
+        self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
+        self._planner = self._strategy.planner(self._channels)
+        self._inherit = True
+        self._term: int | None = None
+        self._now = 0
+        self._up = set(range(gateways))
+        self._reports: dict[int, dict[int, Report]] = defaultdict(dict)
+        self._arrivals: dict[int, dict[int, int]] = defaultdict(dict)
+        """For each round, how far into it each gateway's first Answer came."""
+        self._round = self._open(0)
+        self._words: list[Word] = []
+
+    def lead(self, term: int | None, next_round: int) -> None:
+        """Conduct under `term` from `next_round` on. With None, only listen."""
+        if term != self._term:
+            self._words.clear()
+            self._inherit = True
+        if term != self._term or next_round > self._round.number:
+            self._round = self._open(next_round)
+        self._term = term
+
+    def gateway_up(self, gateway: int) -> None:
+        self._up.add(gateway)
+
+    def gateway_down(self, gateway: int, slot: int) -> None:
+        if self._expects(gateway):
+            self._round.slot = max(self._round.slot, slot)
+        self._round.asked.pop(gateway, None)
+        self._up.discard(gateway)
+
+    def tick(self, slot: int) -> None:
+        self._now = max(self._now, slot)
+
+    def receive(self, answer: Answer) -> None:
+        gateway, start = answer.gateway, answer.round * self._round_slots
+        if not (0 <= gateway < self._roster.gateways and answer.round >= 0 and answer.slot >= 0):
+            return
+        before = self._reports[answer.round].get(gateway)
+        if before and answer.slot < before.answer.slot:
+            return
+        slot = start + min(answer.slot, self._round_slots - 1)
+        if not self._lockstep:
+            self.tick(slot)
+        self._reports[answer.round][gateway] = Report(answer, len(self._channels), self._roster, before)
+        self._arrivals[answer.round].setdefault(gateway, max(slot, self._now) - start)
+        if answer.round == self._round.number:
+            self._round.asked.pop(gateway, None)
+            self._round.late.discard(gateway)
+        elif answer.round < self._round.number and self._term is not None and not self._inherit:
+            finish = Finish(answer.round, self._term, self._planner.plan.encode())
+            self._words.append((gateway, slot + EXCHANGE_SLOTS, finish))
+        for kept in self._reports, self._arrivals:
+            while len(kept) > KEPT_ROUNDS:
+                del kept[min(kept)]
+
+    def awaited(self) -> set[int]:
+        """The gateways whose Answers it needs before it next speaks."""
+        return set(filter(self._expects, self._up))
+
+    def drain(self) -> tuple[list[Word], list[Decision]]:
+        decisions = []
+        while self._term is not None and self._ready() and (decision := self._step(self._term)):
+            decisions.append(decision)
+            self._round = self._open(decision.round + 1)
+        words, self._words = self._words, []
+        return words, decisions
+
+    def _open(self, number: int) -> _Round:
+        return _Round(number, number * self._round_slots, Court(self._channels, self._roster))
+
+    @property
+    def _heard(self) -> dict[int, Report]:
+        return self._reports.get(self._round.number, {})
+
+    @property
+    def _end(self) -> int:
+        return (self._round.number + 1) * self._round_slots
+
+    def _expects(self, gateway: int) -> bool:
+        if self._term is None or gateway not in self._up or gateway in self._round.late:
+            return False
+        return gateway in self._round.asked or gateway not in self._heard
+
+    def _ready(self) -> bool:
+        """Whether the wait is over. Gateways past their cut-offs are given up here."""
+        if self._now >= self._end:
+            return True
+        if not self._heard:
+            return False
+        awaited = self.awaited()
+        if awaited and not self._lockstep and self._now >= self._cut_off(awaited):
+            self._round.late |= awaited
+            return True
+        return not awaited
+
+    def _cut_off(self, awaited: set[int]) -> int:
+        slots, number = self._round_slots, self._round.number
+        start, grace = number * slots, round(GRACE * slots)
+        before = self._arrivals.get(number - 1)
+        others = max(self._arrivals[number].values())
+
+        def cut_off(gateway: int) -> int:
+            if gateway in self._round.asked:
+                return self._round.asked[gateway]
+            took = before.get(gateway, slots) if before else 0
+            if took >= slots:  # It was silent throughout the last round.
+                return start + others + grace
+            return start + max(round(FIRST_ANSWER * slots), took + 2 * grace)
+
+        return min(max(map(cut_off, awaited)), start + round(LAST_CALL * slots))
+
+    def _step(self, term: int) -> Decision | None:
+        """Ask, or end the round."""
+        this, start = self._round, self._end - self._round_slots
+        passed = self._now >= self._end
+        waited = [start + report.answer.slot for report in self._heard.values()]
+        this.slot = max(this.slot, *waited, 0 if self._lockstep or passed else self._now) + EXCHANGE_SLOTS
+        this.steps += 1
+        reports = {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}
+        if not passed and this.steps < MOST_STEPS and self._ask(term, reports):
+            return None
+        case = this.court.best(reports)
+        slot = min(this.slot, self._end) - start if self._heard else self._round_slots
+        if case:
+            decision = case.decision(this.number, slot, "the round ended with readings still in doubt")
+            if not self._inherit or self._adopt_plan(case.queries):
+                self._planner.observe(case.scenes)
+        else:
+            reason = self._why_not(reports)
+            decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
+        if not passed:
+            self._finish(term, case)
+        return decision
+
+    def _ask(self, term: int, reports: dict[int, Report]) -> bool:
+        """Send the next Asks, if any can help."""
+        this = self._round
+        answers = {gateway: report.answer for gateway, report in reports.items()}
+        slots_left = self._end - this.slot - EXCHANGE_SLOTS
+        able = {
+            gateway
+            for gateway, answer in answers.items()
+            # A pass often takes less than a gateway expects, and its last Answer stands if it fails.
+            if gateway in self._up and gateway not in this.late and not answer.last
+            if answer.pass_slots // 2 < slots_left
+        }
+        if not able:
+            return False
+        queries = this.queries = this.queries or self._opening([answers[g].queries for g in sorted(able)])
+        current = {g: a for g, a in answers.items() if g in able or a.queries[: len(queries)] == queries}
+        doubles = self._roster.doubles(current, fixed=current.keys() - able)
+        for gateway, sensors in doubles.items():
+            this.exclude[gateway].update(sensors)
+        behind = {g for g in able if g in doubles or answers[g].queries[: len(queries)] != queries}
+        pass_slots = max(answers[gateway].pass_slots for gateway in able) + EXCHANGE_SLOTS
+        if not behind:
+            case = this.court.case(queries, reports)
+            if case and not case.decided:
+                case = this.court.case(queries, {gateway: reports[gateway] for gateway in able})
+            if not case or case.decided or not case.consistent:
+                return False
+            query = self._strategy.next_query(case.scenes, max(1, slots_left // max(1, pass_slots)))
+            queries = this.queries = [*queries, query.encode()]
+            behind = able
+        # A gateway that goes silent is waited for while there is still time to go on without it.
+        grace = round(GRACE * self._round_slots)
+        cut_off = max(this.slot + 2 * pass_slots + grace, self._end - pass_slots - 2 * grace)
+        for gateway in sorted(behind):
+            this.asked[gateway] = cut_off if len(able) > 1 else self._end
+            ask = Ask(this.number, term, queries, sorted(this.exclude.get(gateway, ())))
+            self._words.append((gateway, this.slot, ask))
+        return True
+
+    def _opening(self, held: list[list[bytes]]) -> list[bytes]:
+        """The queries that cost least to complete: the longest list that begins with the commonest plan."""
+        plan = self._planner.plan.encode()
+        votes = Counter(queries[0] for queries in held if queries)
+        usable = [first for first in votes if all(lane.whole for lane in Query.decode(first).lanes)]
+        if not usable:
+            return [plan]
+        first = max(usable, key=lambda first: (votes[first], first == plan))
+        return max((queries for queries in held if queries[:1] == [first]), key=len)
+
+    def _adopt_plan(self, queries: list[bytes]) -> bool:
+        """A new leader keeps the plan that the mesh already holds."""
+        plan = Query.decode(queries[0])
+        if all(lane.whole for lane in plan.lanes):
+            self._planner.plan, self._inherit = plan, False
+        return not self._inherit
+
+    def _finish(self, term: int, case: Case | None) -> None:
+        offers = self._adoption.offers(case.coverage.unreached, case.answers) if case else {}
+        plan = self._planner.plan.encode()
+        for gateway in sorted(self._heard.keys() & self._up):
+            held = self._heard[gateway].answer.queries
+            standing = held[0] if self._inherit and held else plan
+            finish = Finish(self._round.number, term, standing, offers.get(gateway, []))
+            self._words.append((gateway, self._round.slot, finish))
+
+    def _why_not(self, reports: dict[int, Report]) -> str:
+        if not self._heard:
+            return "no gateway's answer reached a station in time"
+        if not reports:
+            return "the gateways' answers were damaged"
+        if not any(report.answer.queries for report in reports.values()):
+            return "the round ended before any readings were counted"
+        return "the gateways' counts do not match the sensors that they list"

@@ -1,0 +1,38 @@
+"""A channel's picture, boiled down to a histogram that is small enough to keep with every round."""
+
+from typing import Final, get_args
+
+import numpy as np
+
+from oddspan.detect.picture import Picture
+from oddspan.station.decision import Band, Fate
+
+BANDS: Final = 192
+"""For all channels together, at about 4 bytes each."""
+_FEWEST_BANDS: Final = 12
+_MOST_BANDS: Final = 96
+
+
+def histogram(picture: Picture, channels: int) -> list[Band]:
+    """Neighbouring pieces are pooled. A band takes the fate of the piece that got most attention."""
+    if not len(picture.low):
+        return []
+    most = min(max(BANDS // channels, _FEWEST_BANDS), _MOST_BANDS)
+    fate = np.where(picture.exact, 2, picture.age > 0)
+    turns = np.diff(fate) != 0
+    if turns.sum() > most // 2:
+        turns[:] = False
+    # Bands are at least as wide as the usual bucket, so that exact values pool to the same scale.
+    widths = (picture.high - picture.low + 1)[~picture.exact]
+    width = int(np.median(widths)) if len(widths) else 1
+    while np.count_nonzero(breaks := turns | (np.diff((picture.low - picture.low[0]) // width) != 0)) >= most:
+        width += width // 2 + 1
+    starts = np.append(0, np.flatnonzero(breaks) + 1)
+    columns = (
+        picture.low[starts],
+        np.maximum.reduceat(picture.high, starts),
+        np.add.reduceat(picture.count, starts),
+        np.logical_or.reduceat(picture.more, starts),
+        np.array(get_args(Fate))[np.maximum.reduceat(fate, starts)],
+    )
+    return [Band(*row) for row in zip(*(column.tolist() for column in columns), strict=True)]
