@@ -37,3 +37,8 @@ class Settings(Struct, frozen=True):
     channels: int
     sensors: int
     """The roster's length, which is also the first gateway's node number."""
+
+    @property
+    def active_slots(self) -> int:
+        """A round longer than a minute does its work in the first, and after it only keeps the clock."""
+        return min(self.round_slots, 6000)

@@ -1,0 +1,34 @@
+"""A gateway's side of the wire: which station messages to act on in a round."""
+
+from collections.abc import Callable
+
+from oddspan.mesh.radio import TELL, WAIT, Steps
+from oddspan.mesh.wire import Answer, Ask, Finish
+
+
+def serve(
+    base: int, first: Answer, until: int, answer: Callable[[Ask, int], Steps[Answer]]
+) -> Steps[tuple[int, Finish | None]]:
+    """Tell `first`, then answer Asks until a Finish or slot `until`. Slots count from `base`.
+
+    `answer` gets an Ask and the slot. Of the messages that are waiting, only the latest is served: the wire
+    passes on one station's at a time, and each Ask holds every query so far.
+    Returns the slot, and the Finish if one came.
+    """
+    now = first.slot
+    yield TELL, base + now, first
+    while True:
+        chosen: Ask | Finish | None = None
+        limit = max(now, until)
+        while True:
+            slot, message = yield WAIT, base + now, base + limit
+            now = slot - base
+            if message is None:
+                break
+            if message.round == first.round:
+                chosen, limit = message, now
+        if not isinstance(chosen, Ask):
+            return now, chosen
+        reply = yield from answer(chosen, now)
+        now = reply.slot
+        yield TELL, base + now, reply

@@ -1,0 +1,260 @@
+"""One gateway's firmware: it runs the passes of its mesh, and answers the stations from them.
+
+Each pass ends in a Coverage. Summaries are filed under the coverage that they were made with, and an Answer
+is always taken from a single file, so counts of different sets of readings are never mixed. If the coverage
+changes between passes, the earlier queries are simply asked again.
+"""
+
+from collections import deque
+from statistics import median_low
+from typing import Final
+
+import msgspec
+
+from oddspan.detect.query import Query
+from oddspan.detect.summary import encode_summary
+from oddspan.mesh import cells, desk, frames, timing
+from oddspan.mesh.census import Census, Coverage
+from oddspan.mesh.messages import Call, Mail
+from oddspan.mesh.radio import BROADCAST, EXCHANGE_SLOTS, TELL, Steps
+from oddspan.mesh.relay import Outcome, Relay
+from oddspan.mesh.route import Settings
+from oddspan.mesh.routing.router import Router
+from oddspan.mesh.upkeep import Upkeep
+from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.site.survey import Survey
+
+_CLOSING_SLOTS: Final = 4 * EXCHANGE_SLOTS
+"""Kept free at the end of a round, for the last Answer and the verdict."""
+_LONGEST_LAG_SLOTS: Final = 300
+_SLOW_HOP_SLOTS: Final = 16
+"""What a hop adds to a call that comes too late for the trunk's closely spaced cells."""
+_MAIL_SHARE: Final = 0.15
+"""Of the round: about what waking the twigs on an order's path adds to a pass."""
+_NOBODY: Final = Coverage(frozenset(), frozenset(), {}, {})
+
+
+class Flash(msgspec.Struct, array_like=True):
+    router: bytes
+    owed: list[int]
+    reply_slot: int
+    call_slot: int
+
+
+class Gateway(Relay):
+    time_sources = ()
+
+    def __init__(self, survey: Survey, flash: Flash, settings: Settings) -> None:
+        self.router = Router(survey, settings, flash.router)
+        node = survey.gateway
+        super().__init__(node, self.router.route(node), settings, flash.reply_slot, flash.call_slot)
+        self.row = node - settings.sensors
+        self.end = max(1, settings.active_slots - _CLOSING_SLOTS)
+        self.upkeep = Upkeep(self.router, survey, flash.owed)
+        self.census = Census(node)
+        self.shape = timing.Shape.of(self.router.route, node)
+        self.lags: deque[int] = deque([EXCHANGE_SLOTS] * 5, 5)
+        """How long the stations took to speak, in the last rounds."""
+        self.number = 0
+        """Of the round's latest pass."""
+        self.coverage: Coverage | None = None
+        """Of that pass."""
+        self.files: list[tuple[Coverage, dict[bytes, bytes]]] = []
+        self.forget: dict[int, frozenset[int]] = {}
+        self.excluded: frozenset[int] = frozenset()
+        self.spoken_to: int | None = None
+
+    def flash(self) -> bytes:
+        flash = Flash(self.router.save(), sorted(self.upkeep.owed), self.reply_slot, self.call_slot)
+        return msgspec.msgpack.encode(flash)
+
+    def run(self, slot: int | None) -> Steps[None]:
+        round_slots = self.settings.round_slots
+        base, now = divmod(slot or 0, round_slots)
+        base *= round_slots
+        if slot:
+            self.upkeep.rebooted(base // round_slots)
+        if now:
+            self._open(base)
+            self.now = now
+            yield TELL, base + now, self._answer([], last=True)
+            yield from self._rouse()
+            base += round_slots
+        while True:
+            self._open(base)
+            yield from self._round()
+            base += round_slots
+
+    def _open(self, base: int) -> None:
+        self.open_round(base)
+        self.upkeep.open_round(self.round)
+        self.number, self.coverage, self.spoken_to = frames.STANDING_PASS, None, None
+        self.files, self.forget, self.excluded = [], {}, frozenset()
+
+    def _round(self) -> Steps[None]:
+        yield from self.say_all_in((yield from self.gather(None)))
+        plan = [] if self.plan is None else [self.plan[2]]
+        _, outcome = yield from self.standing_pass(None)
+        self._file(plan, outcome)
+        first = yield from self._settle(plan)
+        until = self.end - (self.shape.down_slots * 2 if self.route.limbs else 0)
+        self.now, finish = yield from desk.serve(self.base, first, max(until, self.end // 2), self._asked)
+        if finish is not None and self.spoken_to is None:
+            self.spoken_to = self.now
+        if self.spoken_to is not None:
+            self.lags.append(min(self.spoken_to - first.slot, _LONGEST_LAG_SLOTS))
+        yield from self._close(finish)
+        yield from self.tick(self.base + self.settings.active_slots)
+
+    def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
+        self.now = now
+        if self.spoken_to is None:
+            self.spoken_to = now
+        if ask.exclude:
+            self.excluded = self.excluded.union(ask.exclude)
+        return (yield from self._settle(ask.queries))
+
+    def _settle(self, queries: list[bytes]) -> Steps[Answer]:
+        """Make passes until one set of readings answers every query, or time is short."""
+        while True:
+            coverage = self.coverage
+            spoilt = coverage is None or self._disown(coverage)
+            mend = coverage is not None and self._worth_mending(len(coverage.heard))
+            if not mend and self._best_file(queries)[2] == len(queries):
+                return self._answer(queries, last=self._passes_left() < 1)
+            if self._passes_left() < 1:
+                return self._answer(queries, last=True)
+            same_readings = not (spoilt or mend)
+            asked = queries
+            if same_readings and self._passes_left() >= 2 and coverage is not None:
+                asked = [query for query in queries if query not in self._folder(coverage)]
+            yield from self._pass(asked, self.upkeep.mail(final=False) if mend else None, same_readings)
+
+    def _disown(self, coverage: Coverage) -> bool:
+        """Have sensors that are counted twice forgotten in one place. Returns whether there were any."""
+        unwanted = [*coverage.repeats.items(), *coverage.holders(self.excluded).items()]
+        for keeper, sensors in unwanted:
+            self.forget[keeper] = sensors.union(self.forget.get(keeper, ()))
+        return bool(unwanted)
+
+    def _pass_slots(self) -> int:
+        if not self.route.limbs:
+            return 0
+        late = self.now > self.call_slot + cells.ATTENTIVE_SLOTS
+        return self.shape.pass_slots + late * _SLOW_HOP_SLOTS * self.router.trunk_height
+
+    def _passes_left(self) -> int:
+        if not self.route.limbs:
+            return frames.LAST_PASS
+        time = (self.end - max(self.now, self.call_slot)) // self._pass_slots()
+        return min(time, frames.LAST_PASS - 1 - self.number)
+
+    def _worth_mending(self, heard: int) -> bool:
+        """A repair must leave time for one more pass, unless so much is missing that it matters more."""
+        if (
+            self.number >= frames.LAST_PASS - 3
+            or self.now > cells.bell_starts(self.settings.active_slots)[-1]
+        ):
+            return False
+        at_stake = self.upkeep.at_stake()
+        spare = self.end * (1 - _MAIL_SHARE) - self.now - 2 * self._pass_slots()
+        if at_stake * 20 > heard:
+            return spare > 0
+        return at_stake > 0 and spare > self._pass_slots() + self.end * _MAIL_SHARE
+
+    def _pass(self, queries: list[bytes], mail: Mail | None, same_readings: bool) -> Steps[None]:
+        call = self._begin_call(mail, queries)
+        call.same_readings = same_readings
+        if not same_readings:
+            call.forget = [(keeper, sorted(sensors)) for keeper, sensors in self.forget.items()]
+        outcome = yield from self.called_pass(call, self.number, list(map(Query.decode, queries)), None)
+        self._file(queries, outcome)
+
+    def _begin_call(self, mail: Mail | None, queries: list[bytes]) -> Call:
+        if mail is not None or self.route.limbs:
+            self.number += 1
+        if mail is not None:
+            mail.route = self.router.route(self.node)
+            self.shape = timing.Shape.of(self.router.route, self.node)
+        call_frames = sum(map(len, queries)) // 100
+        reply_slot = (
+            max(self.now, self.call_slot) + self._pass_slots() + call_frames * self.router.trunk_height
+        )
+        valid = self.coverage is not None
+        next_call_slot = timing.call_after(reply_slot, median_low(self.lags))
+        return Call(self.row, reply_slot, next_call_slot, None, valid, False, not valid, queries, mail=mail)
+
+    def _file(self, queries: list[bytes], outcome: Outcome) -> None:
+        decoded = list(map(Query.decode, queries))
+        summaries, roll = self.summarize(decoded, outcome)
+        self.coverage = coverage = self.census.count(roll, outcome.news)
+        silent = self.upkeep.hear(outcome.notes + self.take_notes())
+        if coverage is None:
+            return
+        if not coverage.repeats:
+            encoded = (encode_summary(*pair, wired=True) for pair in zip(decoded, summaries, strict=False))
+            self._folder(coverage).update(zip(queries, encoded, strict=False))
+        if self.number == frames.STANDING_PASS:
+            self.upkeep.welcome(coverage.heard)
+        if self.now < self.end - cells.ATTENTIVE_SLOTS:
+            self.upkeep.review(coverage.heard.union(*self.forget.values()), silent)
+
+    def _folder(self, coverage: Coverage) -> dict[bytes, bytes]:
+        for filed, folder in self.files:
+            if filed is coverage or (filed.heard == coverage.heard and filed.blank == coverage.blank):
+                return folder
+        self.files.append((coverage, {}))
+        return self.files[-1][1]
+
+    def _best_file(self, queries: list[bytes]) -> tuple[Coverage, dict[bytes, bytes], int]:
+        """The file that answers the longest beginning of `queries`, then the fullest; -1 if there is none."""
+        best: tuple[Coverage, dict[bytes, bytes], int] = _NOBODY, {}, -1
+        for coverage, folder in self.files:
+            answered = next((at for at, query in enumerate(queries) if query not in folder), len(queries))
+            better = (answered, len(coverage.heard)) > (best[2], len(best[0].heard))
+            if better and self.excluded.isdisjoint(coverage.heard):
+                best = coverage, folder, answered
+        return best
+
+    def _answer(self, queries: list[bytes], last: bool) -> Answer:
+        coverage, folder, answered = self._best_file(queries)
+        queries, own = queries[: max(0, answered)], self.router.own
+        return Answer(
+            gateway=self.row,
+            round=self.round,
+            slot=self.now,
+            queries=queries,
+            summaries=[folder[query] for query in queries],
+            missing=sorted(own - coverage.heard),
+            guests=sorted(coverage.heard - own),
+            no_reading=sorted(coverage.blank),
+            branches=len(self.route.limbs),
+            pass_slots=self._pass_slots() + max(0, self.call_slot - self.now) * bool(self.route.limbs),
+            last=last,
+        )
+
+    def _close(self, finish: Finish | None) -> Steps[None]:
+        """The last call: it confirms the rolls, hands out plan, times and orders, and sends the trunk to sleep."""
+        if finish is not None and finish.plan and (self.plan is None or finish.plan != self.plan[2]):
+            self.plan = self.row, self.round, finish.plan
+        self.router.account(self.number, self.reply_bytes)
+        self.upkeep.release(self.excluded)
+        mail = None
+        if self.now < cells.bell_starts(self.settings.active_slots)[-3]:
+            self.upkeep.plan_ahead([] if finish is None else finish.adopt)
+            mail = self.upkeep.mail(final=True)
+        call = self._begin_call(mail, [])
+        if mail is None:
+            call.reply_slot = None
+        call.next_reply_slot = self.shape.standing_slot(self.reply_slot)
+        call.next_call_slot = timing.call_after(call.next_reply_slot, median_low(self.lags))
+        outcome = yield from self.called_pass(call, frames.LAST_PASS, [], None)
+        self.upkeep.hear(outcome.notes)
+        if (mail is not None and mail.wake) or (self.coverage is not None and not self.coverage.heard):
+            yield from self._rouse()
+
+    def _rouse(self) -> Steps[None]:
+        """Give the clock to neighbours that are scanning, whichever way they do it."""
+        for _ in range(cells.SPARSE_PERIODS):
+            yield from self.send(self.now, self.route.cell & 15, BROADCAST, b"")
+        yield from self.wake_neighbours()

@@ -1,0 +1,401 @@
+"""What sensors and gateways both do for the nodes below them.
+
+A round opens with the twig pass, in which values climb to the nearest trunk node and stay there. Then comes
+the standing pass: each trunk node, unasked, sends up a summary of those values and its limbs' summaries.
+Any further pass begins with a call from the gateway, and ends with replies in the same way.
+
+A summary is always made afresh from the parts that this node holds for its present children, and its roll
+says which those were. The gateway adds up the rolls, so it never has to assume what the tree looks like.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Final
+
+from msgspec.structs import replace
+
+from oddspan.detect.query import Query
+from oddspan.detect.summary import Summary, decode_summary, may_hold, merge, summarize
+from oddspan.errors import DecodeError
+from oddspan.mesh import cells, frames, messages, timing
+from oddspan.mesh.link import PATIENCE, Link, LinkLayer
+from oddspan.mesh.messages import Call, Mail, News, Note, Roll, Stamp
+from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SEND, Steps
+from oddspan.mesh.route import RETRY_PERIODS, Route, Settings
+from oddspan.mesh.values import NO_READING, Values, decode_changes
+
+WAKE_FREQUENCY: Final = 15
+WAKE_SLOTS: Final = 200
+"""A sensor without the clock scans one slot in this many, so a wake-up lasts this long."""
+
+_TICK_SLOTS: Final = 1500
+"""After the active part of a long round, relays send a bare frame this often to keep the clock."""
+_FINAL_CALLS: Final = 5
+"""A last call gets few tries: when only the acknowledgement was lost, the child is already asleep."""
+_BELL_CALLS: Final = 3
+_MAX_NOTES: Final = 24
+"""Notes that can wait are dropped beyond this many; their senders repeat them."""
+_STRAIN_ROUNDS: Final = 16
+_STRAIN_POLLS: Final = 10
+"""A link is reported when it needs this many polls in _STRAIN_ROUNDS rounds, as 30% loss does."""
+
+
+class Outcome:
+    """What the nodes below gave in one pass."""
+
+    __slots__ = ("news", "notes", "summaries")
+
+    def __init__(self, queries: int) -> None:
+        self.notes: list[Note] = []
+        self.news: list[News] = []
+        self.summaries: list[list[Summary]] | None = [[] for _ in range(queries)]
+        """For each query, the limbs' summaries. None if one of them had another plan."""
+
+
+class Relay(LinkLayer):
+    __slots__ = (
+        "before", "call_slot", "forgotten", "gathered", "limbs", "notes", "own", "parts", "plan", "quiet",
+        "reply_bytes", "reply_slot", "settings", "stamps", "strain", "synced",
+    )  # fmt: skip
+
+    def __init__(self, node: int, route: Route, settings: Settings, reply_slot: int, call_slot: int) -> None:
+        super().__init__(node, route)
+        self.settings = settings
+        self.reply_slot, self.call_slot = reply_slot, call_slot
+        """When the standing summary is due, and when the next call is."""
+        self.plan: tuple[int, int, bytes] | None = None
+        """Its gateway's row, the round of its issue, and the query."""
+        self.own: Values = [], []
+        self.gathered: dict[int, Values] = {}
+        """The twigs' reports of this round's twig pass, and `before` those of the round before."""
+        self.before: dict[int, Values] = {}
+        self.parts: dict[int, Values] = {}
+        """The twigs' latest reports."""
+        self.limbs: dict[int, list[tuple[Query, Summary]]] = {}
+        """The limbs in the last reply, and what they have answered about their present readings."""
+        self.stamps: dict[int, Stamp | None] = {}
+        self.reply_bytes: dict[int, int] = {}
+        self.synced = 1 << 62
+        """The slot, from round 0, in which it last heard a time source. A gateway needs none."""
+        self.forgotten: frozenset[int] = frozenset()
+        self.notes: list[Note] = []
+        self.quiet: frozenset[int] = frozenset()
+        """Children that were silent when last expected. They get few polls, and hold nobody up."""
+        self.strain: dict[int, list[int]] = {}
+        """For a child that needed polls: the round of the first, how many, and how many to report."""
+
+    @property
+    def round(self) -> int:
+        return self.base // self.settings.round_slots
+
+    @property
+    def stamp(self) -> Stamp | None:
+        return None if self.plan is None else (self.plan[0], self.round - self.plan[1])
+
+    def open_round(self, base: int) -> None:
+        self.before = self.gathered if base == self.base + self.settings.round_slots else {}
+        self.gathered = self.parts = {}
+        self.own = [], []
+        self.base, self.now = base, 0
+        if self.limbs or self.stamps or self.forgotten:
+            self.limbs, self.stamps, self.reply_bytes, self.forgotten = {}, {}, {}, frozenset()
+
+    def install(self, route: Route) -> None:
+        self.route = route
+        self.parts = {child: self.parts[child] for child, _ in route.twigs if child in self.parts}
+        self.quiet = self.quiet.intersection([*route.limbs, *(child for child, _ in route.twigs)])
+
+    def gather(self, busy: tuple[int, int] | None) -> Steps[bool]:
+        """The twig pass. Returns whether it ended in time for this node's own cell."""
+        route, base, links = self.route, self.base, []
+        for child, cell in route.twigs:
+            slot, frame = cell >> 4, None
+            if self.now <= slot < self.end:
+                frame = yield LISTEN, base, (cell,)
+                self.now = slot + 1
+                if frame is not None and (frame[1] != child or frame[2] != self.node):
+                    frame = None
+                if frame and frame[3] and frame[3][0] < 0x80 and self._take_values(child, frame[3]):
+                    continue
+            link = yield from self._follow_up(child, cell, None if frame is None else frame[3])
+            if link is not None:
+                links.append(link)
+        slot, on_time = route.cell >> 4, True
+        if links:
+            chased = links.copy()
+            yield from self.exchange(links, frames.TWIG_PASS, self._take_values, until=slot)
+            if links:
+                on_time = False
+                if self.now <= slot:
+                    yield from self.send(slot, route.cell & 15, route.parent, bytes([frames.BUSY]))
+                yield from self.exchange(links, frames.TWIG_PASS, self._take_values, busy=busy)
+            self._judge(chased, self.gathered)
+        elif self.quiet:
+            self.quiet = self.quiet.difference(self.gathered)
+        return on_time and self.now <= slot
+
+    def _follow_up(self, child: int, cell: int, payload: bytes | None) -> Steps[Link | None]:
+        """See out a planned report that was not one good frame. Returns its link if polls are needed."""
+        link = Link(child, -1, RETRY_PERIODS if child in self.quiet else PATIENCE)
+        link.poll = True
+        if payload is not None:
+            self.take(link, frames.TWIG_PASS, payload)
+        several = link.assembly.missing() if payload is not None else child in self.burst_sizes
+        if several and self.now == (cell >> 4) + 1:
+            yield from self.hear_burst(link, frames.TWIG_PASS, self.now, cell & 15, 1 << 12)
+        if self.settle(link, self._take_values):
+            return None
+        link.cell = cells.own_cell(child, cells.first_retry_period(self.route.cell))
+        return link
+
+    def _take_values(self, child: int, body: bytes) -> bool:
+        try:
+            if body and body[0] < 0x80:
+                if child not in self.before:
+                    return False
+                keys, values = self.before[child]
+                self.gathered[child] = keys, decode_changes(body, values)
+                return True
+            reply = messages.decode_reply(body, child, self.settings.channels)
+        except DecodeError:
+            return False
+        if reply.values is not None:
+            self.gathered[child] = reply.values
+            self.notes += reply.notes[:_MAX_NOTES]
+        return True
+
+    def _judge(self, links: list[Link], replied: "dict[int, Values] | dict[int, bytes]") -> None:
+        """Remember who was silent, and report links that keep needing polls."""
+        silent = {link.child for link in links if not link.heard}
+        if silent or self.quiet:
+            self.quiet = self.quiet.difference(replied).union(silent)
+        for link in links:
+            if link.polls and link.child in replied:
+                tally = self.strain.setdefault(link.child, [self.round, 0, _STRAIN_POLLS])
+                if self.round - tally[0] >= _STRAIN_ROUNDS:
+                    tally[:2] = self.round, 0
+                tally[1] += min(link.polls, _STRAIN_POLLS // 3)
+                if tally[1] >= tally[2]:
+                    self.notes.append((link.child, messages.LOSS_PERCENT + _loss_percent(tally[1])))
+                    tally[1:] = 0, tally[2] * 2
+
+    def say_all_in(self, on_time: bool) -> Steps[None]:
+        route = self.route
+        if on_time and (route.twigs or self.quiet):
+            yield from self.send(route.cell >> 4, route.cell & 15, BROADCAST, b"")
+
+    def take_notes(self) -> list[Note]:
+        notes, self.notes = self.notes[:_MAX_NOTES], []
+        return notes
+
+    def values(self) -> Values:
+        """This node's value and its twigs', always in the same order."""
+        keys, values = self.own[0].copy(), self.own[1].copy()
+        for child, _ in self.route.twigs:
+            if (part := self.parts.get(child)) is not None:
+                keys += part[0]
+                values += part[1]
+        return keys, values
+
+    def summarize(self, queries: list[Query], outcome: Outcome) -> tuple[list[Summary], Roll]:
+        channels = self.settings.channels
+        held = dict(zip(*self.values(), strict=True))
+        readings = [(key // channels, key % channels, value) for key, value in held.items()]
+        if self.forgotten:
+            readings = [reading for reading in readings if reading[0] not in self.forgotten]
+        blank: frozenset[int] = frozenset()
+        if NO_READING in held.values():
+            blank = frozenset(sensor for sensor, _, value in readings if value == NO_READING)
+            readings = [reading for reading in readings if reading[2] != NO_READING]
+        roll = Roll(frozenset([reading[0] for reading in readings]), blank, frozenset(self.limbs))
+        if outcome.summaries is None:
+            return [], roll
+        pairs = zip(queries, outcome.summaries, strict=True)
+        return [merge(query, [summarize(query, readings), *below]) for query, below in pairs], roll
+
+    def standing_pass(self, busy: tuple[int, int] | None) -> Steps[tuple[list[Query], Outcome]]:
+        queries = [] if self.plan is None else [Query.decode(self.plan[2])]
+        links = []
+        for index, limb in enumerate(self.route.limbs):
+            slot = timing.limb_reply_slot(self.reply_slot, index)
+            links.append(link := Link(limb, slot, self._patience(limb)))
+            link.cell = cells.appointed_cell(limb, self.base, slot)
+        bodies = yield from self._collect_all(links, frames.STANDING_PASS, busy)
+        self._judge(links, bodies)
+        outcome = Outcome(len(queries))
+        for limb, body in bodies.items():
+            self._take_reply(limb, body, queries, outcome)
+        for limb in self.limbs:
+            if self.stamps[limb] != self.stamp:
+                self.limbs[limb], outcome.summaries = [], None
+        return queries, outcome
+
+    def called_pass(
+        self, call: Call, number: int, queries: list[Query], busy: tuple[int, int] | None
+    ) -> Steps[Outcome]:
+        """Obey a call, pass it on, and collect what comes back."""
+        mail = call.mail or Mail()
+        if mail.route is not None:
+            self.install(mail.route)
+        if call.plan is not None:
+            self.plan = call.gateway, self.round - call.plan[0], call.plan[1]
+        for keeper, sensors in call.forget:
+            if keeper == self.node:
+                self.forgotten = self.forgotten.union(sensors)
+        links = self._call_limbs(call, number, queries, mail)
+        links += [
+            self._link(child, self._onward(call, child, 0, inner), number, inner, None)
+            for child, inner in mail.below.items()
+            if child not in self.route.limbs
+        ]
+        self.call_slot = call.next_call_slot
+        if call.next_reply_slot is not None:
+            self.reply_slot = call.next_reply_slot
+        expected = [link for link in links if link.reply_slot is not None]
+        if call.reply_slot is not None:
+            spared = {link.child for link in links if link.reply_slot is None}
+            kept = spared if call.same_readings else ()
+            earlier, self.limbs = self.limbs, {limb: self.limbs[limb] for limb in kept if limb in self.limbs}
+        bodies = yield from self._collect_all(links, number, busy)
+        outcome = Outcome(len(queries))
+        self.quiet = self.quiet.difference(bodies)
+        for link in expected:
+            if link.child in bodies:
+                self._take_reply(link.child, bodies[link.child], queries, outcome)
+                if call.same_readings and link.child in self.limbs:
+                    self.limbs[link.child] += earlier.get(link.child, [])
+            else:
+                blamed = link.misses >= min(link.patience, _BELL_CALLS)
+                outcome.notes.append((link.child, messages.SILENT if blamed else messages.UNTRIED))
+        return outcome
+
+    def _call_limbs(self, call: Call, number: int, queries: list[Query], mail: Mail) -> list[Link]:
+        links = []
+        for index, limb in enumerate(self.route.limbs):
+            inner = mail.below.get(limb)
+            onward = self._onward(call, limb, index, inner)
+            if call.final:
+                if inner is None:
+                    onward.reply_slot = None
+                if self.plan is not None and self.stamps.get(limb) != self.stamp:
+                    onward.plan = self.round - self.plan[1], self.plan[2]
+            elif call.same_readings:
+                if limb not in self.limbs:
+                    continue
+                known = self.limbs[limb]
+                if all(any(not may_hold(query, *answer) for answer in known) for query in queries):
+                    onward.reply_slot, onward.queries = None, []
+            links.append(
+                self._link(limb, onward, number, inner, timing.limb_call_slot(self.call_slot, index))
+            )
+        return links
+
+    def _onward(self, call: Call, child: int, index: int, mail: Mail | None) -> Call:
+        reply_slot, next_reply_slot = (
+            None if slot is None else timing.limb_reply_slot(slot, index)
+            for slot in (call.reply_slot, call.next_reply_slot)
+        )
+        limb = child in self.route.limbs
+        return replace(
+            call,
+            reply_slot=reply_slot,
+            next_call_slot=timing.limb_call_slot(call.next_call_slot, index),
+            next_reply_slot=next_reply_slot,
+            confirmed=call.confirmed and child in self.limbs,
+            queries=call.queries if limb else [],
+            forget=call.forget if limb else [],
+            plan=None,
+            mail=mail,
+        )
+
+    def _link(self, child: int, call: Call, number: int, mail: Mail | None, call_slot: int | None) -> Link:
+        link = Link(child, call.reply_slot, PATIENCE if mail else self._patience(child))
+        link.call = frames.split(frames.CALL, number, messages.encode_call(call, child))
+        if mail is not None and not mail.waiting:
+            link.call_cell = partial(_next_bell, cells.bells(child, self.settings.active_slots))
+            link.patience = _BELL_CALLS + (-1 if mail.absent else 1)
+        elif call_slot is None:
+            link.call_cell = partial(cells.next_sparse_cell, child)
+        else:
+            link.call_cell = partial(cells.next_call_cell, child, self.base, call_slot=call_slot)
+        if call.final and call.reply_slot is None:
+            link.patience = min(link.patience, _FINAL_CALLS)
+        return link
+
+    def _patience(self, child: int) -> int:
+        return RETRY_PERIODS + 1 if child in self.quiet else PATIENCE
+
+    def _collect_all(
+        self, links: list[Link], number: int, busy: tuple[int, int] | None
+    ) -> Steps[dict[int, bytes]]:
+        bodies: dict[int, bytes] = {}
+        if links:
+            yield from self.exchange(links.copy(), number, _keep_in(bodies), busy=busy)
+        return bodies
+
+    def _take_reply(self, child: int, body: bytes, queries: list[Query], outcome: Outcome) -> None:
+        try:
+            reply = messages.decode_reply(body, child, self.settings.channels)
+        except DecodeError:
+            outcome.notes.append((child, messages.UNTRIED))
+            return
+        outcome.notes += reply.notes
+        if reply.values is not None:
+            if any(child == twig for twig, _ in self.route.twigs):
+                self.parts = {**self.parts, child: reply.values}
+        elif child in self.route.limbs:
+            summaries = _decode_summaries(queries, reply.summaries)
+            self.limbs[child] = list(zip(queries, summaries or [], strict=False))
+            self.stamps[child] = reply.stamp
+            self.reply_bytes[child] = self.reply_bytes.get(child, 0) + len(body)
+            outcome.news += reply.news
+            if summaries is None or outcome.summaries is None:
+                outcome.summaries = None
+            else:
+                for below, summary in zip(outcome.summaries, summaries, strict=True):
+                    below.append(summary)
+
+    def tick(self, start: int) -> Steps[None]:
+        """Keep the clock, and the children's, from slot `start` of the whole log to the end of a long round."""
+        route, stop = self.route, self.base + self.settings.round_slots
+        steps = [(route.parent_cell, LISTEN)] if route.parent >= 0 else []
+        if route.twigs or route.limbs:
+            steps.append((route.cell, SEND))
+        for base in range(self.base + self.settings.active_slots, stop, _TICK_SLOTS):
+            for cell, action in sorted((cell % (_TICK_SLOTS << 4), action) for cell, action in steps):
+                slot = base + (cell >> 4)
+                if start <= slot < min(self.synced + CLOCK_SLOTS, stop):
+                    start = slot + 1
+                    if action == SEND:
+                        yield SEND, slot, cell & 15, BROADCAST, b"", False
+                    elif (frame := (yield LISTEN, base, (cell,))) is not None and frame[1] == route.parent:
+                        self.synced = slot
+
+    def wake_neighbours(self) -> Steps[None]:
+        for slot in range(self.now, self.now + WAKE_SLOTS):
+            yield from self.send(slot, WAKE_FREQUENCY, BROADCAST, frames.WAKE)
+
+
+def _decode_summaries(queries: list[Query], summaries: list[bytes]) -> list[Summary] | None:
+    """None if they answer other queries, as from a limb with an old plan; its rolls still count."""
+    try:
+        return list(map(decode_summary, queries, summaries)) if len(summaries) == len(queries) else None
+    except DecodeError:
+        return None
+
+
+def _keep_in(bodies: dict[int, bytes]) -> Callable[[int, bytes], bool]:
+    def accept(child: int, body: bytes) -> bool:
+        bodies[child] = body
+        return True
+
+    return accept
+
+
+def _next_bell(bells: tuple[int, ...], slot: int) -> int | None:
+    return next((cell for cell in bells if cell >> 4 >= slot), None)
+
+
+def _loss_percent(polls: int) -> int:
+    """The loss p at which a report needs this many polls: p / (1 - p)² a round."""
+    return next(p for p in range(100) if p / (100 - p) ** 2 * 100 * _STRAIN_ROUNDS >= polls or p == 99)

@@ -1,0 +1,208 @@
+"""A gateway's care of its tree: whom to blame for a gap, and which orders are owed.
+
+The router says what the tree should be. A node whose route has changed is owed an order until a pass shows
+that it arrived, so the real tree converges on the router's however many orders are lost. The highest missing
+node on a path is the suspect: its children are hung elsewhere, and it is then absent. An absent sensor is
+called through one neighbour after another, ever more rarely, or at once when it knocks.
+"""
+
+from collections.abc import Iterable
+from typing import Final
+
+from oddspan.mesh import messages
+from oddspan.mesh.messages import Mail, Note
+from oddspan.mesh.routing.router import Router
+from oddspan.site.survey import Survey
+
+_MAX_ORDERS: Final = 200
+"""In one pass. More would make the call too long for the time between two bells."""
+_MAX_SUSPECTS: Final = 24
+"""Blamed in one round. More at once is an outage, after which the old tree is the best one."""
+_MAX_RETRIES: Final = 48
+_LONGEST_RETRY_ROUNDS: Final = 64
+_WAKE_FROM_TRY: Final = 3
+"""By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
+_MAX_WAKES: Final = 4
+_OVERDUE_ROUNDS: Final = 3
+_GRACE_ROUNDS: Final = 3
+"""After the gateway's own reboot, sensors that rebooted with it get this long to find the clock."""
+_IMPROVE_ROUNDS: Final = 16
+_IMPROVE_ORDERS: Final = 40
+
+
+class Upkeep:
+    def __init__(self, router: Router, survey: Survey, owed: Iterable[int] = ()) -> None:
+        self.router, self._survey, self._gateway = router, survey, survey.gateway
+        self.owed: dict[int, int] = dict.fromkeys(owed, 0)
+        """The nodes that are owed an order, and since which round."""
+        self._absent: dict[int, tuple[int, int]] = {}
+        """The round of each one's next try, and the tries so far."""
+        self._calling: set[int] = set()
+        """Absent nodes to try in the next mail."""
+        self._waiting = {node for node in router.parent if router.route(node).trunk and node not in self.owed}
+        self._sent: dict[int, list[int]] = {}
+        """The last mail's addressees, each with its path."""
+        self._missing: set[int] = set()
+        self._round = self._blame_from = self._blamed = 0
+
+    def rebooted(self, round_: int) -> None:
+        self._blame_from = round_ + _GRACE_ROUNDS
+
+    def open_round(self, round_: int) -> None:
+        self._round, self._blamed = round_, 0
+        self._missing = set()
+
+    def welcome(self, heard: frozenset[int]) -> None:
+        """Sensors that reported unasked are alive."""
+        for node in [node for node in self._absent if node in heard]:
+            del self._absent[node]
+            self._calling.discard(node)
+
+    def hear(self, notes: list[Note]) -> set[int]:
+        """Take in a pass's notes. Returns the nodes that were silent, and were not known to be absent."""
+        router = self.router
+        failed = {node for node, note in notes if note in (messages.SILENT, messages.UNTRIED)}
+        for node, path in self._sent.items():
+            if failed.isdisjoint(path):
+                self._delivered(node)
+        self._calling.difference_update(self._sent)
+        self._sent = {}
+        for node, note in notes:
+            if note == messages.KNOCKED and node in self._absent:
+                self._absent[node] = self._round, 1
+            elif note >= messages.LOSS_PERCENT and node in router.parent:
+                router.observe(node, router.parent[node], (note - messages.LOSS_PERCENT) / 100)
+        return {node for node, note in notes if note == messages.SILENT and node not in self._absent}
+
+    def _delivered(self, node: int) -> None:
+        self.owed.pop(node, None)
+        (self._waiting.add if self.router.route(node).trunk else self._waiting.discard)(node)
+        if node in self._absent:
+            for returned in self._subtree(node):
+                self._absent.pop(returned, None)
+
+    def review(self, heard: frozenset[int], silent: set[int]) -> None:
+        """Blame and bypass whatever keeps sensors from being heard."""
+        router, absent = self.router, self._absent
+        parent = router.parent
+        self._missing = missing = parent.keys() - heard - absent.keys()
+        if self._round < self._blame_from or not (missing or silent):
+            return
+        tops = {node for node in missing if parent[node] not in missing}
+        suspects = {node for node in tops if node not in self.owed and parent[node] not in self.owed}
+        suspects.update(silent & parent.keys())
+        ranked = sorted(suspects, key=lambda node: (-len(self._subtree(node)), node))
+        blamed = ranked[: max(0, _MAX_SUSPECTS - self._blamed)]
+        self._blamed += len(blamed)
+        spared = {below for node in ranked[len(blamed) :] for below in self._subtree(node)}
+        guests = [node for node in blamed if node not in router.own]
+        router.bypass(blamed, absent.keys() | spared)
+        for node in blamed:
+            for stranded in self._subtree(node):
+                absent.setdefault(stranded, (self._round + 1, 1))
+            self._waiting.discard(node)
+        self._retry([node for node in blamed if node in router.own], spared)
+        self.release(guests)
+        self._missing = missing - spared
+
+    def release(self, guests: Iterable[int]) -> None:
+        self.router.release(guests)
+        self._take_changes()
+
+    def plan_ahead(self, adopt: list[int]) -> None:
+        """Changes that can wait for the round's last call."""
+        router, absent, round_ = self.router, self._absent, self._round
+        due = [node for node, (when, _) in absent.items() if when <= round_]
+        if due:
+            self._retry_due(due)
+        if adopt:
+            before = set(router.parent)
+            router.adopt(adopt, absent.keys())
+            for guest in router.parent.keys() - before:
+                absent[guest] = round_ + 1, _WAKE_FROM_TRY
+                self._calling.add(guest)
+        if round_ % _IMPROVE_ROUNDS == _IMPROVE_ROUNDS - 1 and self.owed.keys() <= absent.keys():
+            router.improve(absent.keys() | self._missing, _IMPROVE_ORDERS)
+        self._take_changes()
+
+    def _retry_due(self, due: list[int]) -> None:
+        absent, parent = self._absent, self.router.parent
+        self.release([node for node in due if node not in self.router.own and absent[node][1] > 1])
+        due = sorted((node for node in due if node in absent), key=lambda node: (absent[node], node))
+        reachable = (node for node in due if self._has_present_neighbour(node))
+        chosen = [node for node, _ in zip(reachable, range(_MAX_RETRIES), strict=False)]
+        for node in chosen if len(chosen) == _MAX_RETRIES else due:
+            wait = min(1 << absent[node][1] - 1, _LONGEST_RETRY_ROUNDS)
+            # Retries fall in rounds that are multiples of their wait, so that many share one call.
+            absent[node] = (self._round // wait + 1) * wait, absent[node][1] + (node in chosen)
+        in_place = [node for node in chosen if absent[node][1] % 2 and parent[node] not in absent]
+        self._calling.update(in_place)
+        self._retry([node for node in chosen if node not in in_place], set())
+
+    def _has_present_neighbour(self, node: int) -> bool:
+        survey, parent = self._survey, self.router.parent
+        position = survey.nodes.searchsorted(node)
+        peers = survey.nodes[survey.peers[survey.starts[position] : survey.starts[position + 1]]].tolist()
+        return any(peer == self._gateway or (peer in parent and peer not in self._absent) for peer in peers)
+
+    def _retry(self, nodes: list[int], shunned: set[int]) -> None:
+        self.router.retry(nodes, self._absent.keys() | shunned)
+        self._calling.update(nodes)
+
+    def _take_changes(self) -> None:
+        parent = self.router.parent
+        for node in sorted(self.router.take_changes() - {self._gateway}):
+            if node in parent:
+                self.owed.setdefault(node, self._round)
+            else:
+                self.owed.pop(node, None)
+                self._absent.pop(node, None)
+                self._calling.discard(node)
+                self._waiting.discard(node)
+
+    def _subtree(self, node: int) -> list[int]:
+        nodes = [node]
+        for above in nodes:
+            route = self.router.route(above)
+            nodes += [*route.limbs, *(twig for twig, _ in route.twigs)]
+        return nodes
+
+    def _path(self, node: int) -> list[int]:
+        """From the gateway's neighbour down to `node`."""
+        path = []
+        while node != self._gateway:
+            path.append(node)
+            node = self.router.parent[node]
+        return path[::-1]
+
+    def _addressees(self) -> list[list[int]]:
+        absent, calling = self._absent, self._calling
+        paths = (self._path(node) for node in self.owed.keys() - absent.keys() | calling)
+        return [path for path in paths if all(node not in absent or node in calling for node in path)]
+
+    def at_stake(self) -> int:
+        """How many sensors a pass with mail might bring into this round."""
+        ends = {path[-1] for path in self._addressees()}
+        if any(
+            self.owed.get(node, self._round) + _OVERDUE_ROUNDS < self._round for node in ends - self._calling
+        ):
+            return len(self.router.parent)
+        parent = self.router.parent
+        helped = {node for node in self._missing if node in ends or parent.get(node) in ends}
+        return len(self._missing) if helped else 0
+
+    def mail(self, final: bool) -> Mail | None:
+        """The orders owed, missing sensors' first, nested along their paths."""
+        root, self._sent, wakes = Mail(), {}, 0
+        for path in sorted(self._addressees(), key=lambda p: (p[-1] not in self._missing, len(p), p[-1])):
+            if len(self._sent) >= _MAX_ORDERS:
+                break
+            mail = root
+            for depth, node in enumerate(path, 1):
+                caller, mail = mail, mail.below.setdefault(node, Mail(waiting=node in self._waiting))
+                if node in self.owed or node in self._calling:
+                    mail.route, mail.absent = self.router.route(node), node in self._absent
+                    self._sent[node] = path[:depth]
+            if final and mail.absent and self._absent[node][1] >= _WAKE_FROM_TRY and wakes < _MAX_WAKES:
+                caller.wake, wakes = True, wakes + 1
+        return root if root.below else None
