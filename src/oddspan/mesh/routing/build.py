@@ -1,20 +1,104 @@
-"""The first tree."""
+"""The first tree: lay a trunk, hang every other sensor on its nearest trunk node, and polish.
+
+Local moves cannot discover a long unbranched stretch of trunk, which is the cheapest kind for its relays, so
+the trunk is laid a whole path at a time. Each path runs to the farthest sensors that crowd a trunk node. It
+is cheap where it passes other crowded sensors, and dear where it forks from a trunk node with a limb.
+"""
+
+import math
 
 import numpy as np
 
-from oddspan.mesh.routing.graph import attempts, scatter
-from oddspan.mesh.routing.tree import Tree
+from oddspan.mesh.routing.graph import Floats, Ints, Mask, attempts, climb, scatter
+from oddspan.mesh.routing.polish import Polisher
+from oddspan.mesh.routing.tree import GATEWAY_CHILDREN, LIMB_SLOTS, OUT, Tree
+
+CROWD = 120
+"""A trunk node with more sensors nearest to it than this draws another path of trunk."""
+SHIPPING_SENSORS = 1500
+"""Up to this many sensors, a tree without a trunk is tried as well."""
+DEAR_HOPS = 6.0
+"""How far a path goes round the dearest sensors."""
+FORK_HOPS = 3.0
+CALM_HOPS = 0.5
+"""Extra for a hop of trunk that relieves no crowd."""
+DEPTH_HOPS = 1.15
+"""Each existing hop above a fork. Above 1, so that a new path runs beside an old one and shares its load."""
+AIR_WEIGHT = 0.4
+"""Between whole trees, 1% of air bytes is worth this many percent of the worst-off sensor's charge."""
 
 
-def build(tree: Tree) -> None:
-    graph = tree.graph
-    dear = np.array(tree.idle_uc) / tree.floor_uc
-    weights = attempts(graph.losses) + 0.3 * scatter(np.arange(len(graph.heads))) + 2 * dear[graph.tails]
-    _, parents = graph.cheapest_paths(weights, np.array([tree.root]), np.zeros(1))
-    parent = np.maximum(parents, -1).tolist()
-    loss = [graph.loss(node, above) or 0.0 if above >= 0 else 0.0 for node, above in enumerate(parent)]
-    tree.plant(parent, tree.trunk, loss)
-    least = 60 if tree.may_count and tree.may_ship else 0 if tree.may_count else graph.count
-    tree.plant(
-        parent, [n == tree.root or (tree.holds(n) and s > least) for n, s in enumerate(tree.size)], loss
-    )
+def build(tree: Tree, crowd: int = CROWD) -> None:
+    layer = _Layer(tree)
+    sensors = int(tree.graph.survey.own.sum())
+    crowds = [crowd] if tree.may_count and tree.may_ship else []
+    if not crowds or sensors <= SHIPPING_SENSORS:
+        crowds.append(tree.graph.count)
+    trees = []
+    for limit in crowds:
+        layer.plant(limit)
+        Polisher(tree).polish()
+        trees.append((_score(tree), tree.parent, tree.trunk, tree.loss))
+    tree.plant(*min(trees)[1:])
+
+
+def _score(tree: Tree) -> float:
+    sensors = tree.below(tree.root)[1:]
+    worst_uc = max((tree.uc[node] for node in sensors), default=1.0)
+    air = sum(tree.burden(node) - tree.strain(node) for node in sensors) + tree.burden(tree.root)
+    return math.log(worst_uc) + AIR_WEIGHT * math.log1p(air)
+
+
+class _Layer:
+    def __init__(self, tree: Tree) -> None:
+        self.tree, self.graph = tree, tree.graph
+        graph = tree.graph
+        idle = np.array(tree.idle_uc)
+        least = idle[graph.survey.own].min(initial=idle.max())
+        self.dear: Floats = np.minimum(1, 3 * (idle - least) / tree.floor_uc).clip(0)
+        self.etx = np.where(graph.home[graph.heads], attempts(graph.losses), np.inf)
+        self.hop = float(np.median(attempts(graph.losses))) if len(self.etx) else 1.0
+        self.noise = scatter(np.arange(len(graph.heads)))
+
+    def plant(self, crowd: int) -> None:
+        graph, tree = self.graph, self.tree
+        stem = np.full(graph.count, OUT)
+        trunk = np.arange(graph.count) == graph.root
+        hopeless = np.zeros(graph.count, np.bool_)
+        while True:
+            parent = np.where(trunk, stem, self._nearest(trunk))
+            _, size, keeper = climb(np.where(trunk, OUT, parent))
+            crowded = (size[keeper] > crowd) & graph.home & ~trunk
+            ends = np.flatnonzero(crowded & (size >= crowd // 5) & ~hopeless)
+            if not len(ends):
+                ends = np.flatnonzero(crowded & ~hopeless & (keeper != graph.root))
+            if not len(ends):
+                break
+            end = int(ends[np.argmax(graph.rank[ends] + self.hop * (0.1 - 2 * self.dear[ends]))])
+            way = self._ways(trunk, stem, crowded)
+            hopeless[end] = True
+            while not trunk[end]:
+                trunk[end], stem[end] = True, way[end]
+                end = way[end]
+        parents: list[int] = parent.tolist()
+        roles = trunk if tree.may_ship else graph.home
+        tree.plant(parents, roles.tolist(), graph.losses_to(parent).tolist())
+
+    def _nearest(self, trunk: Mask) -> Ints:
+        weights = self.etx + self.hop * (0.3 * self.noise + 2 * self.dear[self.graph.tails])
+        sources = np.flatnonzero(trunk)
+        return self.graph.cheapest_paths(weights, sources, np.zeros(len(sources)))[1]
+
+    def _ways(self, trunk: Mask, stem: Ints, crowded: Mask) -> Ints:
+        graph = self.graph
+        tolls = DEAR_HOPS * self.dear + CALM_HOPS * ~crowded
+        weights = self.etx**2 / self.hop**2 + 0.05 * self.noise + tolls[graph.heads]
+        weights[trunk[graph.heads]] = np.inf
+        sources = np.flatnonzero(trunk)
+        limbs = np.bincount(stem[stem != OUT], minlength=graph.count)
+        depth, size, branch = climb(np.where(stem == graph.root, OUT, stem))
+        load = size[branch] / len(sources) + size / size.max() / 2
+        depth[graph.root] = -1
+        forks = FORK_HOPS * limbs**2 * (1 + 2 * self.dear) + load * FORK_HOPS
+        forks[graph.root] = max(0, LIMB_SLOTS * limbs[graph.root] - GATEWAY_CHILDREN) / 4
+        return graph.cheapest_paths(weights, sources, (DEPTH_HOPS * (depth + 1) + forks)[sources])[1]

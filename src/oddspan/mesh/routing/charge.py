@@ -14,7 +14,8 @@ Cost = tuple[float, float, float]
 
 FRAME_PAYLOAD = 108
 VALUE_BYTES = 1.15
-REPORT_HEADER_BYTES = 2.5
+RELAY_VALUE_UC = VALUE_BYTES * (radio.SEND_BYTE_UC + radio.RECEIVE_BYTE_UC)
+REPORT_HEADER_BYTES = 0.5
 DOORBELL_LISTENS = 8
 OVERHEARD_BYTES = 30
 """A typical first frame of a twig's parent."""
@@ -29,7 +30,7 @@ LIMB_UC = 72
 """A pass, at the child: hearing the receipt and the call."""
 STEM_UC = 66
 """A pass, at the parent: sending them."""
-LIMB_AIR_BYTES = 107
+LIMB_AIR_BYTES = 95
 SUMMARY_BASE_BYTES = 25
 SUMMARY_ROOT_BYTES = 5
 """A steady summary of n sensors takes about the base plus this times the square root of n."""

@@ -35,6 +35,18 @@ def attempts(loss: Floats) -> Floats:
     return 1 / (1 - np.minimum(loss, WORST_LOSS)) ** 2
 
 
+def climb(parent: Ints) -> tuple[Ints, Ints, Ints]:
+    """Each node's depth, subtree size and top in a forest whose tops have parent -1, by pointer doubling."""
+    count = len(parent)
+    depth, size = (parent >= 0).astype(np.int64), np.ones(count, np.int64)
+    top, jump = np.where(parent < 0, np.arange(count), parent), parent
+    while (hung := jump >= 0).any():
+        depth = depth + np.where(hung, depth[jump], 0)
+        size = size + np.bincount(jump[hung], size[hung], count).astype(np.int64)
+        top, jump = top[top], np.where(hung, jump[jump], -1)
+    return depth, size, top
+
+
 class Graph:
     def __init__(self, survey: Survey) -> None:
         self.survey = survey
@@ -51,8 +63,11 @@ class Graph:
         # A detour through foreign sensors must never shorten a home sensor's rank.
         weights = np.where(at_home | ~self.home[survey.peers], etx, np.inf)
         links = csr_array((weights, survey.peers, survey.starts), shape=(self.count, self.count))
-        self.rank: Floats = dijkstra(links, indices=self.root)
+        rank, parents = dijkstra(links, indices=self.root, return_predecessors=True)
+        self.rank: Floats = rank
         """The ETX of each node's cheapest surveyed path."""
+        self.hops = int(climb(np.maximum(parents, -1).astype(np.int64))[0][self.home].max())
+        """The longest such path of a home sensor."""
         self.border: Mask = np.zeros(self.count, np.bool_)
         """Nodes within earshot of another gateway's sensors."""
         self.border[tails[~at_home]] = True
@@ -111,6 +126,13 @@ class Graph:
             return None
         return min(float(self.survey.loss[self.survey.starts[a] + peers.index(b)]), WORST_LOSS)
 
+    def losses_to(self, parent: Ints) -> Floats:
+        """The loss of each node's arc to its parent."""
+        losses = np.zeros(self.count)
+        hung = np.flatnonzero(parent >= 0)
+        losses[hung] = self.losses[np.searchsorted(self._arc_keys, hung * self.count + parent[hung])]
+        return losses
+
     def set_loss(self, a: int, b: int, loss: float) -> None:
         self.measured[min(a, b), max(a, b)] = loss
         for key in (a * self.count + b, b * self.count + a):
@@ -119,11 +141,10 @@ class Graph:
                 self.losses[arc] = loss
 
     def cheapest_paths(self, weights: Floats, sources: Ints, offsets: Floats) -> tuple[Floats, Ints]:
-        """Dijkstra among home nodes. An arc's weight is the cost of hanging its head under its tail.
+        """Dijkstra. An arc's weight is the cost of hanging its head under its tail.
 
-        Returns each node's cost and parent; the parent is negative for a source or an unreachable node.
+        Returns each node's cost and parent; the parent is -1 for a source or an unreachable node.
         """
-        weights = np.where(self.home[self.heads], weights, np.inf)
         size = self.count + 1
         arcs = csr_array(
             (
@@ -134,4 +155,6 @@ class Graph:
             shape=(size, size),
         )
         cost, parents = dijkstra(arcs, indices=self.count, return_predecessors=True)
-        return cost[:-1] - 1, np.where(parents == self.count, -1, parents)[:-1].astype(np.int64)
+        return cost[:-1] - 1, np.where((parents == self.count) | (parents < 0), -1, parents)[:-1].astype(
+            np.int64
+        )

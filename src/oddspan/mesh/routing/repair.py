@@ -1,123 +1,129 @@
-"""Changes that cannot wait: silent relays, absent sensors, and sensors that change gateway."""
+"""Changes that cannot wait: silent relays, absent sensors, and sensors that change gateway.
 
-from collections.abc import Set
+A round's verdict may be waiting, so these prefer few orders and short paths to an even load. Rotation
+restores the load later.
+"""
 
-from oddspan.mesh.routing.graft import Grafter, trim
+from collections.abc import Iterator, Set
+from contextlib import contextmanager
+
+from oddspan.mesh.routing.graft import Grafter, Orders, trim
 from oddspan.mesh.routing.tree import OUT, Tree
 
-WAKE_BYTES = 300.0
+ORDER_BYTES = 100.0
+WAKE_BYTES = 400.0
 """What it costs to send an order through one twig, which listens only about once a second."""
-UNPROVEN_BYTES = 1000.0
-"""What it costs to rely on a node that was itself cut off a moment ago."""
+LEVEL_BYTES = 300.0
+OVERLOAD = 1.2
+"""A repair may load a relay this much above the usual level."""
 ADOPTIONS = 256
 """The most guests taken in at once. Each needs an order by radio."""
+CHOICES = 24
+"""A leaf's parent is chosen among this many of its best links."""
 
 
-def _grafter(tree: Tree, barred: Set[int], unproven: Set[int] = frozenset()) -> Grafter:
-    def toll(node: int) -> float:
-        cost = 0.0
-        while node != OUT and not tree.trunk[node]:
-            cost += WAKE_BYTES + UNPROVEN_BYTES * (node in unproven)
-            node = tree.parent[node]
-        return cost + UNPROVEN_BYTES * (node in unproven)
+class Repair:
+    def __init__(self, tree: Tree, orders: Orders) -> None:
+        self.tree, self.orders = tree, orders
+        self._tried: dict[int, list[int]] = {}
+        """The parents that a sensor has been absent under, the latest last."""
 
-    return Grafter(tree, barred, WAKE_BYTES, toll)
+    def bypass(self, suspects: Set[int], absent: Set[int]) -> None:
+        tree = self.tree
+        stems = [tree.parent[suspect] for suspect in sorted(suspects) if tree.trunk[suspect]]
+        with self._grafter(suspects | absent) as grafter:
+            self._rehang_children(grafter, suspects)
+            for suspect in sorted(suspects, key=lambda node: (tree.size[node], node)):
+                if tree.trunk[suspect] and tree.may_ship and not tree.limbs(suspect):
+                    tree.move(suspect, tree.parent[suspect], False, tree.loss[suspect])
+            for stem in stems:
+                trim(tree, stem)
 
+    def retry(self, nodes: Set[int], absent: Set[int]) -> None:
+        """Hang each node under the best present neighbour not yet tried, or else the one tried longest ago."""
+        with self._grafter(nodes | absent) as grafter:
+            for node in sorted(nodes):
+                if links := self._live_links(grafter, node):
+                    old, tried = self.tree.parent[node], self._tried.setdefault(node, [])
+                    tried[:] = [*(peer for peer in tried if peer != old), old]
+                    choices = links.keys() - tried or {next(peer for peer in tried if peer in links)}
+                    self._hang_leaf(grafter, node, {peer: links[peer] for peer in sorted(choices)})
+                    trim(self.tree, old)
 
-def _rehang(tree: Tree, parents: Set[int], barred: Set[int]) -> None:
-    """Move the children of `parents`. Those with no way out stay."""
-    orphans = [child for parent in sorted(parents) for child in tree.children[parent]]
-    was = {orphan: (tree.parent[orphan], tree.trunk[orphan], tree.loss[orphan]) for orphan in orphans}
-    for orphan in orphans:
-        tree.move(orphan, OUT, tree.trunk[orphan], 0.0)
-    unproven = {node for orphan in orphans for node in tree.below(orphan)}
-    grafter = _grafter(tree, barred, unproven)
-    orphans.sort(key=lambda node: (node in barred, not tree.trunk[node], -tree.size[node], node))
-    for orphan in orphans:
-        if tree.parent[orphan] == OUT:
-            if orphan in parents and tree.may_ship and not tree.limbs(orphan):
-                tree.move(orphan, OUT, False, 0.0)
-            grafter.graft(orphan)
-    for orphan in orphans:
-        if tree.parent[orphan] == OUT:
-            parent, trunk, loss = was[orphan]
-            tree.move(orphan, parent, trunk, loss)
-            if trunk:
-                _promote_path(tree, parent)
+    def adopt(self, nodes: Set[int], absent: Set[int]) -> None:
+        room, rank = ADOPTIONS, self.tree.graph.rank
+        with self._grafter(absent) as grafter:
+            for node in sorted(nodes, key=lambda node: (rank[node], node)):
+                if room and (links := self._live_links(grafter, node)):
+                    self._hang_leaf(grafter, node, links)
+                    room -= 1
 
+    def release(self, guests: Set[int]) -> None:
+        """Guests that are left without a path go too. One that a home sensor cannot do without stays."""
+        tree = self.tree
+        stems = [tree.parent[guest] for guest in sorted(guests)]
 
-def _promote_path(tree: Tree, node: int) -> None:
-    for above in reversed(tree.path(node)):
-        if not tree.trunk[above]:
-            tree.move(above, tree.parent[above], True, tree.loss[above])
+        def drop(guests_only: Set[int]) -> None:
+            for guest in filter(tree.holds, sorted(guests)):
+                leaving = tree.below(guest)
+                if guests_only >= set(leaving):
+                    for node in reversed(leaving):
+                        tree.move(node, OUT, False, 0.0)
 
+        with self._grafter(guests) as grafter:
+            drop(guests)
+            self._rehang_children(grafter, guests)
+            drop({node for guest in guests for node in tree.below(guest) if not tree.graph.home[node]})
+            for stem in stems:
+                trim(tree, stem)
 
-def bypass(tree: Tree, suspects: Set[int], absent: Set[int]) -> None:
-    stems = [tree.parent[suspect] for suspect in sorted(suspects) if tree.trunk[suspect]]
-    _rehang(tree, suspects, suspects | absent)
-    for suspect in sorted(suspects, key=lambda node: (tree.size[node], node)):
-        if tree.trunk[suspect] and tree.may_ship and not tree.limbs(suspect):
-            tree.move(suspect, tree.parent[suspect], False, tree.loss[suspect])
-    for stem in stems:
-        trim(tree, stem)
+    @contextmanager
+    def _grafter(self, barred: Set[int]) -> Iterator[Grafter]:
+        level_uc = self.tree.level_uc
+        self.tree.level_uc *= OVERLOAD
+        yield Grafter(self.tree, barred, ORDER_BYTES, WAKE_BYTES, self.orders)
+        self.tree.level_uc = level_uc
 
+    def _rehang_children(self, grafter: Grafter, parents: Set[int]) -> None:
+        """Those with no way out stay. Limbs go first, as the trunk that they lay can then carry twigs."""
+        tree = self.tree
+        orphans = [child for parent in sorted(parents) for child in tree.children[parent]]
+        was = {orphan: (tree.parent[orphan], tree.trunk[orphan], tree.loss[orphan]) for orphan in orphans}
+        for orphan in orphans:
+            tree.move(orphan, OUT, tree.trunk[orphan], 0.0)
+        grafter.unproven = {node for orphan in orphans for node in tree.below(orphan)}
+        orphans.sort(key=lambda node: (node in grafter.barred, not tree.trunk[node], -tree.size[node], node))
+        for orphan in orphans:
+            if tree.parent[orphan] == OUT:
+                if orphan in parents and tree.may_ship and not tree.limbs(orphan):
+                    tree.move(orphan, OUT, False, 0.0)
+                grafter.graft(orphan, LEVEL_BYTES)
+        stranded = [orphan for orphan in orphans if tree.parent[orphan] == OUT]
+        for orphan in stranded:
+            tree.move(orphan, *was[orphan])
+        for limb in filter(tree.trunk.__getitem__, stranded):
+            self._promote_path(limb)
 
-def retry(tree: Tree, nodes: Set[int], absent: Set[int], tried: dict[int, list[int]]) -> None:
-    """Hang each node under the best present neighbour that has not been tried since its cycle began."""
-    grafter = _grafter(tree, nodes | absent)
-    for node in sorted(nodes):
-        links = {peer: loss for peer, loss in tree.graph.links(node).items() if grafter.is_live(peer)}
-        if not links:
-            continue
-        old = tree.parent[node]
-        seen = tried.setdefault(node, [])
-        if old not in seen:
-            seen.append(old)
-        if links.keys() <= set(seen):
-            seen[:] = [old] if len(links) > 1 else []
-        untried = {peer: loss for peer, loss in links.items() if peer not in seen}
-        _hang_leaf(tree, grafter, node, untried)
-        trim(tree, old)
+    def _live_links(self, grafter: Grafter, node: int) -> dict[int, float]:
+        return {peer: loss for peer, loss in self.tree.graph.links(node).items() if grafter.is_live(peer)}
 
+    def _hang_leaf(self, grafter: Grafter, node: int, links: dict[int, float]) -> None:
+        """Whatever still hangs below the node is dark or has no other way, and comes with it as it is."""
+        tree = self.tree
+        trunk = not tree.may_ship or bool(tree.limbs(node))
 
-def _hang_leaf(tree: Tree, grafter: Grafter, node: int, links: dict[int, float]) -> None:
-    """Whatever still hangs below the node comes with it, as twigs: it is dark, or it would not be there."""
-    trunk = not tree.may_ship
-    if tree.may_ship:
-        for level in reversed(tree.trunk_levels(node)):
-            for limb in level:
-                tree.move(limb, tree.parent[limb], False, tree.loss[limb])
+        def cost(peer: int) -> float:
+            own_uc, parent_uc, air = tree.link_cost(trunk, tree.size[node], links[peer])
+            moves = 0 if trunk else self.orders(node, peer)
+            return air + own_uc + ORDER_BYTES * moves + grafter.hosting(peer, tree.size[node], parent_uc)
 
-    def cost(peer: int) -> float:
-        own_uc, parent_uc, air = tree.link_cost(trunk, 1, links[peer])
-        return air + own_uc + grafter.toll(peer) + grafter.carrying(peer, 1, parent_uc)
+        parent = min(sorted(links, key=links.__getitem__)[:CHOICES], key=cost)
+        tree.move(node, parent, trunk, links[parent])
+        if trunk:
+            self._promote_path(parent)
 
-    parent = min(sorted(links, key=links.__getitem__)[:24], key=cost)
-    tree.move(node, parent, trunk, links[parent])
-
-
-def adopt(tree: Tree, nodes: Set[int], absent: Set[int]) -> None:
-    grafter = _grafter(tree, absent - nodes)
-    waiting = sorted(nodes, key=lambda node: (tree.graph.rank[node], node))
-    room = ADOPTIONS
-    for node in waiting:
-        links = {peer: loss for peer, loss in tree.graph.links(node).items() if grafter.is_live(peer)}
-        if links:
-            _hang_leaf(tree, grafter, node, links)
-            room -= 1
-            if not room:
-                break
-
-
-def release(tree: Tree, guests: Set[int]) -> None:
-    """Guests that are left without a path go too. One that a home sensor cannot do without stays."""
-    stems = [tree.parent[guest] for guest in sorted(guests)]
-    _rehang(tree, guests, guests)
-    for guest in sorted(guests):
-        if tree.holds(guest):
-            leaving = tree.below(guest)
-            if not tree.graph.home[leaving].any():
-                for node in reversed(leaving):
-                    tree.move(node, OUT, False, 0.0)
-    for stem in stems:
-        trim(tree, stem)
+    def _promote_path(self, node: int) -> None:
+        tree = self.tree
+        for above in reversed(tree.path(node)):
+            if not tree.trunk[above]:
+                tree.move(above, tree.parent[above], True, tree.loss[above])

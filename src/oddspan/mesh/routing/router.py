@@ -6,11 +6,12 @@ import msgspec
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.route import Route, Settings
-from oddspan.mesh.routing import repair
 from oddspan.mesh.routing.build import build
 from oddspan.mesh.routing.charge import Traffic
 from oddspan.mesh.routing.graph import WORST_LOSS, Graph
-from oddspan.mesh.routing.schedule import Schedule
+from oddspan.mesh.routing.repair import Repair
+from oddspan.mesh.routing.rotation import Ledger, Rotation
+from oddspan.mesh.routing.schedule import Plan, Schedule
 from oddspan.mesh.routing.tree import OUT, Tree
 from oddspan.site.survey import Survey
 
@@ -24,8 +25,9 @@ class _Saved(msgspec.Struct, array_like=True):
     parent: list[int]
     trunk: list[bool]
     loss: list[float]
-    cell: list[int]
+    plan: Plan
     measured: list[tuple[int, int, float]]
+    ledger: Ledger
 
 
 class Router:
@@ -36,17 +38,19 @@ class Router:
         self._positions = {number: position for position, number in enumerate(self._numbers)}
         self._graph = Graph(survey)
         self._tree = Tree(self._graph, settings, Traffic())
-        self._tried: dict[int, list[int]] = {}
         self._saved = saved
-        if saved is None:
+        state = None if saved is None else self._decode(saved)
+        if state is None:
             build(self._tree)
-            self._schedule = Schedule(self._tree, settings.round_slots)
         else:
-            state = self._decode(saved)
             for a, b, loss in state.measured:
                 self._graph.set_loss(a, b, loss)
+            self._tree.traffic = state.ledger.forecast
             self._tree.plant(state.parent, state.trunk, state.loss)
-            self._schedule = Schedule(self._tree, settings.round_slots, state.cell)
+        self._tree.set_level()
+        self._schedule = Schedule(self._tree, settings.round_slots, state.plan if state else None)
+        self._repair = Repair(self._tree, self._schedule.orders)
+        self._rotation = Rotation(self._tree, self._schedule.orders, state.ledger if state else None)
         self.own = frozenset(survey.nodes[survey.own].tolist()) - {survey.gateway}
         self.parent: dict[int, int] = {}
         """Of every sensor in the tree."""
@@ -81,22 +85,22 @@ class Router:
 
     def bypass(self, suspects: Iterable[int], absent: Iterable[int]) -> None:
         """Hang the children of silent nodes elsewhere. Each suspect stays as a twig leaf."""
-        repair.bypass(self._tree, self._held(suspects), self._held(absent))
+        self._repair.bypass(self._held(suspects), self._held(absent))
         self._commit()
 
     def retry(self, nodes: Iterable[int], absent: Iterable[int]) -> None:
         """Hang absent sensors under their next untried present neighbour, where they have one."""
-        repair.retry(self._tree, self._held(nodes), self._held(absent), self._tried)
+        self._repair.retry(self._held(nodes), self._held(absent))
         self._commit()
 
     def adopt(self, nodes: Iterable[int], absent: Iterable[int]) -> None:
         """Take in other gateways' sensors, the nearest first and a bounded number at a time."""
         known = {self._positions[node] for node in nodes if node in self._positions}
-        repair.adopt(self._tree, {node for node in known if not self._tree.holds(node)}, self._held(absent))
+        self._repair.adopt({node for node in known if not self._tree.holds(node)}, self._held(absent))
         self._commit()
 
     def release(self, nodes: Iterable[int]) -> None:
-        repair.release(self._tree, self._held(set(nodes) - self.own))
+        self._repair.release(self._held(set(nodes) - self.own))
         self._commit()
 
     def observe(self, child: int, parent: int, loss: float) -> None:
@@ -112,19 +116,35 @@ class Router:
         for node, above in ((a, b), (b, a)):
             if tree.parent[node] == above:
                 tree.move(node, above, tree.trunk[node], loss)
+                self._rotation.unsettled.add(node)
         tree.log.clear()
+        self._saved = None
 
     def account(self, passes: int, summary_bytes: dict[int, int]) -> None:
         """Note one round: its trunk passes, and the summary bytes that each of the gateway's limbs sent."""
+        sent = {self._positions[limb]: size for limb, size in summary_bytes.items() if limb in self.parent}
+        self._rotation.account(passes, sent)
 
     def improve(self, absent: Iterable[int], budget: int) -> None:
         """Change about `budget` routes at most, where the gain repays the orders."""
+        polisher, attempts = self._rotation.improvements(self._held(absent))
+        polisher.budget = budget
+        changed: set[int] = set()
+        for gain in attempts:
+            if gain:
+                changed |= self._commit(hurried=False)
+                polisher.budget = budget - len(changed)
+                if polisher.budget < 3:
+                    break
+        self._saved = None
 
     def save(self) -> bytes:
         if self._saved is None:
             tree = self._tree
             measured = [(a, b, loss) for (a, b), loss in self._graph.measured.items()]
-            state = _Saved(tree.parent, tree.trunk, tree.loss, self._schedule.cell, measured)
+            state = _Saved(
+                tree.parent, tree.trunk, tree.loss, self._schedule.plan, measured, self._rotation.ledger
+            )
             self._saved = msgspec.msgpack.encode(state)
         return self._saved
 
@@ -140,16 +160,20 @@ class Router:
     def _held(self, nodes: Iterable[int]) -> set[int]:
         return {self._positions[node] for node in nodes if node in self.parent}
 
-    def _commit(self) -> None:
+    def _commit(self, hurried: bool = True) -> set[int]:
+        """Schedule and publish the tree's latest moves. Returns the positions whose routes may have changed."""
         tree = self._tree
-        touched = {node for move in tree.log for node in (move[0], move[1], tree.parent[move[0]])} - {OUT}
+        touched = tree.touched()
+        if hurried:
+            self._rotation.unsettled.update(move[0] for move in tree.log)
         tree.log.clear()
         if not touched:
-            return
+            return touched
         for node in self._schedule.settle(sorted(touched)):
-            touched.update((node, tree.parent[node], *tree.children[node]))
+            touched.update((node, tree.parent[node], *tree.twigs(node)))
         self._publish(touched - {OUT})
         self._saved = None
+        return touched
 
     def _publish(self, positions: Iterable[int]) -> None:
         for position in positions:
@@ -172,7 +196,7 @@ class Router:
             parent=-1 if parent == OUT else numbers[parent],
             trunk=tree.trunk[position],
             cell=cell[position],
-            parent_cell=0 if parent == OUT else cell[parent],
+            parent_cell=0 if tree.trunk[position] else cell[parent],
             twigs=tuple(
                 (numbers[twig], cell[twig]) for twig in sorted(tree.twigs(position), key=cell.__getitem__)
             ),

@@ -7,26 +7,35 @@ hold for every node that sends:
 2. Siblings never share a slot.
 3. Nobody else in earshot of one of its listeners sends in the same cell.
 
-The plan is made from the trunk down, each twig as late as it can be. That leaves the spare slots at the start
-of the round, where a repair can hang a subtree deeper without moving anything above it. Gateways plan alone,
-so near a border each keeps to half of the frequencies, by the parity of its number.
+The plan is made from the trunk down, each twig as late as it can be, but with spare slots between the trunk
+and its twigs. When a subtree moves to a parent that sends too early, either the subtree *sinks* to earlier
+slots or its new ancestors are *lifted* into the spare ones, whichever changes fewer routes. Gateways plan
+alone, so near a border each keeps to half of the frequencies, by the parity of its number.
 """
 
+import math
 from collections.abc import Iterable
+
+from msgspec import Struct
 
 from oddspan.mesh.radio import FREQUENCIES
 from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS
 from oddspan.mesh.routing.charge import FRAME_PAYLOAD
-from oddspan.mesh.routing.tree import Tree
+from oddspan.mesh.routing.tree import OUT, Tree
 
 GAP_SLOTS = (RETRY_PERIODS + 1) * PERIOD_SLOTS + 1
 FIRST_SLOT = 1
 SPARE_SLOTS = 2 * GAP_SLOTS
-"""Room for repairs before the earliest planned frame. It delays every verdict by as much."""
+"""Room for repairs to lift twigs. It delays every verdict by as much."""
+LEVEL_SLOTS = GAP_SLOTS + 3
+"""What one level of twigs takes, with its siblings."""
 RESERVED_VALUE_BYTES = 1.5
 """More than a value usually takes, so that a noisy round does not run into a sibling's slot."""
-SINK_SIZE = 24
-"""A moved subtree up to this size is planned earlier; a greater one makes its new ancestors later."""
+NAMED_VALUE_BYTES = 4.5
+SLACK_FRAMES = 4
+"""After a change, a report names its sensors once. The first plan leaves up to this many slots for that."""
+OVERRUN_ORDERS = 40
+"""Making the twig phase longer than first planned is as bad as changing this many routes."""
 UNPLANNED = -1
 
 
@@ -34,10 +43,15 @@ def reserved_frames(size: int) -> int:
     return 1 + int(size * RESERVED_VALUE_BYTES) // FRAME_PAYLOAD
 
 
+class Plan(Struct, array_like=True):
+    cells: list[int]
+    trunk_slot: int
+    """When the trunk should say "all in" at the latest."""
+
+
 class Schedule:
-    def __init__(self, tree: Tree, round_slots: int, cells: list[int] | None = None) -> None:
+    def __init__(self, tree: Tree, round_slots: int, plan: Plan | None = None) -> None:
         self.tree = tree
-        self.round_slots = round_slots
         count = tree.graph.count
         self.cell = [UNPLANNED] * count
         self.frames = [0] * count
@@ -47,10 +61,11 @@ class Schedule:
         first = tree.graph.survey.gateway % 2 * half
         self._border_frequencies = range(first, first + half)
         self._moved: set[int] = set()
-        cells = cells or self._plan()
+        plan = plan or self._plan(round_slots)
         self._senders.clear()
         for node in tree.below(tree.root):
-            self._book(node, cells[node])
+            self._book(node, plan.cells[node])
+        self.plan = Plan(self.cell, plan.trunk_slot)
 
     @property
     def end_slot(self) -> int:
@@ -74,30 +89,46 @@ class Schedule:
             for depth, step in enumerate(reversed(path), depths.get(path[-1], 0)):
                 depths[step] = depth
         self._moved = set()
-        end = self.end_slot
         for node in sorted(depths, key=lambda node: (-depths[node], node)):
             parent = tree.parent[node]
-            if tree.trunk[node]:
-                self._fit(node, end - 1, sink=False)
-            elif self.cell[parent] == UNPLANNED:
-                self._fit(node, end - 1 - depths[node] * GAP_SLOTS, sink=True)
+            if tree.trunk[node] or self.cell[parent] == UNPLANNED:
+                self._fit(node, self.plan.trunk_slot - depths[node] * LEVEL_SLOTS, sink=not tree.trunk[node])
             else:
-                self._fit(node, self.slot(parent) - GAP_SLOTS, sink=tree.size[node] <= SINK_SIZE)
+                sinking, lifting = self._remedies(node, parent)
+                self._fit(node, self.slot(parent) - GAP_SLOTS, sink=sinking < lifting)
         return self._moved
 
-    def _plan(self) -> list[int]:
-        cells = self._plan_backwards(spacing=1)
-        if self._span(cells) > self.round_slots // 3:
-            cells = self._plan_backwards(spacing=0)
-        span = self._span(cells)
-        spare = max(0, min(SPARE_SLOTS, self.round_slots // 5 - span))
-        return [cell + (FIRST_SLOT + spare + span) * FREQUENCIES for cell in cells]
+    def orders(self, twig: int, parent: int) -> int:
+        """Roughly how many more routes must change if the twig moves to this parent."""
+        return min(self._remedies(twig, parent))
 
-    @staticmethod
-    def _span(cells: list[int]) -> int:
-        return -(min(cells) // FREQUENCIES)
+    def _remedies(self, twig: int, parent: int) -> tuple[int, int]:
+        """The routes changed by sinking the twig, and by lifting its ancestors."""
+        tree = self.tree
+        if self.cell[twig] == UNPLANNED or self.cell[parent] == UNPLANNED:
+            return 0, 1
+        last = self.slot(parent) - GAP_SLOTS - 1
+        lifting, needed = 0, self.slot(twig) + reserved_frames(tree.size[twig]) + GAP_SLOTS
+        while parent != OUT and self.slot(parent) < needed:
+            lifting += 2 + len(tree.children[parent])
+            if tree.trunk[parent]:
+                lifting += OVERRUN_ORDERS * math.ceil(max(0, needed - self.plan.trunk_slot) / LEVEL_SLOTS)
+                break
+            parent, needed = tree.parent[parent], needed + LEVEL_SLOTS
+        sinking, level = 0, [twig]
+        while sinking <= lifting and (level := [node for node in level if self.slot(node) > last]):
+            if last < FIRST_SLOT + len(level):
+                return lifting + 1, lifting
+            level = [child for node in level for child in tree.children[node]]
+            sinking, last = sinking + len(level), last - LEVEL_SLOTS
+        return sinking, lifting
 
-    def _plan_backwards(self, spacing: int) -> list[int]:
+    def _plan(self, round_slots: int) -> Plan:
+        cells = self._plan_backwards(SPARE_SLOTS if round_slots >= 20 * SPARE_SLOTS else 0)
+        trunk_slot = FIRST_SLOT - min(cells) // FREQUENCIES
+        return Plan([cell + trunk_slot * FREQUENCIES for cell in cells], trunk_slot)
+
+    def _plan_backwards(self, spare_slots: int) -> list[int]:
         """Cells that end in slot 0."""
         tree = self.tree
         self._senders.clear()
@@ -110,10 +141,11 @@ class Schedule:
         for node in queue:
             self._book(node, self._search(node, 0, -1))
         for parent in queue:
-            last = self.slot(parent) - GAP_SLOTS
+            last = self.slot(parent) - GAP_SLOTS - spare_slots * tree.trunk[parent]
             for twig in sorted(tree.twigs(parent), key=lambda twig: (-height[twig], -tree.size[twig])):
-                self._book(twig, self._search(twig, last - self._needs(twig), -1))
-                last = self.slot(twig) - spacing
+                slack = min(SLACK_FRAMES, int(tree.size[twig] * NAMED_VALUE_BYTES) // FRAME_PAYLOAD)
+                self._book(twig, self._search(twig, last - self._needs(twig) - slack, -1))
+                last = self.slot(twig)
                 queue.append(twig)
         return self.cell.copy()
 
@@ -123,18 +155,17 @@ class Schedule:
         old, frames = self.cell[node], self._needs(node)
         taken = self._sibling_slots(node)
         latest = last if self.tree.trunk[node] else last - frames
-        if sink and self._earliest(node) > latest - 2 and latest > FIRST_SLOT + GAP_SLOTS:
-            for twig in self.tree.twigs(node):
-                self._fit(twig, latest - 2 - GAP_SLOTS, sink=self.tree.size[twig] <= SINK_SIZE)
-        earliest = self._earliest(node)
-        cell = old
+        earliest, cell = self._earliest(node), old
+        if self.tree.trunk[node] and earliest > latest:
+            latest = earliest + LEVEL_SLOTS // 2
         if not (earliest <= old // FREQUENCIES <= latest and self._prober(node, taken).is_free(old)):
-            roomy = {slot + step for slot in taken for step in (-1, 0, 1)}
-            for avoided in (roomy, taken):
-                cell = self._search(node, latest, -1, avoided, earliest)
-                if cell != UNPLANNED:
-                    break
-            else:
+            cell = self._search(node, latest, -1, taken, earliest)
+            if cell == UNPLANNED and sink and latest > FIRST_SLOT + GAP_SLOTS + len(taken):
+                for twig in self.tree.twigs(node):
+                    self._fit(twig, latest - len(taken) - GAP_SLOTS, sink=True)
+                earliest = self._earliest(node)
+                cell = self._search(node, latest, -1, taken, earliest)
+            if cell == UNPLANNED:
                 cell = self._search(node, earliest, 1, taken)
         self._book(node, cell)
         if cell != old:

@@ -6,20 +6,24 @@ air bytes, and those near the top of the list are relieved at almost any price. 
 change in cost and can be undone, and building, repair and rotation are all searches over such moves.
 """
 
+import math
+
 from oddspan.mesh.route import Settings
-from oddspan.mesh.routing.charge import Cost, Traffic, idle_uc, twig_link
+from oddspan.mesh.routing.charge import FRAME_PAYLOAD, VALUE_BYTES, Cost, Traffic, idle_uc, twig_link
 from oddspan.mesh.routing.graph import Graph
 
-STEEPNESS = 20
-STRAIN_BYTES = 0.05
+STEEPNESS = 30
+STRAIN_BYTES = 0.012
 """The strain of a sensor at the level, for each sensor in the mesh."""
+HOT_RELAYS = 200
+"""The relays' summed strain, in sensors at the level: 1% of their charge is then worth 2% of the air bytes."""
 KEPT_VALUES = 130
 """A trunk node that keeps more than this pays for the excess: its memory and a pull's size are limited."""
 EXCESS_BYTES = 0.2
-CLASSIC_CHILDREN = 6
-GATEWAY_SLOT_SHARE = 0.02
-"""The gateway has one radio. Children beyond this share of the round's slots pay for the delay."""
-LIMB_SLOTS = 4
+GATEWAY_CHILDREN = 24
+"""The gateway has one radio. More children than this delay the round, and crowd out each other's retries."""
+LIMB_SLOTS = 2
+STEP_VALUES = FRAME_PAYLOAD / VALUE_BYTES
 OUT = -1
 NO_LINK: Cost = (0.0, 0.0, 0.0)
 
@@ -49,7 +53,7 @@ class Tree:
         """What the dearest sensor needs as a leaf. No tree does better."""
         self.level_uc = self.floor_uc
         self.strain_bytes = STRAIN_BYTES * max(int(own.sum()), 200)
-        self.gateway_children = max(8.0, GATEWAY_SLOT_SHARE * settings.round_slots)
+        self._root_limbs = 0
         self.log: list[tuple[int, int, bool, float]] = []
         """Each move's node, and the parent, role and loss that it had before."""
 
@@ -60,6 +64,7 @@ class Tree:
         for node, above in enumerate(parent):
             if above != OUT:
                 self.children[above].append(node)
+        self._root_limbs = len(self.limbs(self.root))
         self.log.clear()
         self.recount()
 
@@ -78,6 +83,12 @@ class Tree:
 
     def link_cost(self, trunk: bool, size: float, loss: float) -> Cost:
         return self.traffic.limb_link(size, loss) if trunk else twig_link(size, loss)
+
+    def link_slope(self, trunk: bool, size: int, loss: float) -> Cost:
+        """What one more value adds, taken over a frame's worth so as to smooth the steps between frames."""
+        step = 1 if self.may_count or size < STEP_VALUES / 2 else STEP_VALUES
+        now, then = self.link_cost(trunk, size, loss), self.link_cost(trunk, size + step, loss)
+        return (then[0] - now[0]) / step, (then[1] - now[1]) / step, (then[2] - now[2]) / step
 
     def holds(self, node: int) -> bool:
         return self.parent[node] != OUT or node == self.root
@@ -103,6 +114,19 @@ class Tree:
             node = self.parent[node]
         return path
 
+    def depth(self, node: int) -> int:
+        """Hops up to the nearest trunk node, or to the gateway if no node ships values."""
+        depth = 0
+        while node != self.root and not (self.trunk[node] and self.may_ship):
+            node, depth = self.parent[node], depth + 1
+        return depth
+
+    def height(self, node: int) -> int:
+        height, level = 0, self.children[node]
+        while level:
+            height, level = height + 1, [child for above in level for child in self.children[above]]
+        return height
+
     def trunk_levels(self, top: int) -> list[list[int]]:
         """The trunk nodes at each depth below `top`."""
         levels = [[top]]
@@ -110,25 +134,34 @@ class Tree:
             levels.append(level)
         return levels[1:]
 
-    def strain(self, node: int, more_uc: float = 0.0) -> float:
-        if node == self.root:
-            return 0.0
-        load = (self.uc[node] + self.debt_uc[node] + more_uc) / self.level_uc
-        return self.strain_bytes * load**STEEPNESS if load > 0 else 0.0
+    def set_level(self, ceiling_uc: float = math.inf) -> None:
+        """Put the level where the hottest relays together have a fixed weight against air bytes."""
+        relays = [self.uc[node] + self.debt_uc[node] for node in range(self.root) if self.children[node]]
+        top = max([*relays, self.floor_uc])
+        heat = sum((uc / top) ** STEEPNESS for uc in relays if uc > 0) / HOT_RELAYS
+        self.level_uc = max(self.floor_uc, min(ceiling_uc, top * heat ** (1 / STEEPNESS)))
 
-    def burden(self, node: int) -> float:
-        """The node's part of the cost."""
+    def strain(self, node: int, more_uc: float = 0.0) -> float:
+        load = (self.uc[node] + self.debt_uc[node] + more_uc) / self.level_uc
+        return self.strain_bytes * load**STEEPNESS if load > 0 and node != self.root else 0.0
+
+    def slope(self, node: int) -> float:
+        """What one more µC costs."""
+        return self.strain(node) * STEEPNESS / max(1.0, self.uc[node] + self.debt_uc[node])
+
+    def keeping_slope(self, node: int) -> float:
+        """What keeping one more value costs."""
+        return 0.0 if node == self.root else 2 * EXCESS_BYTES * max(0, self.kept[node] - KEPT_VALUES)
+
+    def burden(self, node: int, more_uc: float = 0.0, children: int = 0) -> float:
+        """The node's part of the cost, were it to take on that much more."""
         if node == self.root:
-            slots = len(self.children[node]) + (LIMB_SLOTS - 1) * self.root_limbs
-            return max(0.0, slots - self.gateway_children) ** 2 / self.gateway_children
-        burden = self.strain(node) + self.link[node][2]
+            slots = len(self.children[node]) + children + (LIMB_SLOTS - 1) * self._root_limbs
+            return EXCESS_BYTES * max(0, slots - GATEWAY_CHILDREN) ** 2
+        burden = self.strain(node, more_uc) + self.link[node][2]
         if self.kept[node] > KEPT_VALUES and self.may_count:
             burden += EXCESS_BYTES * (self.kept[node] - KEPT_VALUES) ** 2
         return burden
-
-    @property
-    def root_limbs(self) -> int:
-        return len(self.limbs(self.root))
 
     def cost(self) -> float:
         return sum(map(self.burden, self.below(self.root)))
@@ -137,6 +170,10 @@ class Tree:
         """Hang a node and its subtree under `parent`, or cut it off with OUT. Returns the change in cost."""
         self.log.append((node, self.parent[node], self.trunk[node], self.loss[node]))
         return self._move(node, parent, trunk, loss)
+
+    def touched(self, mark: int = 0) -> set[int]:
+        """The nodes whose parent, role or children the moves since `mark` may have changed."""
+        return {node for move in self.log[mark:] for node in (move[0], move[1], self.parent[move[0]])} - {OUT}
 
     def undo(self, mark: int) -> None:
         """Take back the moves made since the log was `mark` long."""
@@ -151,6 +188,7 @@ class Tree:
             falling.pop()
         touched = {node, *rising, *falling}
         before = sum(map(self.burden, touched))
+        self._root_limbs += (trunk and parent == self.root) - (self.trunk[node] and old == self.root)
         if old != OUT:
             self._relink(node, NO_LINK)
             self.children[old].remove(node)

@@ -1,0 +1,134 @@
+"""Unhurried changes: resting the relays that have spent most, leaving bad links, and tidying after repairs.
+
+Sensors do not report their batteries. The gateway keeps a ledger of what its own model says that each has
+spent. The aim is the least worst total at a horizon some rounds ahead, so a sensor that has spent less than
+the worst-off one may run hotter by its saving spread over those rounds. The tree's cost takes that saving as
+a negative debt, and the local search that polished the first tree does the rest.
+"""
+
+from collections.abc import Iterator, Set
+
+import numpy as np
+from msgspec import Struct
+
+from oddspan.mesh.routing.charge import Traffic, steady_summary_bytes
+from oddspan.mesh.routing.graft import Orders
+from oddspan.mesh.routing.graph import Floats
+from oddspan.mesh.routing.polish import Polisher
+from oddspan.mesh.routing.tree import Tree
+
+HORIZON_ROUNDS = (200, 20_000)
+"""The horizon is half the rounds so far, within these bounds. Nearer evens charge out better, for more orders."""
+PAYBACK_ROUNDS = 40
+"""A move must repay its orders within half the rounds so far, or this many."""
+CREDIT_SHARE = 0.6
+"""However much it has saved, no sensor is asked to run more than this share above the worst-off's mean."""
+MEMORY_ROUNDS = 128
+"""The trunk's traffic is forecast from about this many rounds."""
+ORDER_AIR_BYTES = 700
+ORDER_UC = 60
+"""What one order costs each relay on its path."""
+HOT_NODES = 24
+REROUTES = 10
+"""Searches of the whole mesh in one call, which take most of its time."""
+REVIEWS = 300
+"""Other sensors whose place is reviewed in one call, in turn."""
+
+
+class Ledger(Struct, array_like=True):
+    spent_uc: bytes
+    """A float64 for each position."""
+    forecast: Traffic = Traffic()
+    rounds: int = 0
+    calls: int = 0
+
+
+class Rotation:
+    def __init__(self, tree: Tree, orders: Orders, ledger: Ledger | None = None) -> None:
+        self.tree, self.orders = tree, orders
+        self.ledger = ledger or Ledger(np.zeros(tree.graph.count).tobytes())
+        self.unsettled: set[int] = set()
+        """Nodes that were placed in a hurry, or whose link has changed."""
+        self._rounds = 0
+        self._passes = self._bulk = 0.0
+
+    def account(self, passes: int, summary_bytes: dict[int, int]) -> None:
+        steady = sum(steady_summary_bytes(self.tree.size[limb]) for limb in summary_bytes)
+        self._rounds += 1
+        self._passes += max(1, passes)
+        self._bulk += sum(summary_bytes.values()) / steady if steady else self.ledger.forecast.bulk
+
+    def improvements(self, absent: Set[int]) -> tuple[Polisher, Iterator[float]]:
+        """The search, and its attempts in order of promise. Each makes at most one move, and yields its gain."""
+        tree, ledger = self.tree, self.ledger
+        self._close_books()
+        ledger.calls += 1
+        order = tree.below(tree.root)
+        relay_slope = sum(tree.slope(node) for node in order if tree.size[node] * 40 > len(order))
+        order_bytes = ORDER_AIR_BYTES + ORDER_UC * relay_slope / max(1, len(tree.children[tree.root]))
+        payback = float(np.clip(ledger.rounds / 2, PAYBACK_ROUNDS, HORIZON_ROUNDS[1]))
+        polisher = Polisher(tree, absent, order_bytes / payback, self.orders)
+        polisher.reprice(order)
+        return polisher, self._attempts(polisher, order[1:])
+
+    def _horizon(self) -> float:
+        return float(np.clip(self.ledger.rounds / 2, *HORIZON_ROUNDS))
+
+    def _close_books(self) -> None:
+        tree, ledger, rounds = self.tree, self.ledger, self._rounds
+        spent: Floats = np.frombuffer(ledger.spent_uc)
+        if rounds:
+            ledger.rounds += rounds
+            # Charge is so nearly linear in traffic that the forecast's errors cancel over the rounds.
+            weight = min(1.0, rounds / min(ledger.rounds, MEMORY_ROUNDS))
+            old = ledger.forecast
+            tree.traffic = ledger.forecast = Traffic(
+                old.passes + weight * (self._passes / rounds - old.passes),
+                old.bulk + weight * (self._bulk / rounds - old.bulk),
+            )
+            tree.recount()
+            spent = spent + rounds * np.array(tree.uc)
+            spent[tree.root] = 0
+            ledger.spent_uc = spent.tobytes()
+            self._rounds, self._passes, self._bulk = 0, 0.0, 0.0
+        worst_uc = spent.max() / max(1, ledger.rounds)
+        tree.debt_uc = np.maximum((spent - spent.max()) / self._horizon(), -CREDIT_SHARE * worst_uc).tolist()
+        tree.set_level()
+
+    def _attempts(self, polisher: Polisher, sensors: list[int]) -> Iterator[float]:
+        tree, is_live, turn = self.tree, polisher.grafter.is_live, self.ledger.calls
+        hot = sorted(filter(tree.children.__getitem__, sensors), key=tree.strain, reverse=True)[:HOT_NODES]
+        start = turn * REVIEWS % max(1, len(sensors))
+        reviewed = [*sorted(self.unsettled), *sensors[start : start + REVIEWS]]
+        reroutes = REROUTES if tree.may_ship else 0
+
+        def reroute(limb: int) -> float:
+            nonlocal reroutes
+            if not (reroutes and tree.trunk[limb] and is_live(limb)):
+                return 0.0
+            reroutes -= 1
+            return polisher.reroute(limb)
+
+        levels = tree.trunk_levels(tree.root)
+        if len(levels) > polisher.tallest:
+            path = tree.path(levels[-1][0])[:-1]
+            for limb in path[turn % 4 :: 4]:
+                yield reroute(limb)
+        for node in hot:
+            for child in sorted(filter(is_live, tree.children[node]), key=tree.size.__getitem__):
+                yield polisher.rehang(child)
+            if tree.strain(node) > 8 * polisher.order_bytes:
+                for limb in tree.limbs(node):
+                    yield reroute(limb) or reroute(self._descend(limb, 1 + turn % 4))
+        for node in reviewed:
+            if is_live(node):
+                self.unsettled.discard(node)
+                lossy = tree.link[node][2] - tree.link_cost(tree.trunk[node], tree.size[node], 0.1)[2]
+                yield polisher.switch_role(node) or polisher.rehang(node)
+                yield reroute(node) if lossy > 8 * polisher.order_bytes else 0.0
+
+    def _descend(self, limb: int, steps: int) -> int:
+        """A limb further down the same trunk. Cutting there replaces a longer stretch."""
+        for _ in range(steps):
+            limb = max(self.tree.limbs(limb), key=self.tree.size.__getitem__, default=limb)
+        return limb
