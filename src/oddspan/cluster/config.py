@@ -6,6 +6,7 @@ Every process of a cluster reads the same file. Relative paths in it start at th
 import hashlib
 import ipaddress
 import re
+import socket
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Final, Literal, NamedTuple
@@ -87,9 +88,18 @@ class Station(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     def public_url(self) -> str:
         if self.url is not None:
             return self.url.rstrip("/")
+        own = Address.parse(self.address)
+        return self._url(socket.gethostname() if own.loopback else own.machine)
+
+    @property
+    def local_url(self) -> str:
+        """Where a program on its own machine reaches it."""
+        return self._url("::1" if self.http.startswith("[") else "127.0.0.1")
+
+    def _url(self, in_place_of_any: str) -> str:
         http = Address.parse(self.http)
         if http.machine in ("0.0.0.0", "::"):
-            http = Address(Address.parse(self.address).machine, http.port)
+            http = Address(in_place_of_any, http.port)
         return f"{'https' if self.certificate else 'http'}://{http}"
 
 
@@ -142,6 +152,17 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
                 return station
         raise UserError(f"the cluster has no station {name!r}, only {', '.join(self.station_names)}")
 
+    def with_http(self, name: str, http: str | None) -> "Cluster":
+        """The same, but for where one station listens for operators."""
+        old = self.station(name)
+        new = structs.replace(old, http=http or old.http)
+        return structs.replace(self, stations=tuple(new if each is old else each for each in self.stations))
+
+    @property
+    def needs_token(self) -> bool:
+        """Whether any station can be reached from another machine, directly or through a proxy."""
+        return any(each.url or not Address.parse(each.http).loopback for each in self.stations)
+
     def folder(self, name: str) -> Path:
         return Path(self.data, name)
 
@@ -156,7 +177,7 @@ def load_cluster(path: Path, *, site: Path | None = None, keys: Path | None = No
     """Read and check a cluster file, and make its paths absolute. `site` and `keys` overrule the file's."""
     try:
         cluster = msgspec.toml.decode(path.read_bytes(), type=Cluster)
-        _check(cluster)
+        check_cluster(cluster)
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None
     except (msgspec.DecodeError, UnicodeDecodeError, UserError) as error:
@@ -177,7 +198,7 @@ def load_cluster(path: Path, *, site: Path | None = None, keys: Path | None = No
     )
 
 
-def _check(cluster: Cluster) -> None:
+def check_cluster(cluster: Cluster) -> None:
     if len(set(cluster.station_names)) < len(cluster.stations):
         raise UserError("two stations have the same name")
     if len(cluster.host_addresses) > MAX_HOSTS:

@@ -15,7 +15,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
-from oddspan.cluster.config import role_of
+from oddspan.cluster.config import Cluster, role_of
 from oddspan.cluster.files import write_whole
 from oddspan.errors import UserError
 
@@ -103,10 +103,8 @@ def tls_context(folder: Path, name: str, *, server: bool) -> ssl.SSLContext:
     return context
 
 
-def read_token(folder: Path, name: str) -> str:
-    """The secret that operators show to a station that listens beyond loopback."""
-    path = folder / name / "token"
-    token = path.read_text().strip()
-    if len(token) < 16:
-        raise UserError(f"{path}: a token needs 16 characters or more")
-    return token
+def token_for(cluster: Cluster, name: str) -> str | None:
+    """The secret that operators must show to this station, if any."""
+    if not cluster.needs_token:
+        return None
+    return Path(cluster.keys, name, "token").read_text(errors="replace").strip()

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import resource
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, Final
 
@@ -23,6 +23,16 @@ def run_process(name: str, main: Callable[[], Awaitable[None]]) -> None:
     logging.getLogger("oddspan").setLevel(logging.INFO)
     raise_open_file_limit()
     asyncio.run(_supervise(main))
+
+
+async def together(*parts: Coroutine[Any, Any, None]) -> None:
+    """Run all of them. The first to fail ends the others, and its own exception is raised."""
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for part in parts:
+                tasks.create_task(part)
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from None
 
 
 def raise_open_file_limit() -> None:

@@ -114,10 +114,10 @@ class Endpoint:
             if connection := self._up.get(peer):
                 connection.write(frame)
 
-    def drop(self, peer: str) -> None:
-        """End the present connection. Whoever dialled it dials again."""
+    def refuse(self, peer: str, complaint: str) -> None:
+        """End the present connection, and log why. Whoever dialled it dials again."""
         if connection := self._up.get(peer):
-            connection.transport.abort()
+            connection.refuse(complaint)
 
     async def close(self) -> None:
         """Give what was sent a moment to leave, then end everything. No handler is called from now on."""
@@ -231,13 +231,13 @@ class _Connection(asyncio.Protocol):
         self.peer = dict(field[0] for field in transport.get_extra_info("peercert")["subject"])["commonName"]
         endpoint._connections.add(self)
         if self._dialled not in (None, self.peer):
-            self._refuse(f"answers at the address of {self._dialled}")
+            self.refuse(f"answers at the address of {self._dialled}")
         elif (
             self.peer == endpoint.name
             or self.peer not in endpoint._cluster.addresses
             or role_of(self.peer) not in endpoint._handlers
         ):
-            self._refuse(f"is no peer of {endpoint.name} in the cluster file")
+            self.refuse(f"is no peer of {endpoint.name} in the cluster file")
         else:
             self.write(_framed(endpoint._greeting))
 
@@ -248,7 +248,7 @@ class _Connection(asyncio.Protocol):
         while len(buffer) >= 4 and not (self._refused or self._endpoint._closing):
             size = int.from_bytes(buffer[:4])
             if size > MAX_MESSAGE_BYTES:
-                self._refuse("sent a message that is too long")
+                self.refuse("sent a message that is too long")
             elif len(buffer) < 4 + size:
                 break
             else:
@@ -260,7 +260,7 @@ class _Connection(asyncio.Protocol):
         endpoint = self._endpoint
         if not self.greeted:
             if body != endpoint._greeting:
-                self._refuse("has another site, cluster file or version of oddspan")
+                self.refuse("has another site, cluster file or version of oddspan")
                 return
             self.greeted = True
             endpoint._admit(self)
@@ -269,7 +269,7 @@ class _Connection(asyncio.Protocol):
             try:
                 handler.message(self.peer, _decoded(decoder, body))
             except DecodeError as error:
-                self._refuse(f"sent a bad message: {error}")
+                self.refuse(f"sent a bad message: {error}")
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._endpoint._connections.discard(self)
@@ -281,16 +281,16 @@ class _Connection(asyncio.Protocol):
             return
         self.transport.write(frame)
         if self.transport.get_write_buffer_size() > MAX_QUEUED_BYTES:
-            self._refuse("does not read what it is sent")
+            self.refuse("does not read what it is sent")
 
     def beat(self) -> None:
         self._silent_beats += 1
         if self._silent_beats > SILENT_BEATS:
-            self._refuse("is silent")
+            self.refuse("is silent")
         else:
             self.write(_HEARTBEAT)
 
-    def _refuse(self, complaint: str) -> None:
+    def refuse(self, complaint: str) -> None:
         self._refused = True
         self._endpoint._complain(self.peer, complaint)
         self.transport.abort()

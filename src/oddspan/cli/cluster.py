@@ -1,0 +1,253 @@
+"""Commands that start processes: a whole cluster on this machine, or one station of a larger one."""
+
+import signal
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from oddspan.cli.client import watch
+from oddspan.cli.sites import SiteFolder
+from oddspan.cli.text import printable
+from oddspan.errors import UserError
+
+if TYPE_CHECKING:
+    from oddspan.cluster.config import Cluster
+    from oddspan.cluster.up import Wishes
+    from oddspan.site.model import Site
+
+
+class ProtocolName(StrEnum):
+    detector = "detector"
+    classic = "classic"
+    packed = "packed"
+    raw = "raw"
+
+
+def _speed(value: float) -> float:
+    if not 0 < value <= 10_000:
+        raise typer.BadParameter("it must be above 0, and at most 10,000")
+    return value
+
+
+_hosts = typer.Option(min=1, max=256, help="How many processes simulate the mesh.")
+_seed = typer.Option(min=0, max=2**63 - 1, help="Picks which frames are lost.")
+Speed = Annotated[float, typer.Option(callback=_speed, help="Times real time.")]
+Port = Annotated[
+    int | None,
+    typer.Option(
+        min=1,
+        max=65533,
+        help="The first station's HTTP port; the others take the next ones. Default: 8400, or any free.",
+    ),
+]
+ClusterFile = Annotated[Path, typer.Option("--cluster", help="The cluster file.", show_default=False)]
+StationName = Annotated[str, typer.Option(help="The station's name in the cluster file.", show_default=False)]
+DataOverride = Annotated[Path | None, typer.Option(help="Its own folder, in place of the cluster file's.")]
+SiteOverride = Annotated[Path | None, typer.Option(help="The site, in place of the cluster file's.")]
+KeysOverride = Annotated[Path | None, typer.Option(help="The keys' folder, in place of the cluster file's.")]
+ListenOverride = Annotated[
+    str | None, typer.Option(help="MACHINE:PORT to listen on, if the others reach it at another address.")
+]
+
+
+def demo(
+    speed: Speed = 6.0,
+    port: Port = None,
+    hosts: Annotated[int | None, _hosts] = None,
+    data: Annotated[Path | None, typer.Option(help="Keep the rounds here. Default: nothing is kept.")] = None,
+) -> None:
+    """Run the built-in 6,000-sensor bridge on a local cluster, with its dashboard."""
+    from tempfile import TemporaryDirectory
+
+    from oddspan.cluster.up import Wishes
+    from oddspan.site.settings import Bridge
+    from oddspan.site.write import write_generated
+
+    with _until_stopped(), TemporaryDirectory(prefix="oddspan-demo-") as scratch:
+        folder = data or Path(scratch)
+        if not (folder / "site").exists():
+            write_generated(folder / "site", Bridge())
+        with _serving(folder / "site", folder, Wishes(speed, hosts, port=port)) as cluster:
+            watch([station.local_url for station in cluster.stations], after=None if data else -1)
+
+
+def run(
+    site: SiteFolder,
+    out: Annotated[Path, typer.Option(help="The folder for the results.", show_default=False)],
+    rounds: Annotated[int | None, typer.Option(min=1, help="At most this many. Default: all.")] = None,
+    seed: Annotated[int, _seed] = 0,
+    hosts: Annotated[int, _hosts] = 1,
+    protocol: Annotated[ProtocolName, typer.Option(help="Ours, or a baseline.")] = ProtocolName.detector,
+    warmup: Annotated[
+        int | None,
+        typer.Option(min=0, help="The first round in meters.csv. Default: 20, or 0 in a shorter run."),
+    ] = None,
+    trace: Annotated[bool, typer.Option("--trace", help="Also write every use of a radio.")] = False,
+) -> None:
+    """Play a site on a local cluster as fast as it goes, and write the rounds and the meters."""
+    from oddspan.cluster.run import run_site
+
+    _stop_on_signals()
+    loaded = _checked_site(site)
+    if rounds is None and loaded.endless:
+        raise UserError(f"the readings of {site} never end; say how many --rounds to play")
+    if rounds is not None and rounds > loaded.rounds:
+        _tell(f"Note: the readings end after {loaded.rounds:,} rounds")
+    rounds = min(rounds or loaded.rounds, loaded.rounds)
+    with _progress(rounds) as progress:
+        summary = run_site(
+            loaded,
+            out,
+            rounds=rounds,
+            seed=seed,
+            hosts=hosts,
+            protocol=protocol.value,
+            warmup=warmup,
+            trace=trace,
+            progress=progress,
+        )
+    for line in (*summary.split("\n"), f"The results are in {out}"):
+        print(printable(line))
+
+
+def up(
+    site: SiteFolder,
+    data: Annotated[Path, typer.Option(help="The cluster's folder. It carries on from what this holds.")],
+    hosts: Annotated[int | None, _hosts] = None,
+    speed: Speed = 1.0,
+    port: Port = None,
+    no_spare: Annotated[bool, typer.Option("--no-spare", help="Two stations, as a fixed pair.")] = False,
+    seed: Annotated[int | None, _seed] = None,
+    listen: Annotated[
+        str, typer.Option(help="The IP address for HTTP. Beyond loopback, operators need the token.")
+    ] = "127.0.0.1",
+    certificate: Annotated[Path | None, typer.Option(help="A PEM file that turns HTTP into HTTPS.")] = None,
+    private_key: Annotated[Path | None, typer.Option(help="The certificate's key, as a PEM file.")] = None,
+    webhook: Annotated[str | None, typer.Option(help="A URL that is sent each change of an alarm.")] = None,
+) -> None:
+    """Play a site on a local cluster by the wall clock, and serve its rounds until stopped."""
+    from oddspan.cluster.up import Wishes
+
+    wishes = Wishes(speed, hosts, seed, port, no_spare, listen, certificate, private_key, webhook)
+    with _until_stopped(), _serving(site, data, wishes):
+        while True:
+            signal.pause()
+
+
+def keys(cluster_file: ClusterFile, keys: KeysOverride = None) -> None:
+    """Make a cluster's keys, in a folder for each process. Keys that exist are kept."""
+    from oddspan.cluster.config import load_cluster
+    from oddspan.cluster.keys import make_keys
+
+    cluster = load_cluster(cluster_file, keys=keys)
+    made = make_keys(Path(cluster.keys), cluster.addresses)
+    print(f"Made keys for {len(made):,} of {len(cluster.addresses):,} processes in {cluster.keys}")
+    print("Give each process only the folder that has its name, and keep authority.key to yourself.")
+
+
+def init(
+    cluster_file: ClusterFile, name: StationName, data: DataOverride = None, site: SiteOverride = None
+) -> None:
+    """Make a new log. Do this once, at one station; the others copy it when they start."""
+    from datetime import UTC, datetime
+
+    from oddspan.cluster.config import load_cluster
+    from oddspan.cluster.files import exclusive
+    from oddspan.station.record import Identity
+    from oddspan.station.store import initialise
+
+    cluster = load_cluster(cluster_file, site=site)
+    folder = data or cluster.folder(cluster.station(name).name)
+    fingerprint = _checked_site(Path(cluster.site)).fingerprint
+    with exclusive(folder):
+        initialise(folder, Identity.new(fingerprint, cluster.station_names, datetime.now(UTC)))
+    print(f"Made a new log in {folder}. Start the other stations with empty folders.")
+
+
+def station(
+    cluster_file: ClusterFile,
+    name: StationName,
+    data: DataOverride = None,
+    site: SiteOverride = None,
+    keys: KeysOverride = None,
+    listen: ListenOverride = None,
+    http: Annotated[str | None, typer.Option(help="MACHINE:PORT for HTTP, in place of the file's.")] = None,
+) -> None:
+    """Run one station of a cluster."""
+    from oddspan.cluster.config import Address, load_cluster
+    from oddspan.cluster.station import run_station
+
+    cluster = load_cluster(cluster_file, site=site, keys=keys).with_http(name, http)
+    run_station(cluster, name, data or cluster.folder(name), Address.parse(listen) if listen else None)
+
+
+def _tell(line: str) -> None:
+    print(printable(line), file=sys.stderr, flush=True)
+
+
+def _checked_site(folder: Path) -> "Site":
+    from oddspan.site.load import load_site
+
+    site = load_site(folder)
+    for notice in site.check():
+        _tell(f"Note: {notice}")
+    return site
+
+
+def _stop_on_signals() -> None:
+    """SIGINT too, as a shell starts its background jobs with that ignored."""
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.default_int_handler)
+
+
+@contextmanager
+def _until_stopped() -> Iterator[None]:
+    _stop_on_signals()
+    with suppress(KeyboardInterrupt):
+        yield
+
+
+@contextmanager
+def _serving(site_folder: Path, folder: Path, wishes: "Wishes") -> Iterator["Cluster"]:
+    from oddspan.cluster.up import serving
+
+    site = _checked_site(site_folder)
+    pace_s = site.round_seconds / wishes.speed
+    _tell(f"Starting {site.name}: {site.sensors:,} sensors, a round every {pace_s:g} s")
+    with serving(site, folder, wishes, _tell) as cluster:
+        first, *others = (station.public_url for station in cluster.stations)
+        print(f"Dashboard: {first}  (also at {' and '.join(others)})")
+        if cluster.needs_token:
+            print(f"Add /#token=TOKEN to that, with the token in {Path(cluster.keys, 'token')}")
+        print("Press Ctrl-C to stop.", flush=True)
+        yield cluster
+
+
+@contextmanager
+def _progress(rounds: int) -> Iterator[Callable[[int], None]]:
+    """A bar on a terminal, and in a log a line for each tenth."""
+    if sys.stderr.isatty():
+        from rich.console import Console
+        from rich.progress import MofNCompleteColumn, Progress
+
+        columns = (*Progress.get_default_columns(), MofNCompleteColumn())
+        with Progress(*columns, console=Console(stderr=True), transient=True, refresh_per_second=4) as bar:
+            task = bar.add_task("Playing", total=rounds)
+            yield lambda saved: bar.update(
+                task, completed=saved, description="Playing" if saved < rounds else "Writing"
+            )
+        return
+    shown = 0
+
+    def note(saved: int) -> None:
+        nonlocal shown
+        if 10 * saved // rounds > shown:
+            shown = 10 * saved // rounds
+            _tell(f"{saved:,} of {rounds:,} rounds saved")
+
+    yield note

@@ -1,0 +1,108 @@
+"""`oddspan run`: a cluster in lockstep plays a site once, and what it saved and metered goes into files."""
+
+import shutil
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Final
+
+from msgspec import structs
+
+from oddspan.client import saved_rounds
+from oddspan.cluster.children import require_alive
+from oddspan.cluster.config import role_of
+from oddspan.cluster.files import exclusive
+from oddspan.cluster.launch import STATIONS, Running, launched, place, polling
+from oddspan.cluster.ports import Ports
+from oddspan.cluster.summary import summarize
+from oddspan.errors import UserError
+from oddspan.mesh.route import Protocol
+from oddspan.sim.outputs import Part, merge, radio_rows, write_outputs
+from oddspan.site.model import Site
+from oddspan.site.write import written_whole
+from oddspan.station.decision import Decision
+from oddspan.station.store import Reader
+
+START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
+"""Fixed, so that a repeated run repeats its files byte for byte."""
+WARMUP_ROUNDS: Final = 20
+STALLED_S: Final = 60.0
+"""A run is given up when its stations have been unable to save for this long."""
+
+
+def run_site(
+    site: Site,
+    out: Path,
+    *,
+    rounds: int,
+    seed: int,
+    hosts: int,
+    protocol: Protocol,
+    warmup: int | None,
+    trace: bool,
+    progress: Callable[[int], None],
+) -> str:
+    """Returns the summary. `progress` is told how many rounds are saved."""
+    if warmup is None:
+        warmup = WARMUP_ROUNDS if rounds > WARMUP_ROUNDS else 0
+    if warmup >= rounds:
+        raise UserError(f"--warmup {warmup} leaves nothing to meter in a run of {rounds} rounds")
+    folder = out / ".cluster"
+    with exclusive(out), Ports() as ports:
+        if folder.exists():
+            shutil.rmtree(folder)
+        folder.mkdir()
+        cluster = structs.replace(
+            place(ports, site, [None] * len(STATIONS), hosts),
+            lockstep=True,
+            rounds=rounds,
+            seed=seed,
+            protocol=protocol,
+            warmup=warmup,
+            trace=trace,
+        )
+        try:
+            with launched(folder, site, cluster, START_TIME) as running:
+                _await_end(running, rounds, progress)
+                url = running.cluster.stations[0].local_url
+                with written_whole(out / "rounds.jsonl") as path, path.open("wb") as file:
+                    file.writelines(line + b"\n" for line in saved_rounds(url))
+            summary = _write_figures(site, running, rounds, out)
+        except KeyboardInterrupt:
+            shutil.rmtree(folder)
+            raise
+        # After a failure the folder stays, for the logs that the message names.
+        shutil.rmtree(folder)
+        return summary
+
+
+def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -> None:
+    hosts = [child for child in running.children if role_of(child.name) == "host"]
+    saved, sound_s = 0, None
+    for now_s in polling():
+        require_alive(running.children, hosts_finish=True)
+        playing = any(host.process.returncode is None for host in hosts)
+        status = running.status(running.cluster.stations[0])
+        if status is not None:
+            before, saved = saved, 0 if status.last_saved is None else status.last_saved + 1
+            progress(saved)
+            if saved >= rounds and not playing:
+                return
+            if sound_s is None or saved > before or (playing and status.saving):
+                sound_s = now_s
+        if sound_s is not None and now_s - sound_s > STALLED_S:
+            reason = status.reason or "the hosts have ended" if status else "the first station is silent"
+            raise UserError(f"the run is stuck after {saved} of {rounds} rounds: {reason}")
+
+
+def _write_figures(site: Site, running: Running, rounds: int, out: Path) -> str:
+    cluster = running.cluster
+
+    def decisions() -> Iterator[Decision]:
+        entries = Reader(cluster.folder(cluster.stations[0].name)).links("round", 0, rounds)
+        return (Decision.decode(entry.body) for entry in entries)
+
+    whole = merge([Part.load(cluster.folder(name)) for name in cluster.addresses if role_of(name) == "host"])
+    radio = radio_rows(site, whole.airtime, decisions())
+    write_outputs(site, out, whole, radio)
+    return summarize(site, decisions(), radio[cluster.warmup :], whole)
