@@ -183,7 +183,7 @@ def _checked(url: str) -> str:
     except httpx.InvalidURL as error:
         raise UserError(f"{url!r} is not a URL: {error}") from None
     if parsed.scheme not in ("http", "https") or not parsed.host or parsed.query or parsed.fragment:
-        raise UserError(f"{url!r} is not a station's URL, such as http://127.0.0.1:8000")
+        raise UserError(f"{url!r} is not a station's URL, such as http://127.0.0.1:8400")
     return url.rstrip("/")
 
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from oddspan.cli.text import printable
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
@@ -51,7 +52,7 @@ def watch(
         if json:
             print(jsons.dumps(msgspec.to_builtins(round), separators=(",", ":")), flush=True)
         else:
-            print(_printable(_line(round, flagged if before is None else before)), flush=True)
+            print(printable(_line(round, flagged if before is None else before)), flush=True)
         if round.status in ("complete", "partial"):
             before = flagged
 
@@ -106,7 +107,7 @@ def export(
             (files.write_csv if kind == Format.csv else files.write_parquet)(path, columns, rows)
 
     files.write_whole(out, write)
-    print(_printable(f"Wrote {out}"), file=sys.stderr)
+    print(printable(f"Wrote {out}"), file=sys.stderr)
 
 
 def _line(round: "Round", before: set[str]) -> str:
@@ -125,8 +126,3 @@ def _line(round: "Round", before: set[str]) -> str:
             part += "".join(f", first {top.sensor} at {top.distance:g}" for top in channel.top[:1])
             parts.append(part)
     return "  ".join(parts + ([round.reason] if round.reason else []))
-
-
-def _printable(text: str) -> str:
-    """A name must not be able to send commands to the terminal."""
-    return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in text)

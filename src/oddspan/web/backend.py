@@ -60,7 +60,7 @@ class WebOptions:
     folder: Path
     """Holds `derived.sqlite`, the alarms and histories worked out from the logs. It can be deleted."""
     host: str = "127.0.0.1"
-    port: int = 8000
+    port: int = 8400
     stations: dict[str, str] = field(default_factory=dict)
     """Every station's name and URL, this one's included."""
     token: str | None = None

@@ -51,12 +51,12 @@ CREATE TABLE IF NOT EXISTS runs (
     block INTEGER, first INTEGER, kind INTEGER, more INTEGER NOT NULL, PRIMARY KEY (block, first, kind)
 ) WITHOUT ROWID;
 """
-_STATES: Final[tuple[AlarmState, ...]] = ("new", "returned", "standing", "shelved", "closed")
+_STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
 _STATE: Final = f"""CASE
     WHEN NOT {_LISTED} THEN 4
-    WHEN tag IN (SELECT tag FROM shelves) THEN 3
-    WHEN cleared IS NOT NULL THEN 1
-    WHEN ack IS NOT NULL THEN 2
+    WHEN tag IN (SELECT tag FROM shelves) THEN 2
+    WHEN cleared IS NOT NULL THEN 3
+    WHEN ack IS NOT NULL THEN 1
     ELSE 0 END"""
 _RUN_KINDS: Final[tuple[RunKind, ...]] = get_args(RunKind)
 _Change = tuple[ChangeKind, str, bool, int | None]

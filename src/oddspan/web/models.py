@@ -263,7 +263,7 @@ class Alarm:
 
 @dataclass(frozen=True)
 class AlarmList:
-    """The alarms after `round` and `notes` notes: new, returned, standing, shelved; the newest first.
+    """The alarms after `round` and `notes` notes: new, standing, shelved, returned; the newest first.
 
     `counts` gives the number in each of these states, however many are listed.
     """

@@ -19,7 +19,7 @@ from oddspan.station.record import Entry
 from oddspan.web import models
 from oddspan.web.ledger import Deed, Episode, Happening, Origin
 
-YEAR_S: Final = 365.25 * 86_400
+YEAR_S: Final = 365 * 86_400
 LAYOUT_SENSORS: Final = 100_000
 VIEW_RANGES: Final = 20_000
 VIEW_FLAGS: Final = 2_000

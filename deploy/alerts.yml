@@ -1,0 +1,68 @@
+# Example Prometheus rules for one cluster whose stations are all scraped by the job "oddspan".
+# The durations suit rounds of 30 s.
+groups:
+  - name: oddspan
+    rules:
+      - alert: OddspanNewAlarms
+        expr: max(oddspan_alarms{state="new"}) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} alarms are waiting to be acknowledged"
+
+      - alert: OddspanNoRounds
+        expr: max(changes(oddspan_last_saved_round[3m])) == 0 or absent(oddspan_last_saved_round)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No round has been saved for three minutes
+
+      - alert: OddspanAlarmsUnknown
+        expr: absent(oddspan_alarms)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No station can say which alarms are active
+
+      - alert: OddspanRoundsNotExact
+        expr: avg_over_time(max(oddspan_round_status{status=~"incomplete|refused"})[15m:30s]) > 0.2
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of recent rounds were incomplete or refused"
+
+      - alert: OddspanStationDown
+        expr: up{job="oddspan"} == 0 or oddspan_serving == 0 or oddspan_saving == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down, cut off or catching up; see its /api/status"
+
+      - alert: OddspanLowCoverage
+        expr: min(oddspan_round_sensors{coverage="unreached"}) / max(oddspan_sensors) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the sensors are unreached"
+
+      - alert: OddspanWebhookFailing
+        expr: >-
+          sum(increase(oddspan_webhook_failures_total[5m])) > 0
+          and sum(increase(oddspan_webhook_deliveries_total[5m])) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The webhook is not accepting changes of alarms
+
+      - alert: OddspanRadioOverBudget
+        expr: max(oddspan_share_of_raw_ratio) > 0.2
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mesh sends {{ $value | humanizePercentage }} of raw collection's bytes"
+
+      - alert: OddspanShortBatteryLife
+        expr: min(oddspan_worst_life_seconds) < 3 * 365 * 86400
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: The worst-off sensor's battery will not last three years

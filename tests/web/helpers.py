@@ -1,0 +1,70 @@
+import json
+import time
+from contextlib import contextmanager
+
+import httpx
+import numpy as np
+
+from oddspan.site.load import load_site
+from tests.sites import write_site
+
+CHANNELS = {
+    "strain": {"resolution": 0.1, "k": 3, "threshold": 4.0, "top": 5},
+    "vibration": {"resolution": 0.01, "k": 3, "threshold": 0.5, "top": 2},
+}
+http = httpx.Client(timeout=30, trust_env=False, limits=httpx.Limits(max_keepalive_connections=0))
+
+
+def small_site(folder, sensors=40, alarms=None, names=(), **more):
+    """Even sensors read strain, and odd ones vibration. `names` renames the first few."""
+    site = write_site(folder / "site", np.zeros((1, sensors)), [(0, sensors)], channels=CHANNELS, **more)
+    with (site.folder / "site.toml").open("a") as settings:
+        settings.write("[alarms]\n" + "".join(f"{key} = {value}\n" for key, value in (alarms or {}).items()))
+    site = load_site(site.folder)
+    # Set past the loader, so that the web is safe by itself whatever names a site may have.
+    if names:
+        site.names = [*names, *site.names[len(names) :]]
+    return site
+
+
+def bridge(folder, spans):
+    """A generated site of 6,000 sensors a span."""
+    from oddspan.site.settings import Bridge
+    from oddspan.site.write import write_generated
+
+    write_generated(folder / "bridge", Bridge(spans=spans))
+    return load_site(folder / "bridge")
+
+
+def get(url, **params):
+    response = http.get(url, params=params or None)
+    assert response.status_code == 200, response.text
+    return response.json()
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 60
+    while not (result := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    return result
+
+
+@contextmanager
+def stream(url, headers=None, **params):
+    """Yields an iterator of (id, data)."""
+
+    def events(lines):
+        fields = {}
+        for line in lines:
+            name, _, value = line.partition(": ")
+            fields[name] = value
+            if not line:
+                if "data" in fields:
+                    assert fields["event"] == "round"
+                    yield int(fields["id"]), json.loads(fields["data"])
+                fields = {}
+
+    with http.stream("GET", f"{url}/api/stream", params=params, headers=headers) as response:
+        assert response.headers["content-type"].startswith("text/event-stream")
+        yield events(response.iter_lines())

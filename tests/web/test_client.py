@@ -1,0 +1,154 @@
+"""The Python interface, `watch` and `export`."""
+
+import csv
+import json
+import subprocess
+import sys
+from itertools import islice
+
+import numpy as np
+import polars as pl
+import pytest
+from sklearn.neighbors import NearestNeighbors
+from typer.testing import CliRunner
+
+import oddspan
+from oddspan import client
+from oddspan.cli.main import app
+from oddspan.errors import UserError
+from oddspan.web import export
+from tests.web.fake import Log, served
+from tests.web.helpers import get, small_site
+
+NAMES = ["=1+1", "\x1b[2J[bold]x", 'a;=2,"b"\u2028é', " @SUM(A1)"]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(small_site(tmp_path, names=NAMES), tmp_path, stations=2) as cluster:
+        cluster.save(outliers={0: (-4026, 1632)})
+        cluster.save(outliers=[0, 1, 2], unreached=[(3, 5)], no_reading=[(9, 10)])
+        cluster.save(status="refused")
+        yield cluster
+
+
+def oddspan_command(*arguments):
+    return CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False).stdout
+
+
+def test_follow_moves_on_when_a_station_dies_and_comes_back_to_it(cluster):
+    rounds = oddspan.follow(cluster.urls)
+    seen = list(islice(rounds, 3))
+    for dead in (0, 1):
+        cluster.stop(dead)
+        cluster.save(times=2)
+        seen += islice(rounds, 2)
+        cluster.start(dead)
+    rounds.close()
+    assert [each.digest for each in seen] == [entry.digest.hex() for entry in cluster.entries]
+    assert seen[1].channels["strain"].threshold[1].sensor == NAMES[2]
+
+
+def test_follow_leaves_a_station_that_is_up_but_cut_off(cluster):
+    cluster.backends[0].frozen = cluster.tip
+    cluster.save()
+    assert [each.round for each in islice(oddspan.follow(cluster.urls, after=1), 2)] == [2, 3]
+
+
+def test_follow_skips_a_station_that_has_not_caught_up(cluster):
+    cluster.backends[0].serving = False
+    assert next(oddspan.follow(cluster.urls, after=None)).round == 2
+
+
+def test_follow_refuses_a_station_with_another_log(cluster):
+    cluster.backends[1].log = other = Log(cluster.site)
+    other.save(times=5)
+    rounds = oddspan.follow(cluster.urls, after=1)
+    next(rounds)
+    cluster.stop(0)
+    with pytest.raises(UserError, match="another log"):
+        next(rounds)
+
+
+def test_follow_names_what_waiting_cannot_mend(tmp_path):
+    with pytest.raises(UserError, match="not a station's URL"):
+        next(oddspan.follow("127.0.0.1:8000"))
+    with served(small_site(tmp_path), tmp_path, token="x" * 16) as cluster:
+        cluster.save()
+        with pytest.raises(UserError, match="needs its token"):
+            next(oddspan.follow(cluster.urls))
+        assert next(oddspan.follow(cluster.urls, token="x" * 16)).round == 0
+
+
+def test_watch_prints_a_line_a_round_and_no_control_characters(cluster):
+    lines = oddspan_command("watch", *cluster.urls, "--after=-1", "--count=3").splitlines()
+    assert len(lines) == 3
+    assert all(line.isprintable() for line in lines)
+    assert "2 unreached" in lines[1]
+    assert r"new: \x1b[2J[bold]x" in lines[1]
+    assert "refused" in lines[2]
+    whole = oddspan_command("watch", cluster.urls[0], "--json", "--after=0", "--count=1")
+    assert json.loads(whole) == get(f"{cluster.urls[0]}/api/rounds/1")
+
+
+def test_exported_json_lines_are_the_served_rounds_and_can_be_exported_again(cluster, tmp_path):
+    oddspan_command("export", cluster.urls[0], "--out", tmp_path / "rounds.jsonl")
+    rounds = [json.loads(line) for line in (tmp_path / "rounds.jsonl").read_bytes().splitlines()]
+    assert rounds == get(f"{cluster.urls[0]}/api/rounds")
+    for source, name in ((tmp_path, "a.csv"), (cluster.urls[1], "b.csv")):
+        oddspan_command("export", source, "--out", tmp_path / name, "--table=rounds", "--first=1", "--last=1")
+    assert (tmp_path / "a.csv").read_bytes() == (tmp_path / "b.csv").read_bytes()
+    assert pl.read_csv(tmp_path / "a.csv")["round", "unreached", "outliers"].rows() == [(1, 2, 3)]
+
+
+def test_names_stay_text_in_a_spreadsheet_and_numbers_stay_numbers(cluster, tmp_path):
+    def exported(table):
+        oddspan_command("export", cluster.urls[0], "--out", tmp_path / "out.csv", "--table", table)
+        with (tmp_path / "out.csv").open(encoding="utf-8-sig", newline="") as file:
+            return list(csv.DictReader(file))
+
+    flags = exported("flags")
+    assert (flags[0]["sensor"], flags[0]["value"]) == ("'=1+1", "-402.6")
+    assert NAMES[2] in [row["sensor"] for row in flags]
+    assert exported("missing")[0]["sensor"] == "' @SUM(A1)"
+
+
+def test_parquet_has_types_and_true_names_even_in_parts_or_empty(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(export, "_PART_ROWS", 3)
+    out = tmp_path / "flags [1].parquet"
+    oddspan_command("export", cluster.urls[0], "--out", out)
+    table = pl.read_parquet(out, glob=False)
+    assert table["round"].to_list() == [0] * 2 + [1] * 6
+    assert table.row(0)[3:] == ("strain", "threshold", 1, "=1+1", -402.6, 163.2, True)
+    assert table["time"][2].isoformat() == "2027-03-02T08:30:30+00:00"
+    oddspan_command("export", cluster.urls[0], "--out", out, "--first=9")
+    assert pl.read_parquet(out, glob=False).schema == table.schema
+
+
+def test_a_failed_export_spares_the_older_file(cluster, tmp_path):
+    out = tmp_path / "out" / "flags.csv"
+    out.parent.mkdir()
+    out.write_text("older")
+    cluster.backends[0].serving = False
+    for source, cause in ((cluster.urls[0], "not caught up"), (tmp_path / "nowhere", "rounds.jsonl")):
+        with pytest.raises(UserError, match=cause):
+            oddspan_command("export", source, "--out", out)
+    assert [path.read_text() for path in out.parent.iterdir()] == ["older"]
+
+
+def test_the_verdict_of_an_array_matches_scikit_learn():
+    steps = np.random.default_rng(0).integers(0, 3000, 200)
+    gaps = NearestNeighbors(n_neighbors=4).fit(steps[:, None]).kneighbors()[0][:, -1].round()
+    order = sorted(range(200), key=lambda row: -gaps[row])
+    found = oddspan.verdict([*(steps / 10), np.nan], 4, threshold=gaps[order[9]] / 10, top=5, resolution=0.1)
+    assert found.top == [(row, steps[row] / 10, gaps[row] / 10) for row in order[:5]]
+    assert [entry.row for entry in found.threshold] == [row for row in order if gaps[row] >= gaps[order[9]]]
+    assert oddspan.verdict([1, 2], 2, top=1) == (True, [], [])
+    with pytest.raises(UserError, match="one dimension"):
+        oddspan.verdict([[1, 2]], 1)
+
+
+def test_importing_the_package_loads_no_library():
+    code = "import sys, oddspan; print({'httpx', 'numpy', 'fastapi', 'polars'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"
+    assert all(getattr(oddspan, name) is getattr(client, name) for name in oddspan.__all__)

@@ -1,0 +1,80 @@
+"""The OpenAPI description and the example alert rules say what the station really serves."""
+
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from oddspan.station.health import Gauge
+from tests.web.fake import decide, served
+from tests.web.helpers import get, http, small_site
+
+ROOT = Path(__file__).parents[2]
+TYPES = {"string": str, "integer": int, "number": (int, float), "boolean": bool, "null": type(None)}
+TYPES |= {"array": list, "object": dict}
+
+
+@pytest.fixture(scope="module")
+def url(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("description")
+    with served(small_site(folder), folder) as cluster:
+        cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(11, 1, 10, np.ones(2), np.ones(2)))
+        cluster.pending.append(decide(cluster.site, 12, [2]))
+        cluster.save(outliers=[2, 3], unreached=[(5, 9)], times=12)
+        yield cluster.urls[0]
+
+
+def fits(value, schema, schemas):
+    if "$ref" in schema:
+        return fits(value, schemas[schema["$ref"].rpartition("/")[2]], schemas)
+    if "anyOf" in schema:
+        return any(fits(value, choice, schemas) for choice in schema["anyOf"])
+    if not isinstance(value, TYPES[schema["type"]]):
+        return False
+    if schema["type"] == "array":
+        items = schema.get("prefixItems") or [schema["items"]] * len(value)
+        return all(fits(item, each, schemas) for item, each in zip(value, items, strict=True))
+    if schema["type"] == "object":
+        fields = schema.get("properties") or dict.fromkeys(value, schema["additionalProperties"])
+        return fields.keys() == value.keys() and all(fits(value[key], fields[key], schemas) for key in value)
+    return value in schema.get("enum", [value])
+
+
+def test_every_answer_fits_its_schema(url):
+    description = get(f"{url}/openapi.json")
+    checked = 0
+    for path, methods in description["paths"].items():
+        content = methods.get("get", {"responses": {"200": {"content": {}}}})["responses"]["200"]["content"]
+        if "application/json" in content:
+            answer = get(url + path.replace("{number}", "3"), name="S2")
+            assert answer
+            assert fits(
+                answer, content["application/json"]["schema"], description["components"]["schemas"]
+            ), path
+            checked += 1
+    assert checked == 11
+
+
+def test_the_manual_names_every_route_and_metric(url):
+    manual = (ROOT / "docs/interface.md").read_text()
+    for path in get(f"{url}/openapi.json")["paths"]:
+        assert path.replace("{number}", "N") in manual
+    for family in text_string_to_metric_families(http.get(f"{url}/metrics").text):
+        assert family.name.removeprefix("oddspan_") in manual
+
+
+def test_the_example_alerts_use_only_metrics_that_exist(tmp_path):
+    with served(small_site(tmp_path), tmp_path, webhook="http://127.0.0.1:1/") as cluster:
+        cluster.leader = "b"
+        cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(0, 1, 10, np.ones(2), np.ones(2)))
+        cluster.save(outliers=[2], unreached=[(5, 9)], times=3)
+        families = text_string_to_metric_families(http.get(f"{cluster.urls[0]}/metrics").text)
+    samples = {(s.name, *s.labels.values()): s.value for family in families for s in family.samples}
+    assert set(re.findall(r"oddspan_\w+", (ROOT / "deploy/alerts.yml").read_text())) <= {
+        key[0] for key in samples
+    }
+    assert samples["oddspan_alarms", "new"] == samples["oddspan_round_outliers", "strain"] == 1
+    assert samples["oddspan_round_sensors", "unreached"] == 4
+    assert samples["oddspan_round_status", "partial"] == 1

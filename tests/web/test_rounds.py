@@ -1,0 +1,220 @@
+import json
+import socket
+from contextlib import ExitStack
+from itertools import islice
+
+import msgspec
+import numpy as np
+import pytest
+
+from oddspan.station.decision import Band, Explanation, Pass
+from oddspan.station.health import Gauge
+from oddspan.station.store import StoreError
+from oddspan.web import feed, models
+from tests.web.fake import decide, served
+from tests.web.helpers import bridge, eventually, get, http, small_site, stream
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(small_site(tmp_path), tmp_path, stations=2) as cluster:
+        yield cluster
+
+
+def test_a_round_has_the_published_shape(cluster):
+    cluster.save(times=41)
+    cluster.save(outliers={6: (4026, 1632)}, unreached=[(8, 10)], no_reading=[(2, 3)])
+    flag = {"sensor": "S6", "value": 402.6, "distance": 163.2}
+    for url in cluster.urls:
+        assert get(f"{url}/api/rounds/41") == {
+            "round": 41,
+            "time": "2027-03-02T08:50:30Z",
+            "status": "partial",
+            "reason": None,
+            "decided_after_s": 9.4,
+            "covered": 37,
+            "unreached": ["S8", "S9"],
+            "no_reading": ["S2"],
+            "channels": {
+                "strain": {"too_few": False, "threshold": [{**flag, "certain": True}], "top": [flag]},
+                "vibration": {"too_few": False, "threshold": [], "top": []},
+            },
+            "previous": cluster.entries[40].digest.hex(),
+            "digest": cluster.entries[41].digest.hex(),
+        }
+
+
+def test_a_refused_round_lists_every_sensor_as_unreached(cluster):
+    cluster.save(status="refused")
+    found = get(f"{cluster.urls[0]}/api/rounds/0")
+    assert (found["covered"], found["unreached"]) == (0, [f"S{n}" for n in range(40)])
+    assert found["reason"] and list(found["channels"]) == ["strain", "vibration"]
+
+
+def test_pages_are_in_order_and_end_at_the_last_saved_round(cluster):
+    url = f"{cluster.urls[0]}/api/rounds"
+    assert get(url) == []
+    cluster.save(times=1100)
+
+    def numbers(**params):
+        return [each["round"] for each in get(url, **params)]
+
+    assert numbers(after=40, limit=3) == [41, 42, 43]
+    assert numbers() == list(range(100))
+    assert numbers(limit=10**9) == list(range(1000))
+    assert numbers(after=1097) == [1098, 1099]
+    assert numbers(after=1099) == numbers(after=10**30) == []
+    assert [http.get(f"{url}/{n}").status_code for n in (1099, 1100, -1, 10**30)] == [200, 404, 404, 404]
+    assert [each["round"] for each in get(f"{cluster.urls[0]}/api/timeline", before=9, limit=2)] == [7, 8]
+
+
+def test_a_wrong_parameter_is_named(cluster):
+    response = http.get(f"{cluster.urls[0]}/api/rounds?after=soon")
+    assert response.status_code == 422
+    assert response.json()["detail"].startswith("query.after: ")
+
+
+def test_a_station_that_has_not_caught_up_answers_503_for_rounds_and_alarms(cluster):
+    cluster.save()
+    url = cluster.urls[0]
+    get(f"{url}/api/rounds/0")
+    cluster.backends[0].serving = False
+    for path in ("rounds", "rounds/0", "rounds/0/view", "stream", "timeline", "alarms", "sensor?name=S0"):
+        response = http.get(f"{url}/api/{path}")
+        assert response.status_code == 503
+        assert "waiting to hear from b" in response.json()["detail"]
+    assert get(f"{url}/api/status")["awaiting"] == ["b"]
+    assert "oddspan_serving 0.0" in http.get(f"{url}/metrics").text
+
+
+def test_a_store_that_cannot_be_read_is_503_and_ends_the_stream(cluster):
+    def broken(first, limit):
+        raise StoreError("the store is being repaired")
+
+    cluster.backends[0].rounds = broken
+    cluster.save()
+    assert http.get(f"{cluster.urls[0]}/api/rounds").status_code == 503
+    with stream(cluster.urls[0]) as events:
+        assert list(events) == []
+
+
+def test_a_pending_round_is_not_served_as_a_round(cluster):
+    url = cluster.urls[0]
+    cluster.pending.append(decide(cluster.site, 0, [2]))
+    (pending,) = get(f"{url}/api/pending")
+    assert get(f"{url}/api/rounds") == []
+    cluster.save(cluster.pending.pop())
+    assert pending.items() < get(f"{url}/api/rounds/0").items()
+
+
+def test_the_stream_gives_old_rounds_then_new_ones_and_resumes_elsewhere(cluster):
+    cluster.save(times=70)
+    with stream(cluster.urls[0]) as events:
+        seen = list(islice(events, 70))
+        cluster.save(outliers=[2])
+        seen.append(next(events))
+        cluster.stop(0)
+        assert list(events) == []
+    cluster.save(times=2)
+    # A browser that reconnects keeps its first URL, so the header must win.
+    with stream(cluster.urls[1], {"Last-Event-ID": "70"}, after=3) as events:
+        seen += islice(events, 2)
+    assert seen == list(enumerate(get(f"{cluster.urls[1]}/api/rounds")))
+
+
+def test_a_stream_waits_at_a_station_that_is_behind_the_client(cluster):
+    with stream(cluster.urls[0], after=4) as events:
+        cluster.save(times=6)
+        assert next(events)[0] == 5
+
+
+def test_a_stream_ends_when_its_station_stops_serving(cluster):
+    with stream(cluster.urls[0]) as events:
+        cluster.backends[0].serving = False
+        cluster.save()
+        assert list(events) == []
+
+
+def test_an_idle_stream_says_whether_the_station_is_saving(cluster):
+    with http.stream("GET", f"{cluster.urls[0]}/api/stream") as response:
+        comments = (line for line in response.iter_lines() if line.startswith(":"))
+        assert next(comments) == ": saving"
+        cluster.saving = False
+        assert ": not saving" in islice(comments, 3)
+
+
+def test_many_clients_share_one_reading_of_each_round(cluster):
+    url = cluster.urls[0]
+    with ExitStack() as stack:
+        clients = [stack.enter_context(stream(url)) for _ in range(30)]
+        for number in range(3):
+            cluster.save()
+            assert [next(events)[0] for events in clients] == [number] * 30
+        assert "oddspan_stream_clients 30.0" in http.get(f"{url}/metrics").text
+    # Once each for the streams and the alarms, and the last round once for the metrics.
+    assert cluster.backends[0].rounds_read == 3 + 3 + 1
+    eventually(lambda: "oddspan_stream_clients 0.0" in http.get(f"{url}/metrics").text)
+
+
+def test_a_client_that_never_reads_holds_nobody_up_and_loses_nothing(tmp_path):
+    with served(bridge(tmp_path, 1), tmp_path) as cluster, socket.socket() as stalled:
+        stalled.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+        stalled.connect(("127.0.0.1", cluster.options[0].port))
+        stalled.sendall(b"GET /api/stream HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        with stream(cluster.urls[0]) as events:
+            for number in range(120):
+                cluster.save(status="refused")
+                assert next(events)[0] == number
+        lines = (line for line in stalled.makefile("rb") if line.startswith(b"id: "))
+        assert [int(line[4:]) for line in islice(lines, 120)] == list(range(120))
+
+
+def test_pages_and_views_stay_small_when_most_of_a_large_site_is_unreached(tmp_path):
+    site = bridge(tmp_path, 40)
+    with served(site, tmp_path) as cluster:
+        url = cluster.urls[0]
+        cluster.save(status="refused", times=50)
+        cluster.save(unreached=[(n, n + 1) for n in range(0, 100_000, 2)])
+        page = http.get(f"{url}/api/rounds").content
+        assert len(page) < 2 * feed.PAGE_BYTES
+        assert [len(each["unreached"]) for each in json.loads(page)][:2] == [240_000] * 2
+        unreached = get(f"{url}/api/rounds/50/view")["unreached"]
+        assert (unreached["count"], len(unreached["ranges"]), unreached["exact"]) == (50_000, 20_000, False)
+        layout = get(f"{url}/api/layout")
+        assert len(layout["x"]) == 100_000
+        assert layout["names"][-1] == site.names[layout["numbers"][-1]]
+
+
+def test_a_view_says_where_a_flag_is_and_why(cluster):
+    bands = [[Band(-10, 9, 11, True, "pruned"), Band(900, 900, 1, False, "pulled")], []]
+    top = {2: (900, 891), 4: (0, 3)}
+    cluster.save(outliers={2: (900, 891)}, top=top, explanation=Explanation(bands, [Pass(1, 1)] * 2))
+    with stream(cluster.urls[0], view=True) as events:
+        view = msgspec.convert(next(events)[1], models.RoundView)
+    assert view.passes == 2
+    assert view.channels["strain"].flags == [
+        models.Flag("S2", 2, (2, 0, 0), 90.0, 89.1, True, True, 1),
+        models.Flag("S4", 4, (4, 0, 0), 0.0, 0.3, False, None, 2),
+    ]
+    assert view.channels["strain"].buckets[0] == models.Bucket(-1.0, 0.9, 11, True, "pruned")
+
+
+def test_health_merges_the_hosts_that_still_report(cluster):
+    url = f"{cluster.urls[0]}/api/health"
+    assert get(url)["worst"] is None
+    for host, (round, charge) in enumerate([(50, 2283.0), (50, 500.0), (3, 9000.0)]):
+        sensors, radio = np.arange(3) + 3 * host, np.array([50, 60, charge - 100])
+        gauge = Gauge(host, sensors, sensors[:1])
+        cluster.health.append(gauge.report(round, 50 + 100 * host, 1000, radio, radio + 100))
+    cluster.save()
+    eventually(lambda: get(url)["recent_shares"] == [[50, 0.1]])
+    health = get(url)
+    assert (health["hosts"], health["share_of_raw"], health["single_parent_count"]) == (2, 0.1, 2)
+    assert [load["place"]["name"] for load in health["busiest"][:2]] == ["S2", "S5"]
+    assert health["worst"]["life_years"] == pytest.approx(3, rel=0.002)
+
+
+def test_rounds_shorter_than_a_second_have_distinct_times(tmp_path):
+    with served(small_site(tmp_path, round_seconds=2.5), tmp_path) as cluster:
+        cluster.save(times=2)
+        assert get(f"{cluster.urls[0]}/api/rounds/1")["time"] == "2027-03-02T08:30:02.500Z"

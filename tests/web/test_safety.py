@@ -1,0 +1,146 @@
+import asyncio
+import datetime
+import ipaddress
+import socket
+import ssl
+
+import httpx
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from oddspan.errors import UserError
+from oddspan.web.backend import WebOptions
+from oddspan.web.server import check_options, serve
+from tests.web.fake import FakeBackend, Log, served
+from tests.web.helpers import get, http, small_site, stream
+
+TOKEN = "a-token-for-these-tests"
+ACK = {"alarms": ["outlier-4-2"]}
+
+
+@pytest.fixture(scope="module")
+def open_cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("open")
+    with served(small_site(folder), folder, stations=2) as cluster:
+        cluster.save(outliers=[4], times=3)
+        yield cluster
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "::", "", "192.0.2.1", "bridge.example"])
+def test_listening_beyond_loopback_needs_a_token(tmp_path, host):
+    with pytest.raises(UserError, match="needs a token"):
+        check_options(WebOptions(tmp_path, host))
+    check_options(WebOptions(tmp_path, host, token=TOKEN))
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ({"token": ""}, "16 characters"),
+        ({"token": "short"}, "16 characters"),
+        ({"webhook": "hook"}, "webhook"),
+    ],
+)
+def test_a_bad_option_is_refused_before_serving(tmp_path, options, cause):
+    with pytest.raises(UserError, match=cause):
+        asyncio.run(serve(FakeBackend(Log(small_site(tmp_path))), WebOptions(tmp_path, port=0, **options)))
+
+
+def test_a_busy_port_is_named(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(UserError, match="in use"):
+        options = WebOptions(tmp_path, port=taken.getsockname()[1])
+        asyncio.run(serve(FakeBackend(Log(small_site(tmp_path))), options))
+
+
+def test_a_token_guards_all_data_and_works_in_a_streams_url(tmp_path):
+    with served(small_site(tmp_path), tmp_path, stations=2, token=TOKEN) as cluster:
+        cluster.save(outliers=[4], times=3)
+        url, other = cluster.urls
+        paths = [*get(f"{url}/openapi.json", token=TOKEN)["paths"], "/openapi.json"]
+        for path in paths:
+            for params in ({}, {"token": ""}, {"token": TOKEN + "é"}):
+                assert http.get(url + path.replace("{number}", "0"), params=params).status_code == 401
+        assert http.post(f"{url}/api/alarms/acknowledge", json=ACK).status_code == 401
+        assert not cluster.notes
+        assert http.get(f"{url}/api/rounds", headers={"Authorization": f"Bearer {TOKEN}"}).is_success
+        with stream(other, token=TOKEN) as events:
+            assert next(events)[0] == 0
+        assert http.get(url).is_success
+        assert not http.get(url, params={"token": TOKEN}).cookies
+        # A page from one station must be able to read another's refusal.
+        assert (
+            http.get(f"{url}/api/status", headers={"Origin": other}).headers["access-control-allow-origin"]
+            == other
+        )
+
+
+@pytest.mark.parametrize(
+    ("headers", "status"),
+    [
+        ({"Origin": "https://elsewhere.example"}, 403),
+        ({"Origin": "null"}, 403),
+        ({"Origin": "http://127.0.0.1:1"}, 403),
+        ({"Content-Type": "text/plain"}, 415),
+        ({"Content-Type": "application/x-www-form-urlencoded"}, 415),
+        ({"Host": "rebound.example", "Origin": "http://rebound.example"}, 403),
+    ],
+    ids=str,
+)
+def test_another_page_cannot_acknowledge(open_cluster, headers, status):
+    before = len(open_cluster.notes)
+    response = http.post(f"{open_cluster.urls[0]}/api/alarms/acknowledge", json=ACK, headers=headers)
+    assert (response.status_code, len(open_cluster.notes)) == (status, before)
+    assert "access-control-allow-origin" not in response.headers
+
+
+@pytest.mark.parametrize("host", ["rebound.example", "127.0.0.1.rebound.example:80", "localhost.example", ""])
+def test_a_domain_that_points_at_loopback_reads_nothing(open_cluster, host):
+    assert http.get(f"{open_cluster.urls[0]}/api/rounds", headers={"Host": host}).status_code == 403
+
+
+def test_only_the_stations_pages_pass_a_preflight(open_cluster):
+    url, other = open_cluster.urls
+    asking = {
+        "Access-Control-Request-Method": "POST",
+        "Access-Control-Request-Headers": "authorization,content-type",
+    }
+    for origin in (other, other.replace("127.0.0.1", "localhost")):
+        passed = http.options(f"{url}/api/alarms/acknowledge", headers={"Origin": origin, **asking})
+        assert passed.headers["access-control-allow-origin"] == origin
+        assert http.post(f"{url}/api/alarms/acknowledge", json=ACK, headers={"Origin": origin}).is_success
+    refused = http.options(
+        f"{url}/api/alarms/acknowledge", headers={"Origin": "https://elsewhere.example", **asking}
+    )
+    assert "access-control-allow-origin" not in refused.headers
+
+
+def test_pages_may_load_nothing_from_outside_and_cannot_be_framed(open_cluster):
+    url, other = open_cluster.urls
+    policy = dict(part.split(" ", 1) for part in http.get(url).headers["content-security-policy"].split("; "))
+    assert policy["default-src"] == policy["frame-ancestors"] == "'none'"
+    assert policy["script-src"] == policy["style-src"] == "'self'"
+    assert other in policy["connect-src"].split()
+    assert http.get(f"{url}/docs").status_code == 404
+
+
+def test_https_is_served_with_the_given_certificate(tmp_path):
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
+    name, day = x509.Name.from_rfc4514_string("CN=station"), datetime.timedelta(1)
+    address = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
+    certificate = builder.add_extension(address, False).sign(key, hashes.SHA256())
+    pem, files = (
+        serialization.Encoding.PEM,
+        {"certificate": tmp_path / "cert.pem", "key": tmp_path / "key.pem"},
+    )
+    files["certificate"].write_bytes(certificate.public_bytes(pem))
+    with pytest.raises(UserError, match=r"cert\.pem"):
+        check_options(WebOptions(tmp_path, **files))
+    files["key"].write_bytes(
+        key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    )
+    with served(small_site(tmp_path), tmp_path, **files) as cluster:
+        trust = ssl.create_default_context(cafile=files["certificate"])
+        assert httpx.get(f"{cluster.urls[0]}/api/status", verify=trust, trust_env=False).json()["name"] == "a"
