@@ -20,6 +20,9 @@ import polars as pl
 from oddspan.site.load import load_site
 from oddspan.site.write import write_csv
 
+BURST_S = 60
+"""The rows of one burst are stamped within this many seconds."""
+
 SETTINGS = """\
 name = "Links of a k7 trace"
 
@@ -34,10 +37,11 @@ top = 5
 
 def delivery(trace: pl.DataFrame, nodes: int) -> np.ndarray:
     """The share of each sender's frames that each node heard; NaN for a sender that sent nothing."""
-    bursts = trace.select("datetime", "src", "channel").unique()
-    sent = np.bincount(bursts["src"], minlength=nodes)
+    fresh = pl.col("datetime").diff().over("src", "channel").dt.total_seconds().fill_null(BURST_S) >= BURST_S
+    trace = trace.with_columns(burst=fresh.cum_sum().over("src", "channel"))
+    sent = np.bincount(trace.select("burst", "src", "channel").unique()["src"], minlength=nodes)
     heard = np.zeros((nodes, nodes))
-    rows = trace.group_by("datetime", "src", "dst", "channel").agg(pl.col("pdr").mean())
+    rows = trace.group_by("burst", "src", "dst", "channel").agg(pl.col("pdr").mean())
     np.add.at(heard, (rows["src"].to_numpy(), rows["dst"].to_numpy()), rows["pdr"].to_numpy())
     return heard / np.where(sent, sent, np.nan)[:, None]
 
@@ -59,6 +63,7 @@ def main() -> None:
 
     with (gzip.open if args.trace.suffix == ".gz" else open)(args.trace, "rb") as file:
         trace = pl.read_csv(file.read(), skip_lines=1, infer_schema_length=None).drop_nulls(["src", "dst"])
+    trace = trace.with_columns(pl.col("datetime").str.to_datetime()).sort("datetime")
     nodes = max(trace["src"].max(), trace["dst"].max()) + 1
     if not 0 <= args.gateway < nodes:
         parser.error(f"the trace has nodes 0 to {nodes - 1}")
@@ -89,7 +94,7 @@ def main() -> None:
     )
     events = []
     if args.changing:
-        for period, part in enumerate(trace.sort("datetime").iter_slices(-(-len(trace) // 6))):
+        for period, part in enumerate(trace.iter_slices(-(-len(trace) // 6))):
             now, start = two_way_loss(delivery(part, nodes)), period * args.rounds // 6
             events += [
                 (start, 0, "link_loss", names[a], names[b], now[a, b]) for a, b in pairs if now[a, b] >= 0
@@ -100,7 +105,8 @@ def main() -> None:
 
     losses = np.array([loss[a, b] for a, b in pairs])
     print(
-        f"{args.out}: {len(sensors)} sensors, {len(pairs)} links; {np.mean(losses <= 0.1):.0%} lose at most 10%, "
+        f"{args.out}: {len(sensors)} sensors, {len(pairs)} links",
+        f"{np.mean(losses <= 0.1):.0%} lose at most 10%, "
         f"{np.mean(losses >= 0.5):.0%} lose half or more, {np.sum(losses == 1)} work one way only",
         *load_site(args.out).check(),
         sep="\n",

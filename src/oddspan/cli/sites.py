@@ -64,7 +64,7 @@ def check(folder: SiteFolder) -> None:
     print(f"  rounds: {rounds}, of {site.round_seconds} s")
     counts = np.bincount(site.channel_of, minlength=len(site.channels))
     for channel, count in zip(site.channels, counts, strict=True):
-        query = [f"{count:,} sensors", f"k = {channel.k}"]
+        query = [f"{count:,} sensor" + "s" * int(count != 1), f"k = {channel.k}"]
         if channel.threshold_steps is not None:
             threshold = f"{channel.in_units(channel.threshold_steps)} {channel.unit}".strip()
             query.append(f"threshold = {threshold} ({channel.threshold_steps:,} steps)")

@@ -77,7 +77,7 @@ class BridgeSite(Site):
             raise UserError(f"{where}: with [bridge], [radio] loss must be below 1")
         self._layout = Span(self._bridge.sensors_per_span)
         self._size = self._layout.sensors
-        self._channel = np.array([listed.index(name) for name in CHANNELS], np.int32)[
+        self._channel: NDArray[np.int32] = np.array([listed.index(name) for name in CHANNELS], np.int32)[
             self._layout.vibration * 1
         ]
         self._span_links = lru_cache(SPANS_KEPT)(self._draw_links)
@@ -126,7 +126,7 @@ class BridgeSite(Site):
         return self._locate(nodes)[0]
 
     def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
-        return self._channel.take(self._locate(sensors)[1])
+        return self._channel[np.asarray(sensors, np.int64) % self._size]
 
     def members(self, gateway_row: int) -> NDArray[np.int64]:
         return np.arange(gateway_row * self._size, (gateway_row + 1) * self._size)

@@ -156,10 +156,9 @@ class Site(ABC):
 
     def home_of(self, nodes: ArrayLike) -> NDArray[np.int64]:
         """The gateway row of each node. A gateway is its own home."""
-        nodes = np.asarray(nodes, np.int64)
-        return np.where(
-            nodes < self.sensors, self.home[np.minimum(nodes, self.sensors - 1)], nodes - self.sensors
-        )
+        return np.concatenate([self.home, np.arange(self.gateways)], dtype=np.int64)[
+            np.asarray(nodes, np.int64)
+        ]
 
     def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
         """Part of `channel_of`, for a process that has no use for the whole."""

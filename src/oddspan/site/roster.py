@@ -1,5 +1,6 @@
 """sensors.csv and gateways.csv, and the look-up of names in the other tables."""
 
+import re
 import unicodedata
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ from oddspan.site.table import Rows, Table, shown
 
 SUGGEST_AMONG: Final = 100
 """Among more names than this, the closest is more likely another sensor than the one that was meant."""
+JOINERS: Final = re.compile("[\u200c\u200d]")
+"""Invisible, but part of ordinary spelling in several scripts."""
 
 
 def _loosely(name: str) -> str:
@@ -93,10 +96,13 @@ def read_roster(sensors_path: Path, gateways_path: Path, channels: list[Channel]
 
 def _list_names(rows: Rows, column: str, listed: dict[str, tuple[str, int]]) -> None:
     file = rows.table.path.name
-    for index, name in enumerate(rows.text(column)):
+    for index, cell in enumerate(rows.text(column)):
+        name = cell.replace("\xa0", " ")
+        if name.casefold() in ("total", "sum", "grand total"):
+            raise rows.error(index, f"{name!r} looks like a row of totals; delete it, or use another name")
         if not name:
             raise rows.error(index, f"{column} is empty")
-        if len(name) > limits.MAX_NAME_CHARS or not name.replace("\xa0", " ").isprintable():
+        if len(name) > limits.MAX_NAME_CHARS or not JOINERS.sub("", name).isprintable():
             rule = f"at most {limits.MAX_NAME_CHARS} printable characters on one line"
             raise rows.error(index, f"the name {shown(name)} must be {rule}")
         if name in listed:

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import chain
 from pathlib import Path
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +15,9 @@ from oddspan.site import limits
 from oddspan.site.roster import Index
 from oddspan.site.table import Rows, Table, heading, shown
 from oddspan.site.times import BadStamp, rounds_of
+
+REMARKS: Final = frozenset({"comment", "comments", "note", "notes", "remark", "remarks"})
+"""In a wide file, any other column that is not a sensor's is more likely a misspelt one."""
 
 
 class Batch(NamedTuple):
@@ -61,6 +64,9 @@ class Source(ABC):
             try:
                 sensor = self.sensors.find(header[column].strip())
             except LookupError as error:
+                if heading(header[column]) in REMARKS:
+                    self.notices.append(f"{self.path}: not read: the column {shown(header[column])}")
+                    continue
                 raise UserError(
                     f"{self.path}, column {column + 1}: {error.args[0]} (the columns must be round, sensor "
                     "and value, or else round and one for each sensor)"

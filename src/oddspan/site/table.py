@@ -31,6 +31,13 @@ def heading(cell: str) -> str:
     return re.sub(r"\s*[(\[](m|s)[)\]]$", "", cell.strip().casefold())
 
 
+def _names_units(row: list[str]) -> bool:
+    """Such as `,,m,m,m` under the header. A row of data has a name or a number in its first cell."""
+    return (
+        bool(row) and row[0].strip() in ("", "-") and not any(re.match(r"\s*[-+.,]*\d", cell) for cell in row)
+    )
+
+
 @contextmanager
 def open_text(path: Path, errors: str = "strict") -> Iterator[TextIO]:
     try:
@@ -110,15 +117,19 @@ class Table:
         return [f"{self.path}: not read: the column {shown(cell)}" for cell in others]
 
     def batches(self, max_rows: int | None = None) -> Iterator["Rows"]:
-        width, count = len(self.header), 0
+        width, count, last = len(self.header), 0, list[str]()
+        self.numerals = Numerals(self.separator)
         with open_text(self.path, self._errors) as file:
-            lines = islice(file, self.header_row, None)
+            # The added blank line comes out as a row of its own, unless an open quote has swallowed it.
+            lines = chain(islice(file, self.header_row, None), ["\n"])
             reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True)
             first = self.header_row + 1
             try:
                 while rows := list(islice(reader, max(1, BATCH_CELLS // width))):
                     numbers: Sequence[int] = range(first, first + len(rows))
-                    first += len(rows)
+                    if first == self.header_row + 1 and _names_units(rows[0]):
+                        rows[0] = []
+                    first, last = first + len(rows), rows[-1]
                     if set(map(len, rows)) != {width} or not all(map(str.strip, map("".join, rows))):
                         numbers, rows = self._squared(numbers, rows)
                     count += len(rows)
@@ -130,6 +141,8 @@ class Table:
                 raise self.error(
                     self.header_row + reader.line_num, f"{error}; is a quote left open?"
                 ) from None
+        if last:
+            raise self.error(first - 1, "a quote is left open")
 
     def _squared(self, numbers: Sequence[int], rows: list[list[str]]) -> tuple[list[int], list[list[str]]]:
         """Drop blank rows, and give the others the header's width."""

@@ -50,7 +50,8 @@ def _times(stamps: Sequence[str], day_first: bool) -> list[datetime]:
         try:
             times.append(_parse(stamp, day_first))
         except (ValueError, OverflowError):
-            raise BadStamp(stamp, "is not a date and time such as 2027-03-31T08:50:30Z") from None
+            hint = "; format the column as dates" if re.fullmatch(r"[\d.,]+", stamp) else ""
+            raise BadStamp(stamp, f"is not a date and time such as 2027-03-31T08:50:30Z{hint}") from None
         if (times[-1].tzinfo is None) != (times[0].tzinfo is None):
             raise BadStamp(stamp, f"and {stamps[0]!r} must both have a time zone, or neither")
     return [time if time.tzinfo else time.replace(tzinfo=UTC) for time in times]

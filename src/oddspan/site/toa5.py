@@ -99,8 +99,9 @@ def import_toa5(
     rounds = round(max(int(each.max()) for each in ticks) / interval) + 1
     if rounds > limits.MAX_ROUNDS or rounds * len(sensors) > MAX_CELLS:
         raise UserError(
-            f"these records span {rounds:,} rounds of {interval / TICKS_PER_SECOND:g} s; an import holds at most "
-            f"{limits.MAX_ROUNDS:,} rounds and {MAX_CELLS:,} readings. Check the timestamps, or raise --every"
+            f"these records span {rounds:,} rounds of {interval / TICKS_PER_SECOND:g} s; "
+            f"an import holds at most {limits.MAX_ROUNDS:,} rounds and {MAX_CELLS:,} readings. "
+            "Check the timestamps, or raise --every"
         )
     table, out_of_range, passed_over = np.full((rounds, len(sensors)), np.nan), 0, 0
     for place, sensor in enumerate(sensors):
@@ -119,9 +120,7 @@ def import_toa5(
         passed_over += len(at) - len(nearest)
     if not files:
         _write_outline(folder, loggers, table)
-        report.append(
-            "Wrote an outline of a site too: set its positions, channels and queries before you run it."
-        )
+        report.append("Wrote an outline of a site too: edit its positions, channels and queries.")
     rows = ([number, *("" if math.isnan(v) else v for v in row.tolist())] for number, row in enumerate(table))
     write_csv(folder / "readings.csv", ["round", *(names[sensor] for sensor in sensors)], rows)
     for path in old:

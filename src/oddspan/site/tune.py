@@ -1,8 +1,8 @@
 """What each k and threshold would flag in a site's own readings, and a query to start from.
 
-The suggestion ranks the sensors by the greatest distance that each had in the sample. Healthy sensors at
-the edge of a population form a smooth tail; a reading that is apart from all populations leaves a jump. The
-threshold goes into the last such jump, or above everything if there is none.
+The suggestion ranks the sensors by the greatest distance that each had in the sample. The distance one
+percent of the way down is taken as the scale of healthy sensors at the edge of a population. Those at several
+times that stand apart, and the threshold is a round figure just above all the rest.
 """
 
 import math
@@ -19,12 +19,12 @@ KS: Final = (1, 2, 3, 5, 10, 20, 50)
 USUAL_K: Final = 10
 READINGS_PER_K: Final = 20
 """A suggested k leaves at least this many readings for each, so that small populations are not flagged."""
-JUMP: Final = 2.0
-"""The least ratio between neighbouring ranks that counts as a jump."""
+FENCE: Final = 5
+"""A sensor stands apart at this multiple of the healthy edge's distance."""
 HEADROOM: Final = 1.25
-"""Without a jump, how far the threshold stays above the greatest distance seen."""
+"""How far the threshold stays above the other sensors' distances, where there is room."""
 ODD_SHARE: Final = 0.01
-"""A jump is sought among this share of the sensors, or among ten if that is more."""
+"""At most this share of the sensors can stand apart, or ten if that is more, but never over a fifth."""
 SAMPLE_READINGS: Final = 5_000_000
 """A large site is sampled in fewer rounds."""
 DAY_S: Final = 86_400
@@ -103,12 +103,14 @@ def _suggest(
     order = np.argsort(-greatest, kind="stable")[: (greatest >= 0).sum()]
     ranked = greatest[order]
     depth = min(max(10, int(ODD_SHARE * len(ranked))), max(len(ranked) // 5, 1))
-    # Ratios between distances of a step or two say nothing.
-    jumps = np.flatnonzero(ranked[:depth] >= JUMP * np.maximum(ranked[1 : depth + 1], 2))
-    count = int(jumps[-1]) + 1 if len(jumps) else 0
+    # Multiples of a step or two say nothing.
+    count = int((ranked >= FENCE * max(ranked[depth], 2)).sum())
     others = int(ranked[count])
     low = HEADROOM * max(others, 2)
-    high = min(ranked[count - 1] / HEADROOM, 2 * low) if count else 1.5 * low
+    high = 1.6 * low
+    if count:
+        middle = math.sqrt(max(others, 2) * ranked[count - 1])
+        low, high = min(low, middle), min(high, max(ranked[count - 1] / HEADROOM, middle))
     return Suggestion(k, _round_figure(low, high, resolution), sensors[order[:count]].tolist(), others)
 
 
