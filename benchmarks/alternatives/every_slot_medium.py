@@ -35,8 +35,9 @@ def simulate(world):
                 boot(a, slot, slot if a >= world.first_gateway else None)
         if slot % world.round_slots == 0:
             readings = world.readings(slot // world.round_slots)
-            for node in [node for node, step in steps.items() if step == (SAMPLE, slot)]:
-                resume(node, None if readings[node] != readings[node] else int(readings[node]), slot)
+            for node in steps:
+                while steps[node] == (SAMPLE, slot):
+                    resume(node, None if readings[node] != readings[node] else int(readings[node]), slot)
 
         sends = {node: step for node, step in steps.items() if step[:2] == (SEND, slot)}
         acknowledged, results = Counter(), {}

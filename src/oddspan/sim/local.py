@@ -103,7 +103,6 @@ def play(
 
 def _run(media: list[Medium], turns: Turns) -> Iterator[Decision]:
     medium_of = {gateway: medium for medium in media for gateway in medium.gateways}
-    turns.lead(1, 0)
     while not all(medium.finished for medium in media):
         for medium in media:
             medium.grant = turns.grant

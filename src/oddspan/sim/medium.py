@@ -107,6 +107,11 @@ class Medium:
         """Whether a gateway is in WAIT with nothing on its way."""
         return bool(self._waiting)
 
+    @property
+    def next_slot(self) -> int:
+        """The next slot in which something is due."""
+        return self._radios.agenda.slots[0]
+
     def advance(self, limit: int = NEVER) -> None:
         """Simulate on, but no slot from `limit` on."""
         self._limit = limit
@@ -124,8 +129,9 @@ class Medium:
         """Which sensors have power."""
         return np.array([node.firmware is not None for node in self._sensors], bool)
 
-    def powered_gateways(self) -> list[int]:
-        return [node.number - self.world.first_gateway for node in self._gateways if node.firmware]
+    def dark_gateways(self) -> list[int]:
+        """The rows of those without power."""
+        return [row for row, node in zip(self.gateways, self._gateways, strict=True) if not node.firmware]
 
     def flash(self) -> dict[int, bytes]:
         return {n: node.firmware.flash() if node.firmware else node.flash for n, node in self._nodes.items()}

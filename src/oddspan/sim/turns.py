@@ -11,7 +11,7 @@ gateways may run up to it, which lets their hosts' neighbours move the awaited c
 
 from collections import deque
 from collections.abc import Iterable
-from typing import Final
+from functools import cache
 
 from oddspan.detect.query import ChannelQuery
 from oddspan.mesh.radio import EXCHANGE_SLOTS
@@ -22,16 +22,14 @@ from oddspan.site.model import Site
 from oddspan.station.conductor import Conductor
 from oddspan.station.decision import Decision
 
-QUEUED: Final = 64
-"""What is kept of each gateway's messages by a station that does not lead, in case it comes to."""
-
 Words = list[tuple[int, int, Ask | Finish]]
 """Each with its gateway's row and its absolute slot."""
 
 
 def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
     channels = [ChannelQuery(each.k, each.threshold_steps, each.top) for each in site.channels]
-    return Conductor(channels, site.channel_of, site.home, site.gateways, settings, lockstep)
+    neighbours = cache(site.neighbour_gateways)
+    return Conductor(channels, site.channel_of, site.home, site.gateways, settings, lockstep, neighbours)
 
 
 class Turns:
@@ -42,21 +40,15 @@ class Turns:
         self._queues: list[deque[tuple[int, Answer | Outage]]] = [deque() for _ in range(gateways)]
         self._clocks = [0] * gateways
         self._down = set(range(gateways))
-        self._leading = False
-        self._round = 0
         self._spoke = 0
-
-    def lead(self, term: int | None, next_round: int) -> None:
-        self._leading = term is not None
-        self._conductor.lead(term, next_round)
-        self._open(max(next_round, self._round) if self._leading else self._round)
+        conductor.lead(1, 0)
+        self._open(0)
 
     def put(self, message: Answer | Outage) -> None:
-        slot = message.slot + (message.round * self._round_slots if isinstance(message, Answer) else 0)
-        queue = self._queues[message.gateway]
-        queue.append((slot, message))
-        if not self._leading and len(queue) > QUEUED:
-            queue.popleft()
+        slot = message.slot
+        if isinstance(message, Answer):
+            slot = message.round * self._round_slots + min(slot, self._round_slots - 1)
+        self._queues[message.gateway].append((slot, message))
 
     def reach(self, gateways: Iterable[int], slot: int) -> None:
         """These gateways will say nothing before this slot, beyond what has been `put`."""
@@ -66,7 +58,7 @@ class Turns:
     def drain(self) -> tuple[Words, list[Decision]]:
         words: Words = []
         decisions: list[Decision] = []
-        while self._leading:
+        while True:
             said, decided = self._conductor.drain()
             words += said
             decisions += decided
@@ -74,8 +66,7 @@ class Turns:
             if decided:
                 self._open(decided[-1].round + 1)
             if not self._feed():
-                break
-        return words, decisions
+                return words, decisions
 
     def _open(self, round: int) -> None:
         self._round = round
@@ -104,7 +95,7 @@ class Turns:
                 self._conductor.receive(message)
             else:
                 self._down.add(gateway)
-                self._conductor.gateway_down(gateway, min(max(slot, self._spoke), end - 1))
+                self._conductor.gateway_down(gateway, max(slot, self._spoke))
         if not awaited:
             self._conductor.tick(end)
         return True

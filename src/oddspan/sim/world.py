@@ -6,6 +6,7 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
+from oddspan.mesh import install, raw
 from oddspan.mesh.radio import BATTERY_UC, CLOCK_SLOTS, Firmware
 from oddspan.mesh.route import Protocol, Settings
 from oddspan.sim.links import Links
@@ -20,10 +21,7 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
     """Only `raw` changes the round: it gets as many slots as it needs, and so has no deadline."""
     round_slots = site.round_slots
     if protocol == "raw":
-        from oddspan.mesh.raw import slots_needed
-
-        round_slots = max(round_slots, *(slots_needed(site.survey(row)) for row in range(site.gateways)))
-        round_slots += -round_slots % 16
+        round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
     return Settings(protocol, round_slots, len(site.channels), site.sensors)
 
 
@@ -34,23 +32,21 @@ class Installer:
         self._site = site
         self._settings = settings
         self._nodes = nodes
+        sensors = nodes[nodes < site.sensors]
+        self._channel = dict(zip(sensors.tolist(), site.channels_of(sensors).tolist(), strict=True))
         self.survey = cache(site.survey)
         self.homes: list[int] = [row for row in np.unique(site.home_of(nodes)).tolist() if row >= 0]
 
     def commission(self) -> dict[int, bytes]:
-        from oddspan.mesh import install
-
         flash: dict[int, bytes] = {}
         for row in self.homes:
             flash |= install.commission(self.survey(row), self._settings)
         return {node: flash.get(node, b"") for node in self._nodes.tolist()}
 
     def boot(self, node: int, flash: bytes) -> Firmware:
-        from oddspan.mesh import install
-
         if node >= self._site.sensors:
             return install.boot_gateway(self.survey(node - self._site.sensors), flash, self._settings)
-        return install.boot_sensor(node, int(self._site.channel_of[node]), flash, self._settings)
+        return install.boot_sensor(node, self._channel[node], flash, self._settings)
 
 
 def build_world(
@@ -80,12 +76,12 @@ def build_world(
         links=Links(*site.links(nodes), seed, site.burst_slots or 0),
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
-        meters=Meters(sample_uc[site.channel_of[sensors]], site.round_seconds, warmup, battery_uc),
+        meters=Meters(sample_uc[site.channels_of(sensors)], site.round_seconds, warmup, battery_uc),
         readings=site.readings(nodes),
         boot=boot,
         flash=flash,
         events=[event._replace(slot=stretched(event.slot)) for event in timeline],
-        clock_slots=stretched(CLOCK_SLOTS),
+        clock_slots=raw.CLOCK_ROUNDS * settings.round_slots if settings.protocol == "raw" else CLOCK_SLOTS,
     )
 
 

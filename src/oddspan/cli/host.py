@@ -1,0 +1,38 @@
+"""`oddspan host`."""
+
+from typing import Annotated
+
+import typer
+
+from oddspan.cli.cluster import ClusterFile, DataOverride, KeysOverride, ListenOverride, SiteOverride
+
+
+def host(
+    cluster_file: ClusterFile,
+    index: Annotated[int, typer.Option(min=0, help="Which of the cluster file's hosts this is, from 0.")],
+    data: DataOverride = None,
+    site: SiteOverride = None,
+    keys: KeysOverride = None,
+    listen: ListenOverride = None,
+) -> None:
+    """Run one host of a cluster: it simulates its share of the mesh."""
+    from oddspan.cluster.config import Address, host_name, load_cluster
+    from oddspan.cluster.files import exclusive
+    from oddspan.cluster.host import LockstepHost
+    from oddspan.cluster.hostpaced import PacedHost
+    from oddspan.cluster.process import run_process
+    from oddspan.errors import UserError
+    from oddspan.site.load import load_site
+
+    config = load_cluster(cluster_file, site=site, keys=keys)
+    if index >= len(config.host_addresses):
+        raise UserError(f"{cluster_file} has hosts 0 to {len(config.host_addresses) - 1}, so no host {index}")
+    address = Address.parse(listen) if listen else None
+    folder = data or config.folder(host_name(index))
+
+    async def main() -> None:
+        kind = LockstepHost if config.lockstep else PacedHost
+        await kind(config, load_site(config.site), index, folder).serve(address)
+
+    with exclusive(folder):
+        run_process(host_name(index), main)

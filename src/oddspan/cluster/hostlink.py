@@ -1,0 +1,42 @@
+"""What hosts and stations say to each other.
+
+A host sends every station the same Reports: its gateways' Answers, and how far its slot clock has come. A
+station sends Pulses: words for gateways, the grant up to which a waiting gateway may run, and the cluster's
+clock for hosts that start or lag.
+"""
+
+from typing import Final
+
+from msgspec import Struct
+
+from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.sim.border import Slot
+from oddspan.sim.medium import Outage
+from oddspan.station.health import HostHealth
+
+REPORT_S: Final = 1.0
+"""A paced host reports at least this often, and each station answers."""
+
+
+class Report(Struct, tag="report", omit_defaults=True):
+    slot: Slot
+    """Its gateways will say nothing more before this slot. Until it runs: where its checkpoint ends."""
+    running: bool = True
+    told: list[Answer | Outage] = []
+    waiting: bool = False
+    """It would like to hear of every new grant."""
+    pace: Slot = 0
+    """The slot that its wall clock says it should have reached."""
+    dark: list[int] = []
+    """Its gateways that have no power."""
+    health: HostHealth | None = None
+
+
+class Pulse(Struct, tag="pulse", omit_defaults=True):
+    term: int | None = None
+    """Under which the station conducts, if it does. Hosts obey the highest among those connected."""
+    words: list[tuple[int, Slot, Ask | Finish]] = []
+    grant: Slot = 0
+    clock: Slot | None = None
+    """The slot in which a host should start. None while time stands still."""
+    pace: Slot = 0

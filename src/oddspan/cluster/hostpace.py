@@ -1,0 +1,91 @@
+"""How far a paced host may simulate at a given moment. No I/O; times are monotonic seconds.
+
+Being behind the wall clock is no fault. A round's work comes in a bunch, so busy hosts lag together, and they
+must go on waiting for each other. A neighbour is given up only if its connection drops, or if it has used up
+a round's patience. It is waited for again once it has nearly caught up.
+
+A host that lags would skip through a gateway's wait for the station in no time at all, and so would a fast
+one. So beyond the station's grant a wait passes at real time, as it would on a bridge, while patience lasts.
+"""
+
+from typing import Final
+
+from oddspan.mesh.radio import SLOTS_PER_SECOND
+from oddspan.sim.border import NEVER, Neighbour
+from oddspan.sim.medium import Medium
+
+PATIENCE_ROUNDS: Final = 0.4
+"""How much of a round's wall time a host will spend waiting for one neighbour, or for the stations."""
+LEAST_PATIENCE_S: Final = 5.0
+"""Longer than a silent connection lives, so a host that waits for a paused one is not given up with it."""
+
+
+class Pace:
+    def __init__(self, medium: Medium, slots_per_s: float, now_s: float) -> None:
+        self._medium = medium
+        self._slots_per_s = slots_per_s
+        self._round_slots = medium.world.round_slots
+        self._patience_s = max(LEAST_PATIENCE_S, PATIENCE_ROUNDS * self._round_slots / slots_per_s)
+        self._now_s = now_s
+        self._target = float(medium.now)
+        self._heard = 0
+        self._free = float(medium.now)
+        self._held_s = 0.0
+        self._grant = 0
+        self._waited_s: dict[Neighbour, float] = {}
+
+    @property
+    def target(self) -> int:
+        """The slot that the wall clock has reached."""
+        return int(self._target)
+
+    def hear(self, pace: int) -> None:
+        """Another host's wall clock has reached this slot. Clocks follow the one furthest on."""
+        self._heard = max(self._heard, pace)
+
+    def hear_neighbour(self, neighbour: Neighbour) -> None:
+        if neighbour.silent and self._waited_s.get(neighbour, 0) < self._patience_s:
+            neighbour.silent = neighbour.promise // 2 < self._medium.now - self._round_slots // 4
+
+    def turn_round(self) -> None:
+        self._waited_s.clear()
+        if self._held_s < self._patience_s:
+            self._held_s = 0
+
+    def update(self, now_s: float, grant: int | None) -> None:
+        """Account for the time since the medium last stopped. `grant` is None if no station is connected."""
+        medium, passed_s, self._now_s = self._medium, now_s - self._now_s, now_s
+        # Time lost beyond a round is not made up, unless other hosts have gone on meanwhile.
+        self._target = min(
+            max(self._target + passed_s * self._slots_per_s, self._heard), medium.now + self._round_slots
+        )
+        # A long gap means that this process was paused, which is nobody else's fault.
+        blamed_s = min(passed_s, 1.0)
+        for neighbour in medium.awaited:
+            self._waited_s[neighbour] = waited_s = self._waited_s.get(neighbour, 0) + blamed_s
+            neighbour.silent |= waited_s >= self._patience_s
+        if grant is not None and grant > self._grant + self._round_slots // 2:
+            self._grant, self._held_s = grant, 0
+        if self.held:
+            self._held_s += blamed_s
+        if medium.waiting:
+            self._free = max(self._free, medium.now) + passed_s * SLOTS_PER_SECOND
+        else:
+            self._free = 0
+        patient = grant is not None and self._held_s < self._patience_s
+        medium.grant = max(grant or 0, int(self._free)) if patient else NEVER
+
+    @property
+    def held(self) -> bool:
+        """Whether only the wait for a station keeps the medium from the wall clock."""
+        medium = self._medium
+        return medium.waiting and medium.grant <= medium.now < self.target
+
+    def sleep_s(self) -> float:
+        """How long nothing is due, unless a message comes."""
+        medium = self._medium
+        if medium.awaited:
+            return 0.1
+        slot = medium.next_slot + 1
+        due_s = (slot - self._target) / self._slots_per_s
+        return max(due_s, 0.02 if self.held else 0.005)

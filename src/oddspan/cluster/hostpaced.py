@@ -1,0 +1,195 @@
+"""A host that follows the wall clock, and outlives its peers' failures and its own.
+
+It starts in the slot that a station names, as without one it could not know which rounds are past. Only in
+round 0 do its sensors start with the clock; any later start is a reboot of every node. A host that has fallen
+behind catches up by simulating, so that its nodes keep their state. Its neighbours have passed those slots
+and drop its frames. One that is too far behind for that reboots at the cluster's clock.
+"""
+
+import asyncio
+import gc
+import logging
+import math
+import time
+from dataclasses import replace
+from pathlib import Path
+from typing import Final
+
+from oddspan.cluster.config import Cluster, host_index, host_name
+from oddspan.cluster.host import Host
+from oddspan.cluster.hostcheckpoint import Checkpoint, Checkpoints
+from oddspan.cluster.hostlink import REPORT_S, Pulse, Report
+from oddspan.cluster.hostpace import Pace
+from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.sim.border import Border, Crossing
+from oddspan.sim.medium import Medium
+from oddspan.site.model import Site
+
+log = logging.getLogger(__name__)
+
+MEET_S: Final = 3.0
+"""How long a starting host waits for its neighbours' connections before it says that it is ready."""
+CATCH_UP_ROUNDS: Final = 20
+CHECKPOINT_S: Final = 5.0
+"""A checkpoint follows the end of a round, but no sooner than this after the last."""
+
+
+class PacedHost(Host):
+    _pace: Pace
+
+    def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
+        nodes = site.share(len(cluster.host_addresses), index, cluster.hosts.cut_across)
+        played = repr((site.fingerprint, cluster.protocol)).encode()
+        self._checkpoints = Checkpoints(folder, played + nodes.astype("<i8").tobytes())
+        checkpoint = self._checkpoints.load()
+        super().__init__(cluster, site, index, checkpoint.flash if checkpoint else None)
+        self._saved_slot = checkpoint.slot if checkpoint else 0
+        if checkpoint:
+            checkpoint.restore(self._world.meters)
+        else:
+            self._medium = Medium(self._world, self._border)
+        self._pulses: dict[str, Pulse] = {}
+        self._unheeded: dict[str, dict[int, tuple[int, Ask | Finish]]] = {}
+        self._answers: dict[int, Answer] = {}
+        self._reported_s = self._saved_s = -math.inf
+        self._saving: asyncio.Future[None] | None = None
+
+    async def _play(self) -> None:
+        slot = await self._learn_clock()
+        while not self._world.nodes:
+            await self._change(REPORT_S)
+        try:
+            await self._start(slot)
+            while True:
+                await self._change(self._step())
+                clock = max((pulse.clock or 0 for pulse in self._pulses.values()), default=0)
+                if clock - self._medium.now > CATCH_UP_ROUNDS * self._world.round_slots:
+                    self._world = replace(self._world, flash=self._medium.flash())
+                    await self._start(clock)
+        finally:
+            if self._saving:
+                await asyncio.wait([self._saving])
+            if self._running and self._medium.now:
+                self._checkpoints.save(Checkpoint.of(self._medium))
+
+    async def _change(self, within_s: float) -> None:
+        timer = asyncio.get_running_loop().call_later(within_s, self._wake.set)
+        await self._wake.wait()
+        timer.cancel()
+        self._wake.clear()
+
+    async def _learn_clock(self) -> int:
+        meet_until_s = time.monotonic() + MEET_S
+        while True:
+            now_s = time.monotonic()
+            if clocks := [pulse.clock for pulse in self._pulses.values() if pulse.clock is not None]:
+                return max(*clocks, self._saved_slot)
+            if (now_s > meet_until_s or self._neighbours_up()) and now_s > self._reported_s + REPORT_S:
+                self._reported_s = now_s
+                self._report(Report(self._saved_slot, running=False))
+            await self._change(REPORT_S / 4)
+
+    async def _start(self, slot: int) -> None:
+        started_s, world = time.monotonic(), self._world
+        if self._running or self._saved_slot or slot >= world.round_slots:
+            log.info("rebooting every node in round %d", slot // world.round_slots)
+            self._running = False
+            old, self._border = self._border, Border(self._around, self._cross)
+            for host, neighbour in self._border.neighbours.items():
+                neighbour.promise = old.neighbours[host].promise
+            slot = min(slot, world.rounds * world.round_slots)
+            self._medium = await asyncio.to_thread(Medium, world, self._border, start=slot)
+        else:
+            gc.freeze()
+        for host, neighbour in self._border.neighbours.items():
+            neighbour.silent = not self._endpoint.is_up(host_name(host))
+        slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
+        self._pace = Pace(self._medium, slots_per_s, started_s)
+        self._running = True
+        self._reported_s = -math.inf
+
+    def _step(self) -> float:
+        """Simulate what is due and tell the stations. Returns how long there is nothing to do."""
+        medium, pace, now_s = self._medium, self._pace, time.monotonic()
+        pace.update(now_s, self._grant())
+        more = self._advance(pace.target)
+        report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
+        if report or now_s >= self._reported_s + REPORT_S:
+            report = self._dress(report or Report(medium.now, waiting=self._reported.waiting))
+            self._answers.update((told.gateway, told) for told in report.told if isinstance(told, Answer))
+            self._reported_s = now_s
+            self._report(report)
+        if closed:
+            pace.turn_round()
+            self._checkpoint(now_s)
+        beat_s = self._reported_s + REPORT_S - now_s
+        return 0 if more else beat_s if medium.finished else min(beat_s, pace.sleep_s())
+
+    def _dress(self, report: Report) -> Report:
+        report.pace, report.dark = self._pace.target, self._medium.dark_gateways()
+        return report
+
+    def _checkpoint(self, now_s: float) -> None:
+        due = self._medium.finished or now_s >= self._saved_s + CHECKPOINT_S
+        if due and (self._saving is None or self._saving.done()):
+            self._saved_s = now_s
+            saving = asyncio.to_thread(self._checkpoints.save, Checkpoint.of(self._medium))
+            self._saving = asyncio.ensure_future(saving)
+
+    def _voice(self) -> str | None:
+        """The connected station that claims the highest term."""
+        claims = [(pulse.term, station) for station, pulse in self._pulses.items() if pulse.term is not None]
+        return max(claims)[1] if claims else None
+
+    def _grant(self) -> int | None:
+        if voice := self._voice():
+            return self._pulses[voice].grant
+        return 0 if self._pulses else None
+
+    def _hear_station(self, station: str, pulse: Pulse) -> None:
+        self._pulses[station] = pulse
+        if self._running:
+            self._pace.hear(pulse.pace)
+            self._heed(voice := self._voice())
+            for gateway, slot, word in pulse.words:
+                if station == voice:
+                    self._medium.deliver(gateway, slot, word)
+                else:
+                    self._unheeded.setdefault(station, {})[gateway] = slot, word
+
+    def _heed(self, station: str | None) -> None:
+        """Pass on what a station last said while a higher term was claimed, as it still awaits the answer."""
+        round = self._medium.now // self._world.round_slots
+        for gateway, (slot, word) in self._unheeded.pop(station or "", {}).items():
+            if word.round == round:
+                self._medium.deliver(gateway, slot, word)
+
+    def _station_up(self, station: str) -> None:
+        if self._running:
+            report = Report(self._medium.now, told=[*self._answers.values()], waiting=self._reported.waiting)
+            self._endpoint.send(station, self._dress(report))
+        else:
+            self._reported_s = -math.inf
+        self._wake.set()
+
+    def _station_down(self, station: str) -> None:
+        self._pulses.pop(station, None)
+        self._unheeded.pop(station, None)
+        if self._running:
+            self._heed(self._voice())
+        self._wake.set()
+
+    def _crossing(self, name: str, crossing: Crossing) -> None:
+        super()._crossing(name, crossing)
+        if self._running:
+            self._pace.hear_neighbour(self._border.neighbours[host_index(name)])
+
+    def _neighbour_up(self, name: str) -> None:
+        if self._running and host_index(name) in self._border.neighbours:
+            self._border.repeat(host_index(name))
+        self._wake.set()
+
+    def _neighbour_down(self, name: str) -> None:
+        if neighbour := self._border.neighbours.get(host_index(name)):
+            neighbour.silent, neighbour.promise = True, 0
+        self._wake.set()
