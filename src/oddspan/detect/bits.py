@@ -54,8 +54,9 @@ class Writer:
         """Non-negative numbers whose count the reader knows, under a parameter fitted to them."""
         if not values:
             return
-        upper = sorted(values)[len(values) * 2 // 3]
-        shift = max(0, (upper * 3 // 4).bit_length() - 1)
+        # The mean without the wildest eighth, which is two thirds of the mean of a geometric distribution.
+        usual = sorted(values)[: len(values) - len(values) // 8 - (len(values) > 2)]
+        shift = max(0, int(1.42 * sum(usual) / len(usual) + 0.45).bit_length() - 1)
         self.number(shift, 2)
         top, limit = 1 << shift, _ESCAPE << shift
         mask, escape = top - 1, "0" * _ESCAPE + "1"

@@ -29,19 +29,23 @@ from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUE
 from oddspan.detect.refine import RELAY_READINGS, pull
 from oddspan.detect.spans import Spans
 
-HISTORY_ROUNDS = 16
+HISTORY_ROUNDS = 32
 """More rounds show more of the noise, but blur a drift."""
 REVIEW_ROUNDS = 8
 PAYBACK_ROUNDS = 20
 """A new plan must repay its sending within this many rounds."""
 NAME_MARGIN = 1.2
 """In standard deviations of a count of k. More costs bytes in every round, and less costs second passes."""
-VALUE_MARGIN = 0.6
+VALUE_MARGIN = 2.4
 COUNT_MARGIN = 2.0
 CLOSE_CALL = 0.25
 """The chance of a second pass, given a round that the plan decided with little to spare."""
 CLOSE_MARGIN = 0.4
-SURVEY_PARTS = (2, 3, 4)
+SURVEY_PARTS = (3, 6, 12)
+PAD = 0.3
+LEAD_ROUNDS = 24
+_TREND_ROUNDS = 12
+CAP_PART = 1.0
 _REHEARSALS: Final = 2
 _BLIND_CELLS: Final = 256
 _BLIND_NAMES: Final = 64
@@ -69,21 +73,48 @@ class Need(NamedTuple):
     """Where a bucket as wide as the deciding distance may not prove itself crowded."""
 
 
-def need(scene: Scene, margin: float = 1.0) -> Need:
-    k, sample, bar = scene.query.k, scene.sample, scene.bar
+def need(scene: Scene, sample: Ints, margin: float = 1.0) -> Need:
+    k, bar = scene.query.k, scene.bar
 
     def fewer(deviations: float) -> int:
         return k + 1 + round(margin * deviations * sqrt(k + 1))
 
-    values = spans.grown(sparse(sample, fewer(VALUE_MARGIN), bar), bar)
+    pad = int(margin * PAD * bar)
+    values = spans.grown(sparse(sample, fewer(VALUE_MARGIN), bar), bar + pad)
     thin = sparse(sample, fewer(COUNT_MARGIN), (bar + 1) // 2)
-    return Need(sparse(sample, fewer(NAME_MARGIN), bar), values, thin)
+    return Need(spans.grown(sparse(sample, fewer(NAME_MARGIN), bar), pad), values, thin)
+
+
+def forecasts(history: Sequence[Scene]) -> list[Ints]:
+    """Each round's readings, carried along the drift of their crowd into the coming rounds."""
+    samples = [scene.sample for scene in history]
+    if len(history) < _TREND_ROUNDS or not LEAD_ROUNDS:
+        return samples
+    crowded = [spans.outside(sparse(s.sample, s.query.k + 1, s.bar)) for s in history]
+    crowds = spans.union(*crowded)
+    crowds = crowds[np.all([spans.touches(each, *crowds.T) for each in crowded], axis=0)]
+    if not len(crowds):
+        return samples
+    middles = []
+    for each in crowded:
+        first, stop = spans.overlap(each, *crowds.T)
+        middles.append((each[first, 0] + each[stop - 1, 1]) / 2)
+    speed = np.polyfit(np.arange(len(history)), np.array(middles) - middles[0], 1)[0]
+    moved = []
+    for age, sample in enumerate(reversed(samples)):
+        rounds = age + LEAD_ROUNDS * (age % 4) / 3
+        moved.append(
+            np.sort(sample + (np.interp(sample, crowds.ravel(), speed.repeat(2)) * rounds).astype(int))
+        )
+    return moved[::-1]
 
 
 def direct(history: Sequence[Scene]) -> Lane:
     # Few rounds show little of the noise, so the margin makes up for it.
-    needs = [need(scene, 1 + 2 / len(history)) for scene in history]
+    margin = 1 + 2 / len(history)
+    needs = [need(scene, sample, margin) for scene, sample in zip(history, forecasts(history), strict=True)]
     names, values, thin = (spans.union(*column) for column in zip(*needs, strict=True))
+    names = spans.join(names, spans.lengths(spans.gaps(names)) < history[-1].bar // 2)
     lane = _draft(history, names, spans.union(names, values), thin, 3)
     top = history[-1].query.top
     if top and any(scene.likely_cut == 0 and scene.readings > 2 * top for scene in history):
@@ -95,7 +126,9 @@ def survey(history: Sequence[Scene], parts: int) -> Lane:
     k = history[-1].query.k
     peopled = spans.union(*(spans.outside(sparse(scene.sample, k // 2 + 1, scene.bar)) for scene in history))
     names = spans.outside(spans.grown(peopled, history[-1].bar))
-    return _draft(history, names, names, spans.union(*(need(scene).thin for scene in history)), parts)
+    return _draft(
+        history, names, names, spans.union(*(need(scene, scene.sample).thin for scene in history)), parts
+    )
 
 
 def _draft(history: Sequence[Scene], names: Spans, values: Spans, thin: Spans, parts: int) -> Lane:
@@ -116,7 +149,7 @@ def _draft(history: Sequence[Scene], names: Spans, values: Spans, thin: Spans, p
     exact = spans.outside(spans.union(dense, middling))
     cells = max(_BLIND_CELLS, _limit(latest, exact))
     cap = blind(latest.query).cap
-    return replace(lane, cap=cap, count_cap=cap, cells=cells, names=_limit(latest, names))
+    return replace(lane, cap=cap, count_cap=round(cap * CAP_PART), cells=cells, names=_limit(latest, names))
 
 
 def _limit(scene: Scene, region: Spans) -> int:
@@ -138,23 +171,29 @@ class _Track:
         self.jumps.append(_jumped(before, scene) or _jumped(scene, before))
         self.history.append(scene)
 
-    def options(self, current: Lane) -> list[Price]:
-        """The current lane first."""
+    def _split(self) -> tuple[list[Scene], list[Scene]]:
+        """The rounds to draft from, and those to rehearse on."""
         history, jumps = list(self.history), np.flatnonzero(self.jumps)
         if len(jumps) > 2 and len(history) > 4:
             # The readings keep jumping, so drafts must prove themselves on rounds that they have not seen.
-            history, trials = history[:-4], history[-4:]
-        else:
-            history = history[jumps[-1] :] if len(jumps) else history
-            trials = history[-_REHEARSALS:]
-        prices = [_price(lane, trials) for lane in (current, direct(history))]
-        close = sum(not _covers(current, scene) for scene in history[-REVIEW_ROUNDS:]) / REVIEW_ROUNDS
-        if prices[0].another < 1 and not current.first:
-            prices[0] = prices[0]._replace(another=max(prices[0].another, CLOSE_CALL * close))
-        if prices[1].now_uc > PASS_UC / 2 or prices[1].another:
-            drafts = [survey(history, parts) for parts in SURVEY_PARTS]
-            prices += [_price(lane, trials) for lane in (*drafts, blind(history[-1].query))]
-        return prices
+            return history[:-4], history[-4:]
+        history = history[jumps[-1] :] if len(jumps) else history
+        return history, history[-_REHEARSALS:]
+
+    def one_pass(self, current: Lane) -> list[Price]:
+        """The current lane, then a direct one."""
+        history, trials = self._split()
+        kept = _price(current, trials)
+        if kept.another < 1 and not current.first:
+            close = sum(not _covers(current, scene) for scene in history[-REVIEW_ROUNDS:]) / REVIEW_ROUNDS
+            kept = kept._replace(another=max(kept.another, CLOSE_CALL * close))
+        return [kept, _price(direct(history), trials)]
+
+    def two_pass(self) -> list[Price]:
+        history, trials = self._split()
+        drafts = dict.fromkeys([*(survey(history, parts) for parts in SURVEY_PARTS), blind(trials[0].query)])
+        prices = [_price(lane, trials) for lane in drafts]
+        return [price._replace(another=1) for price in prices]
 
 
 def _jumped(before: Scene, after: Scene) -> bool:
@@ -165,7 +204,7 @@ def _jumped(before: Scene, after: Scene) -> bool:
 
 def _covers(lane: Lane, scene: Scene) -> bool:
     """Whether the lane has what the scene needs, and some to spare."""
-    names, values, _ = need(scene, CLOSE_MARGIN)
+    names, values, _ = need(scene, scene.sample, CLOSE_MARGIN)
     unnamed = spans.of((zone.low, zone.high) for zone in lane.zones if zone.kind != NAMES)
     vague = spans.of((zone.low, zone.high) for zone in lane.zones if zone.width > 1)
     lacking = spans.union(
@@ -199,9 +238,12 @@ class Planner:
         if self._rest > 0 and not jumped and passes <= 1 + self._expects_pull:
             return
         self._rest = min(REVIEW_ROUNDS, len(self._tracks[0].history))
-        options = [track.options(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
+        options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
         kept, kept_uc = cheapest([own[:1] for own in options], PASS_UC)
         chosen, chosen_uc = cheapest(options, PASS_UC)
+        if chosen_uc > PASS_UC:
+            options = [own + track.two_pass() for own, track in zip(options, self._tracks, strict=True)]
+            chosen, chosen_uc = cheapest(options, PASS_UC)
         fresh = Query(tuple(price.lane for price in chosen))
         if (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC:
             self.plan, kept = fresh, chosen
