@@ -54,6 +54,7 @@ function item(alarm, context) {
   const [title, facts] = alarm.kind === "outlier" ? aboutOutlier(alarm, context) : aboutAbsence(alarm);
   const age = (context.alarms.round - alarm.raised_round) * context.site.round_seconds;
   const raised = roundLink(alarm.raised_round, age > 0 ? `${duration(age)} ago` : "just now", alarm.id);
+  raised.className = "when";
   raised.title = `Raised in round ${alarm.raised_round}, ${moment(alarm.raised)}`;
   const button = (verb) =>
     h(

@@ -5,7 +5,7 @@ import { byId, fill, h } from "./dom.js";
 import { count, duration, moment, plural, sentence } from "./format.js";
 
 const LATE_ROUNDS = 2.5;
-const LEAST_PATIENCE_S = 8;
+const LEAST_PATIENCE_S = 10;
 
 /** Seconds since the last round, if the next is overdue. A cluster may run at any speed. */
 function overdue({ since_saved_s, pace_s }, site, newest) {
@@ -37,7 +37,8 @@ function aboutCluster({ stations, site, newest, late, pending }) {
   if (status.last_saved === null) return banner("plain", "Waiting for the first round.");
   if (!newest || !site) return banner("plain", "Loading.");
   const age = overdue(status, site, newest);
-  return age && banner("warning", "Stale.", `No new round for ${duration(age)}.`, shown);
+  // In coarse steps, as a screen reader speaks every change.
+  return age && banner("warning", "Stale.", `No new round for over ${duration(Math.floor(age / 10) * 10)}.`, shown);
 }
 
 function aboutAddress({ round, newest, missing }) {

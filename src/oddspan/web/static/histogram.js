@@ -5,7 +5,7 @@
 
 import { axis, chart, colour, line, scale, stamp, tag, ticks } from "./canvas.js";
 import { byId, fill, legend } from "./dom.js";
-import { count, number, plural, reading } from "./format.js";
+import { count, number, reading } from "./format.js";
 
 const MARGIN = { side: 12, top: 34, bottom: 50 };
 const FATES = { pruned: "Pruned: ruled out by counts", refined: "Refined: counted more finely", pulled: "Pulled: exact values" };
@@ -34,16 +34,25 @@ function draw(pen, width, height, { channel, verdict, flag }) {
   line(pen, colour("rule"), left, floor + 0.5, right, floor + 0.5);
   const outlier = stamp(pen, "flagged");
   for (const other of flags) if (other.threshold) outlier(toX(other.value), floor + 11);
-  axis(pen, ticks(low, high, width / 64), toX, number, left, right, floor + 22);
+  axis(pen, ticks(low, high, width / 48), toX, number, left, right, floor + 22);
   if (!flag) return;
 
   const x = toX(flag.value);
   const [from, to] = [Math.max(left, toX(flag.value - flag.distance)), Math.min(right, toX(flag.value + flag.distance))];
-  pen.fillStyle = colour("reach");
-  pen.fillRect(from, MARGIN.top - 12, to - from, floor - MARGIN.top + 12);
+  const bracket = MARGIN.top - 11;
+  line(pen, colour("ink"), from, bracket, to, bracket, 1.5);
+  pen.setLineDash([2, 3]);
+  for (const end of [from, to]) if (end > left && end < right) line(pen, colour("strong"), end, bracket, end, floor);
+  pen.setLineDash([]);
   line(pen, colour("ink"), x, MARGIN.top - 16, x, floor + 11, 1.5);
   stamp(pen, "fresh")(x, floor + 11);
   tag(pen, colour("ink"), `${reading(flag.value, channel)} ± ${reading(flag.distance, channel)}`, x, 9, width);
+}
+
+/** Relays may stop counting a crowded bucket, and the count is then a lower bound. */
+function total(buckets) {
+  const sum = buckets.reduce((before, bucket) => before + bucket.count, 0);
+  return `${buckets.some((bucket) => bucket.at_least) ? "≥ " : ""}${count(sum)}`;
 }
 
 const show = chart(byId("histogram"), draw);
@@ -52,13 +61,13 @@ const show = chart(byId("histogram"), draw);
 export function showHistogram(channel, verdict, flag, passes) {
   byId("why-charts").hidden = !verdict?.buckets.length;
   if (byId("why-charts").hidden) return;
-  const total = (fate) => verdict.buckets.reduce((sum, bucket) => sum + (bucket.fate === fate ? bucket.count : 0), 0);
-  const entries = Object.entries(FATES).map(([fate, meaning]) => [fate, `${meaning} (${count(total(fate))})`]);
-  const readings = plural(Object.keys(FATES).reduce((sum, fate) => sum + total(fate), 0), "reading");
-  const title = `Among ${readings} of ${channel.name}, in ${channel.unit}`;
+  const entries = Object.entries(FATES).map(([fate, meaning]) => {
+    return [fate, `${meaning} (${total(verdict.buckets.filter((bucket) => bucket.fate === fate))})`];
+  });
+  const title = `Among ${total(verdict.buckets)} readings of ${channel.name}, in ${channel.unit}`;
   byId("histogram-title").textContent = title;
   byId("histogram-passes").textContent = `log scale · ${passes} radio ${passes === 1 ? "pass" : "passes"}`;
   byId("histogram").setAttribute("aria-label", `Histogram. ${title}.`);
-  fill(byId("histogram-legend"), legend([...entries, ["flagged", "Outlier"], flag && ["reach", "Within its distance"]].filter(Boolean)));
+  fill(byId("histogram-legend"), legend([...entries, ["flagged", "Outlier"], flag && ["reach", "Its distance"]].filter(Boolean)));
   show({ channel, verdict, flag });
 }

@@ -55,7 +55,8 @@ function episode(alarm) {
 }
 
 export function showHistory(history, roundSeconds, changed) {
-  if (!history) return fill(byId("history"));
+  byId("history").hidden = !history;
+  if (!history) return;
   const turn = (words, before) => {
     const onclick = () => {
       page.before = before;
@@ -67,10 +68,9 @@ export function showHistory(history, roundSeconds, changed) {
   const rows = history.runs.map((run) => runRow(run, roundSeconds));
   const pages = [page.before !== null && turn("Newest", null), history.next !== null && turn("Older", history.next)];
   fill(
-    byId("history"),
+    byId("history-lanes"),
     h("header", null, h("h3", null, "History"), h("div", { class: "actions" }, pages)),
     rows.length === 0 ? note("Never flagged and never absent.") : lanes(history),
-    h("ul", { class: "episodes" }, history.alarms.map(episode)),
-    rows.length > 0 && table(headings, rows),
   );
+  fill(byId("history-rows"), h("ul", { class: "episodes" }, history.alarms.map(episode)), rows.length > 0 && table(headings, rows));
 }

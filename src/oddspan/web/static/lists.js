@@ -7,6 +7,7 @@ import { along, count, measure, moment, plural, reading } from "./format.js";
 import { MARK_NAMES } from "./scene.js";
 
 const MOST_ROWS = 300;
+const MOST_PENDING_NAMES = 20;
 
 const section = (title, detail, ...content) =>
   h("section", { class: "group" }, h("header", null, h("h3", null, title, " ", h("span", { class: "note" }, detail))), content);
@@ -54,7 +55,7 @@ function absentList({ scene: { view }, roster }) {
 function pendingList({ pending, status }) {
   const line = (round) => {
     const outliers = Object.values(round.channels).flatMap(({ threshold }) => threshold);
-    const names = outliers.slice(0, MOST_ROWS).map(({ sensor }) => sensorLink(sensor, round.round));
+    const names = outliers.slice(0, MOST_PENDING_NAMES).map(({ sensor }) => sensorLink(sensor, round.round));
     return section(
       `Round ${round.round}`,
       `${moment(round.time)}, ${round.status}, ${count(round.covered)} covered, ${plural(outliers.length, "outlier")}`,
@@ -63,8 +64,8 @@ function pendingList({ pending, status }) {
   };
   return [
     note("Decided but not saved: these may still change, and raise no alarm yet."),
+    status?.pending > pending.length && note(`These are the oldest ${count(pending.length)} of ${count(status.pending)}.`),
     pending.toReversed().map(line),
-    status?.pending > pending.length && note(`${count(status.pending - pending.length)} more are at /api/pending.`),
   ];
 }
 

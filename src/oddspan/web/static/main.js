@@ -23,7 +23,7 @@ import { showTimeline, timelinePath } from "./timeline.js";
 import { showWhy } from "./why.js";
 
 const MOST_ALARMS = 300;
-const MOST_PENDING = 20;
+const MOST_PENDING = 240;
 
 let renderDue = false;
 let pressing = false;

@@ -24,7 +24,7 @@ export class Refusal extends Error {
 }
 
 async function open(url, signal, body) {
-  const headers = { ...authorization(token()), ...(body && { "Content-Type": "application/json" }) };
+  const headers = { ...authorization(), ...(body && { "Content-Type": "application/json" }) };
   const method = body ? "POST" : "GET";
   const response = await fetch(url, { method, headers, signal, body: JSON.stringify(body), cache: "no-store" });
   if (response.ok) return response;

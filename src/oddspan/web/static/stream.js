@@ -28,6 +28,7 @@ export class Stream {
   newest = null;
   before = null;
   #owedSince = null;
+  #aheadSince = null;
   #stations;
   #changed;
 
@@ -70,7 +71,22 @@ export class Stream {
     }, 500);
   }
 
+  /** Whether the station has the round that the page shows. Under a new log, the page starts afresh. */
+  async #hasNewest() {
+    const { last_saved, saving } = this.#stations.status;
+    if ((last_saved ?? -1) < this.newest.round) {
+      this.#aheadSince = saving ? (this.#aheadSince ?? performance.now()) : null;
+      if (saving && performance.now() - this.#aheadSince > 2 * STALL_MS) location.reload();
+      return false;
+    }
+    this.#aheadSince = null;
+    const { digest } = await this.#stations.ask(`/api/rounds/${this.newest.round}/view`);
+    if (digest !== this.newest.digest) location.reload();
+    return digest === this.newest.digest;
+  }
+
   async #read(signal) {
+    if (this.newest && !(await this.#hasNewest())) return;
     // After a long absence only the last two rounds matter: the rest are in the timeline.
     const after = Math.max(this.newest?.round ?? -1, (this.#stations.status.last_saved ?? -1) - 2);
     const path = `/api/stream?view=true${after < 0 ? "" : `&after=${after}`}`;

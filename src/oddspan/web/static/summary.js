@@ -52,7 +52,7 @@ function role({ name, status }) {
   if (!status) return status === null ? "silent" : "…";
   if (!status.serving) return "catching up";
   if (status.leader === name) return "leader";
-  return status.pair.includes(name) ? "pair" : status.saving ? "spare" : "waiting";
+  return status.pair.includes(name) ? "pair" : status.pair.length > 0 ? "spare" : "waiting";
 }
 
 export function showStations({ all, current }) {

@@ -12,7 +12,8 @@ export const token = () => sessionStorage.getItem(KEY);
 function takeFromAddress() {
   const given = parameters().get("token");
   if (given === null) return;
-  sessionStorage.setItem(KEY, given);
+  // A token may hold "+", which an address reads as a space.
+  sessionStorage.setItem(KEY, given.replaceAll(" ", "+"));
   history.replaceState(null, "", link({}));
 }
 
@@ -23,9 +24,8 @@ export function askForToken(tried) {
   dialog.showModal();
 }
 
-/** The header for a token. Headers carry bytes, one to a character. */
-export const authorization = (secret) =>
-  secret === null ? {} : { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(secret))}` };
+/** Encoding changes no real token, and turns a mistyped one into a header that can be sent and refused. */
+export const authorization = () => (token() ? { Authorization: `Bearer ${encodeURI(token())}` } : {});
 
 byId("token-form").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -1,0 +1,94 @@
+"""What the dashboard's tests share: a small site, and pages that must end without a script's error."""
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+from tests.sites import write_site
+from tests.web.browser import CHROMIUM, chromium
+
+SENSORS = 40
+ALARM_ROUNDS = 3
+CHANNELS = {"strain": {"unit": "microstrain", "resolution": 0.1, "k": 3, "threshold": 4.0, "top": 5}}
+
+# Generous, so that a slow machine fails nothing. No test here measures time.
+expect.set_options(timeout=40_000)
+
+
+def small_site(folder, **more):
+    """Sensor n is at x = 10 n, and higher the further it is from the middle."""
+    positions = [(10 * node, 0, abs(node - 20)) for node in range(SENSORS)] + [(195, 0, 5)]
+    links = [(sensor, SENSORS) for sensor in range(SENSORS)]
+    settings = {"channels": CHANNELS, "positions": positions, **more}
+    return write_site(folder / "site", np.zeros((1, SENSORS)), links, **settings)
+
+
+def launch():
+    """A fixture's body."""
+    if CHROMIUM is None:
+        pytest.skip("the dashboard's tests need chromium on PATH")
+    with chromium() as browser:
+        yield browser
+
+
+def pages(browser):
+    """A fixture's body. It yields a function that opens a URL in a browser context of its own."""
+    faults = []
+
+    def note_breach(message):
+        if "Content Security Policy" in message.text:
+            faults.append(message.text)
+
+    def visit(url, width=1280, height=900):
+        page = browser.new_page(viewport={"width": width, "height": height})
+        page.on("pageerror", lambda error: faults.append(error.stack))
+        page.on("console", note_breach)
+        page.goto(url)
+        return page
+
+    yield visit
+    for context in browser.contexts:
+        context.close()
+    assert faults == []
+
+
+def figure(page, label):
+    return page.locator(".figure", has=page.locator(".label", has_text=label))
+
+
+def expect_round(page, number):
+    expect(page.locator("#summary .label").last).to_have_text(f"Round {number}")
+
+
+def expect_station(page, name):
+    expect(page.locator("#stations [aria-current] strong")).to_have_text(name)
+
+
+def alarms(page, state):
+    return page.locator(f".group.{state} li")
+
+
+def send_note(page, button, comment, operator="Ines"):
+    page.get_by_role("button", name=button, exact=True).click()
+    page.fill("#note-operator", operator)
+    page.fill("#note-comment", comment)
+    page.click("#note-send")
+
+
+def painted(page, colour):
+    """The mean place of the elevation's marks of this colour, as shares of its size. None without any."""
+    return page.evaluate(
+        """(name) => {
+          const canvas = document.getElementById("marks");
+          const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+          const hex = getComputedStyle(canvas).getPropertyValue(`--${name}`).trim();
+          const wanted = [1, 3, 5].map((at) => parseInt(hex.slice(at, at + 2), 16));
+          let [x, y, found] = [0, 0, 0];
+          for (let at = 0; at < data.length / 4; at++) {
+            if (wanted.some((level, part) => data[4 * at + part] !== level)) continue;
+            [x, y, found] = [x + (at % canvas.width), y + Math.floor(at / canvas.width), found + 1];
+          }
+          return found ? { x: x / found / canvas.width, y: y / found / canvas.height } : null;
+        }""",
+        colour,
+    )

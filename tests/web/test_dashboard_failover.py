@@ -1,0 +1,171 @@
+"""The dashboard while stations die, hang, fall behind or want a token."""
+
+import threading
+from contextlib import contextmanager
+
+import pytest
+from playwright.sync_api import expect
+
+from oddspan.station.record import Tip
+from tests.web import dashboard
+from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, expect_station, figure, send_note
+from tests.web.fake import decide, served
+
+TOKEN = "a+long/enough=token"
+
+browser = pytest.fixture(dashboard.launch, scope="module")
+visit = pytest.fixture(dashboard.pages)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(dashboard.small_site(tmp_path), tmp_path, stations=2) as cluster:
+        cluster.save(outliers=[3], times=ALARM_ROUNDS)
+        yield cluster
+
+
+@contextmanager
+def dead(cluster):
+    cluster.stop(0)
+    yield
+
+
+@contextmanager
+def hung(cluster):
+    """Its connections stay open, and nothing comes down them."""
+    release = threading.Event()
+    status = cluster.backends[0].status
+    cluster.backends[0].status = lambda: release.wait() and status()
+    try:
+        yield
+    finally:
+        release.set()
+
+
+@contextmanager
+def recovering(cluster):
+    cluster.backends[0].serving = False
+    yield
+
+
+@contextmanager
+def cut_off(cluster):
+    cluster.backends[0].frozen = cluster.tip
+    yield
+
+
+@contextmanager
+def behind_unawares(cluster):
+    status = cluster.backends[0].status()
+    cluster.backends[0].status = lambda: status
+    yield
+
+
+@pytest.mark.parametrize("fault", [dead, hung, recovering, cut_off, behind_unawares])
+def test_the_page_carries_on_at_another_station(cluster, visit, fault):
+    page = visit(cluster.urls[0])
+    expect_round(page, 2)
+    expect(page.locator("#stations li")).to_have_text(["a leader", "b pair"])
+    with fault(cluster):
+        cluster.save(outliers=[3, 9], times=ALARM_ROUNDS)
+        expect_round(page, 5)
+        expect_station(page, "b")
+        send_note(page, "Acknowledge S9", "At the other station")
+        expect(alarms(page, "standing")).to_contain_text("At the other station")
+
+
+def test_with_every_station_down_the_page_says_so_and_then_recovers(cluster, visit):
+    page = visit(cluster.urls[0].replace("127.0.0.1", "localhost"))
+    expect_round(page, 2)
+    cluster.stop(1)
+    cluster.stop(0)
+    expect(page.locator("#banners")).to_contain_text(
+        "No station answers. Still trying. The page stops at round 2"
+    )
+    cluster.save(times=5)
+    cluster.start(1)
+    expect_round(page, 7)
+    expect(page.locator("#banners")).to_be_empty()
+
+
+def test_pending_rounds_are_shown_apart_until_they_are_saved(cluster, visit):
+    page = visit(cluster.urls[0])
+    cluster.saving, cluster.pending = False, [decide(cluster.site, 3, [3, 17])]
+    cluster.wake()
+    expect(page.locator("#banners")).to_contain_text(
+        "Rounds are not being saved. Waiting to hear from b. 1 round pending"
+    )
+    page.get_by_role("tab", name="Pending").click()
+    expect(page.locator("#list a")).to_have_text(["S3", "S17"])
+    expect_round(page, 2)
+
+    cluster.saving = True
+    cluster.save(cluster.pending.pop())
+    expect_round(page, 3)
+    expect(page.get_by_role("tab", name="Pending")).to_have_count(0)
+    expect(page.locator("#banners")).to_be_empty()
+
+
+def test_the_page_turns_stale_when_rounds_stop(tmp_path, visit):
+    with served(dashboard.small_site(tmp_path, round_seconds=4), tmp_path) as cluster:
+        page = visit(cluster.urls[0])
+        expect(page.locator("#banners")).to_contain_text("Waiting for the first round")
+        cluster.save()
+        expect(page.locator("#banners")).to_contain_text("Stale. No new round for over 10 s")
+        cluster.save()
+        expect(page.locator("#banners")).to_be_empty()
+
+
+def test_a_stream_that_goes_quiet_is_called_stale_and_opened_anew(cluster, visit):
+    page = visit("about:blank")
+    page.route("**/api/stream*", lambda route: None)
+    page.goto(cluster.urls[0])
+    expect(page.locator("#banners")).to_contain_text("Round 2 is saved but does not arrive")
+    page.unroute("**/api/stream*")
+    expect_round(page, 2)
+    expect(page.locator("#banners")).to_be_empty()
+
+
+@pytest.mark.parametrize("rounds", [1, 6])
+def test_a_new_log_at_the_same_address_replaces_the_old_one(tmp_path, visit, rounds):
+    with served(dashboard.small_site(tmp_path), tmp_path / "data") as cluster:
+        cluster.save(outliers=[3], times=ALARM_ROUNDS)
+        page = visit(cluster.urls[0])
+        expect_round(page, 2)
+        page.evaluate("window.old = true")
+        cluster.stop(0)
+        (tmp_path / "data").rename(tmp_path / "old")
+        cluster.entries, cluster.tip = [], Tip()
+        cluster.save(times=rounds)
+        cluster.start(0)
+        expect_round(page, rounds - 1)
+        expect(figure(page, "New alarms").locator(".value")).to_have_text("0")
+        assert page.evaluate("window.old") is None
+
+
+def test_a_token_is_asked_for_and_serves_at_every_station(tmp_path, visit):
+    with served(dashboard.small_site(tmp_path), tmp_path, stations=2, token=TOKEN) as cluster:
+        cluster.save(outliers=[3], times=ALARM_ROUNDS)
+        page = visit(cluster.urls[0])
+        page.fill("#token", "wrong – and not ASCII")
+        page.press("#token", "Enter")
+        expect(page.locator("#token-error")).to_have_text("That token was not accepted.")
+        page.fill("#token", TOKEN)
+        page.press("#token", "Enter")
+        expect_round(page, 2)
+        cluster.stop(0)
+        send_note(page, "Acknowledge S3", "With the token")
+        expect(alarms(page, "standing")).to_contain_text("With the token")
+
+
+def test_a_token_in_the_address_is_used_and_wiped_and_nothing_comes_from_elsewhere(tmp_path, visit):
+    with served(dashboard.small_site(tmp_path), tmp_path, token=TOKEN) as cluster:
+        cluster.save(times=3)
+        page, requested = visit("about:blank"), []
+        page.on("request", lambda request: requested.append(request.url))
+        page.goto(f"{cluster.urls[0]}/#round=1&token={TOKEN}")
+        expect_round(page, 1)
+        assert page.url == f"{cluster.urls[0]}/#round=1"
+        page.reload()
+        expect_round(page, 1)
+        assert [url for url in requested if not url.startswith(cluster.urls[0]) or "enough" in url] == []
