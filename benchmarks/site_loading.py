@@ -2,7 +2,8 @@
 
     python benchmarks/site_loading.py [--rivals]
 
-Each figure comes from a fresh process, imports included. With --rivals, two other ways to get a host's
+Each figure comes from a fresh process, imports included. The first process checks the whole site and fills
+the cache, as `oddspan run` does before it starts the others. With --rivals, two other ways to get a host's
 readings from Parquet are timed too: holding the file whole, and scanning it for a window of rounds at a time.
 """
 
@@ -52,6 +53,8 @@ def act(role, folder, hosts):
     site = load_site(folder)
     if role == "station":
         return site.fingerprint, site.home, site.channel_of, site.names[site.sensors - 1]
+    if role == "first":
+        return site.check()
     nodes = site.share(hosts, hosts // 2)
     held = [site.links(nodes), site.raw_bytes(nodes), site.events, site.fingerprint]
     held += [site.survey(row) for row in np.unique(site.home_of(nodes)).tolist()]
@@ -73,12 +76,13 @@ def main():
     environment = {"OPENBLAS_NUM_THREADS": "1", **os.environ}
     print("| site | process | wall s | CPU s | peak MB |\n|---|---|---|---|---|")
     for label, options, hosts in SITES:
-        with tempfile.TemporaryDirectory() as folder:
+        with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as cache:
+            environment["XDG_CACHE_HOME"] = cache
             subprocess.run(
                 [sys.executable, "-m", "oddspan", "new", folder, *options], check=True, capture_output=True
             )
             rivals = args.rivals and Path(folder, "readings.parquet").exists()
-            for role in ["station", "host"] + ["host, whole", "host, windows"] * rivals:
+            for role in ["first", "station", "host"] + ["host, whole", "host, windows"] * rivals:
                 start, argv = time.monotonic(), [sys.executable, __file__, "--act", role, folder, str(hosts)]
                 _, status, usage = os.wait4(os.posix_spawn(sys.executable, argv, environment), 0)
                 assert status == 0

@@ -37,6 +37,13 @@ round,sensor,value
 }
 
 
+@pytest.fixture(autouse=True)
+def cache_folder(tmp_path_factory, monkeypatch):
+    folder = tmp_path_factory.mktemp("cache")
+    monkeypatch.setenv("XDG_CACHE_HOME", str(folder))
+    return folder / "oddspan" / "sites"
+
+
 @pytest.fixture
 def clean():
     return dict(CLEAN)

@@ -239,11 +239,18 @@ def test_a_number_that_is_unclear_is_refused(separator, cells):
 @pytest.mark.parametrize(
     "spelling",
     [
-        "%Y-%m-%dT%H:%M:%SZ", "%Y-%m-%d %H:%M:%S UTC", "%Y%m%dT%H%M%S", "%Y/%m/%d %H:%M:%S", "%d.%m.%Y %H:%M:%S",
-        "%d/%m/%Y %H:%M:%S", "%m/%d/%y %I:%M:%S %p", "%d-%b-%Y %H:%M:%S", "%A, %B %d, %Y %I:%M:%S %p",
+        "%Y-%m-%dT%H:%M:%SZ",
+        "%Y-%m-%d %H:%M:%S UTC",
+        "%Y%m%dT%H%M%S",
+        "%Y/%m/%d %H:%M:%S",
+        "%d.%m.%Y %H:%M:%S",
+        "%d/%m/%Y %H:%M:%S",
+        "%m/%d/%y %I:%M:%S %p",
+        "%d-%b-%Y %H:%M:%S",
+        "%A, %B %d, %Y %I:%M:%S %p",
         "%a, %d %b %Y %H:%M:%S +0100",
     ],
-)  # fmt: skip
+)
 def test_dates_in_other_spellings_give_the_same_rounds(spelling):
     rounds = [1, 0, 2, 1442, 1443]
     stamps = [(datetime(2027, 3, 12, 23, 59) + timedelta(seconds=30 * n)).strftime(spelling) for n in rounds]

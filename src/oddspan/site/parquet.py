@@ -92,22 +92,15 @@ class ParquetSource(Source):
                 raise self.error(first + names.arg_unique()[index], error.args[0]) from None
         return _replaced(names, distinct, numbers)
 
-    def last_round(self) -> int:
-        if self.timed:
-            return max(self._stamp_rounds.values(), default=-1)
-        slices = self._slices([self._clock])
-        return max((int(self._rounds(first, frame.to_series()).max()) for first, frame in slices), default=-1)
-
-    def batches(self, wanted: NDArray[np.bool_]) -> Iterator[Batch]:
-        chosen = {sensor: column for sensor, column in self.columns.items() if wanted[sensor]}
-        columns = [self.value_column, self.sensor_column] if self.long else list(chosen.values())
-        if not columns:
-            return
+    def batches(self) -> Iterator[Batch]:
+        columns = [self.value_column, self.sensor_column] if self.long else list(self.columns.values())
         for first, frame in self._slices([self._clock, *(self._names[column] for column in columns)]):
             rounds = self._rounds(first, frame.to_series(0))
             values = frame[:, 1 : 2 if self.long else None].cast(pl.Float64).to_numpy()
             sensors = (
-                self._numbers(first, frame.to_series(2))[:, None] if self.long else np.array([list(chosen)])
+                self._numbers(first, frame.to_series(2))[:, None]
+                if self.long
+                else np.array([list(self.columns)])
             )
             size = max(BATCH_CELLS // values.shape[1], 1)
             for start in range(0, len(frame), size):

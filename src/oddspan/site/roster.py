@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -24,6 +24,14 @@ JOINERS: Final = re.compile("[\u200c\u200d]")
 
 def _loosely(name: str) -> str:
     return " ".join(unicodedata.normalize("NFKC", name).casefold().split())
+
+
+def some(names: Sequence[str], chosen: NDArray[np.bool_]) -> str:
+    """How many are chosen, and the first few."""
+    numbers = np.flatnonzero(chosen)
+    return (
+        f"{len(numbers):,} ({', '.join(names[number] for number in numbers[:3])}{', …' * (len(numbers) > 3)})"
+    )
 
 
 class Index:

@@ -45,7 +45,7 @@ class Source(ABC):
             raise UserError(f"{path} has no column 'round' or 'time'")
         self.clock_column = headings.index(clock)
         if self.timed and "round" in headings:
-            self.notices.append(f"{path}: not read: the column 'round', because there is a 'time'")
+            self.notices.append("not read: the column 'round', because there is a 'time'")
         used = {clock, "round", "sensor", "value"} if self.long else {clock, "round"}
         for name in used:
             if headings.count(name) > 1:
@@ -54,7 +54,7 @@ class Source(ABC):
         self.columns: dict[int, int] = {}
         """For a wide file, the column of each sensor that has one."""
         if self.long:
-            self.notices += [f"{path}: not read: the column {shown(header[column])}" for column in others]
+            self.notices += [f"not read: the column {shown(header[column])}" for column in others]
             self.sensor_column, self.value_column = headings.index("sensor"), headings.index("value")
         else:
             self._match_columns(header, others)
@@ -65,7 +65,7 @@ class Source(ABC):
                 sensor = self.sensors.find(header[column].strip())
             except LookupError as error:
                 if heading(header[column]) in REMARKS:
-                    self.notices.append(f"{self.path}: not read: the column {shown(header[column])}")
+                    self.notices.append(f"not read: the column {shown(header[column])}")
                     continue
                 raise UserError(
                     f"{self.path}, column {column + 1}: {error.args[0]} (the columns must be round, sensor "
@@ -97,12 +97,7 @@ class Source(ABC):
         return rounds
 
     @abstractmethod
-    def last_round(self) -> int:
-        """-1 if the file has no rows."""
-
-    @abstractmethod
-    def batches(self, wanted: NDArray[np.bool_]) -> Iterator[Batch]:
-        """Sensors that are not wanted may be left out."""
+    def batches(self) -> Iterator[Batch]: ...
 
 
 class CsvSource(Source):
@@ -123,13 +118,7 @@ class CsvSource(Source):
             return rows.look_up("time", self._stamp_rounds.__getitem__)
         return rows.rounds(rows.whole("round"))
 
-    def last_round(self) -> int:
-        if self.timed:
-            return max(self._stamp_rounds.values(), default=-1)
-        return max((int(self._rounds(rows).max()) for rows in self._table.batches()), default=-1)
-
-    def batches(self, wanted: NDArray[np.bool_]) -> Iterator[Batch]:
-        # Every column is read, wanted or not: what `1,234` means can depend on any of them.
+    def batches(self) -> Iterator[Batch]:
         names = [self._table.header[column] for column in self.columns.values()]
         for rows in self._table.batches():
             if self.long:

@@ -1,125 +1,148 @@
-"""Some sensors' readings, copied from a file in any order to a scratch file in the order of rounds.
+"""A readings file in any order and layout, copied to a file of steps with a row for each round.
 
-A process reads the site's file once, keeps its own sensors' steps on disk, and fetches a row each round.
-The scratch file has no name and is sparse: a cell that was never written reads as absent.
+The site's file is read once, in batches, and a host then fetches its part of one row each round. The copy
+is sparse: a cell that was never written reads as absent. A `Contents` and its length follow the last row.
 """
 
 import os
-import tempfile
 import weakref
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import Final
+from typing import IO, Final
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec import Struct, msgpack
+from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.model import to_steps
+from oddspan.site.model import Readings, to_steps
+from oddspan.site.roster import some
 from oddspan.site.sources import Batch, Source
 
 CELL: Final = np.dtype([("state", "u1"), ("steps", "<i4")])
-ABSENT, EMPTY, READING = range(3)
+ABSENT, OUT_OF_RANGE, READING = range(3)
 BLOCK_CELLS: Final = 2**16
 """Cells within one such block are stored with one read and one write."""
 
 
+class Contents(Struct):
+    rounds: int
+    notices: list[str]
+
+
+def _read(file: IO[bytes], start: int, count: int) -> NDArray[np.void]:
+    size = count * CELL.itemsize
+    return np.frombuffer(os.pread(file.fileno(), size, start * CELL.itemsize).ljust(size, b"\0"), CELL)
+
+
 class Spool:
+    def __init__(self, file: IO[bytes], sensors: int) -> None:
+        weakref.finalize(self, file.close)
+        self._file, self._sensors = file, sensors
+        file.seek(-8, os.SEEK_END)
+        size = int.from_bytes(file.read(8))
+        file.seek(-8 - size, os.SEEK_END)
+        self.contents = msgpack.decode(file.read(size), type=Contents)
+
+    def readings(self, nodes: ArrayLike) -> Readings:
+        numbers = np.asarray(nodes, np.int64)
+        is_sensor = numbers < self._sensors
+        sensors = numbers[is_sensor]
+        first, last = (int(sensors.min()), int(sensors.max())) if len(sensors) else (0, 0)
+
+        def in_round(number: int) -> NDArray[np.float64]:
+            steps = np.full(len(numbers), np.nan)
+            if number < self.contents.rounds:
+                cells = _read(self._file, number * self._sensors + first, last + 1 - first)
+                steps[is_sensor] = np.where(cells["state"] == READING, cells["steps"], np.nan)[
+                    sensors - first
+                ]
+            return steps
+
+        return in_round
+
+
+class SpoolWriter:
     def __init__(
-        self,
-        source: Source,
-        nodes: NDArray[np.int64],
-        names: Sequence[str],
-        zero: NDArray[np.float64],
-        resolution: NDArray[np.float64],
+        self, source: Source, names: Sequence[str], zero: NDArray[np.float64], resolution: NDArray[np.float64]
     ) -> None:
         self._source, self._names, self._zero, self._resolution = source, names, zero, resolution
-        self._sensors = np.unique(nodes[nodes < len(zero)])
-        self._width = len(self._sensors) + 1
-        """The last cell of a row stays absent, and answers for gateways."""
-        self._column = np.full(len(names), self._width - 1)
-        self._column[self._sensors] = np.arange(len(self._sensors))
-        self._order = self._column[nodes]
-        self.rounds = 0
-        self.out_of_range = 0
-        self.first_out_of_range = ""
-        self.has_reading = np.zeros(len(zero), bool)
-        self.round_has_reading: set[int] = set()
-        wanted = self._column[: len(zero)] < self._width - 1
-        try:
-            self._file = tempfile.TemporaryFile()  # noqa: SIM115
-            weakref.finalize(self, self._file.close)
-            for batch in source.batches(wanted):
-                self._add(batch, wanted)
-        except OSError as error:
-            folder = tempfile.gettempdir()
-            raise UserError(f"readings cannot be copied to {folder}: {error.strerror}; set TMPDIR") from None
+        self._rounds = 0
+        self._out_of_range = 0
+        self._first_out_of_range = ""
+        self._sensor_heard = np.zeros(len(zero), bool)
+        self._round_heard = np.zeros(limits.MAX_ROUNDS, bool)
 
-    def __call__(self, number: int) -> NDArray[np.float64]:
-        cells = self._read(number * self._width, self._width)[self._order]
-        return np.where(cells["state"] == READING, cells["steps"], np.nan)
+    def write(self, file: IO[bytes]) -> None:
+        for batch in self._source.batches():
+            self._count_rounds(batch)
+            self._add(file, batch)
+        if not self._rounds:
+            raise UserError(f"{self._source.path} has no readings")
+        contents = msgpack.encode(Contents(self._rounds, self._notices()))
+        file.seek(self._rounds * len(self._zero) * CELL.itemsize)
+        file.write(contents + len(contents).to_bytes(8))
 
-    def _read(self, start: int, count: int) -> NDArray[np.void]:
-        cells = np.zeros(count, CELL)
-        os.preadv(self._file.fileno(), [cells.view(np.uint8).data], start * CELL.itemsize)
-        return cells
-
-    def _add(self, batch: Batch, wanted: NDArray[np.bool_]) -> None:
-        self._count_rounds(batch)
-        sensors = np.broadcast_to(batch.sensors, batch.values.shape)
-        keep = wanted[sensors]
-        rows, sensors, values = np.nonzero(keep)[0], sensors[keep], batch.values[keep]
-        if not len(rows):
-            return
-        steps = to_steps(values, self._zero[sensors], self._resolution[sensors])
-        good, stated = ~np.isnan(steps), ~np.isnan(values)
-        if (beyond := stated & ~good).any():
-            first = beyond.argmax()
-            self.out_of_range += int(beyond.sum())
-            self.first_out_of_range = self.first_out_of_range or (
-                f"{self._names[sensors[first]]} in row {batch.rows[rows[first]]}"
+    def _notices(self) -> list[str]:
+        notices = list(self._source.notices)
+        if silent := self._rounds - np.count_nonzero(self._round_heard[: self._rounds]):
+            notices.append(f"rounds in which no sensor has a reading: {silent:,} of {self._rounds:,}")
+        if self._out_of_range:
+            notices.append(
+                f"{self._out_of_range:,} infinite or beyond 32 bits of steps, and so no reading; "
+                f"the first is {self._first_out_of_range}"
             )
-        self.has_reading[sensors[good]] = True
-        self.round_has_reading.update(
-            np.flatnonzero(np.bincount(batch.rounds[rows[good]] - batch.rounds.min())) + batch.rounds.min()
-        )
-        cells = np.zeros(len(rows), CELL)
-        cells["state"], cells["steps"] = np.where(good, READING, EMPTY), np.where(good, steps, 0)
-        # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
-        places = (batch.rounds[rows] * self._width + self._column[sensors])[stated]
-        if (twice := self._write(places, cells[stated])) is not None:
-            row, sensor = rows[stated][twice], sensors[stated][twice]
-            cause = f"duplicate reading of {self._names[sensor]!r} for round {batch.rounds[row]}"
-            if self._source.timed:
-                cause += f"; its times must be a round ({self._source.round_seconds} s) apart, seconds shown"
-            raise self._source.error(batch.rows[row], cause)
+        if not self._sensor_heard.all():
+            notices.append(f"sensors with no reading in any round: {some(self._names, ~self._sensor_heard)}")
+        return notices
 
     def _count_rounds(self, batch: Batch) -> None:
         last = int(batch.rounds.argmax())
-        self.rounds = max(self.rounds, int(batch.rounds[last]) + 1)
-        if self.rounds * len(self._zero) > limits.MAX_READINGS:
-            size = f"{self.rounds:,} rounds of {len(self._zero):,} sensors"
+        self._rounds = max(self._rounds, int(batch.rounds[last]) + 1)
+        if self._rounds * len(self._zero) > limits.MAX_READINGS:
+            size = f"{self._rounds:,} rounds of {len(self._zero):,} sensors"
             raise self._source.error(
                 batch.rows[last], f"{size} pass the limit of {limits.MAX_READINGS:,} readings"
             )
 
-    def _write(self, places: NDArray[np.int64], cells: NDArray[np.void]) -> int | None:
-        """Store cells, and return the index of one whose place was taken already."""
-        order = np.argsort(places, kind="stable")
-        places, cells = places[order], cells[order]
-        if len(repeats := np.flatnonzero(np.diff(places) == 0)):
-            return int(order[repeats + 1].min())
-        blocks = places // BLOCK_CELLS
-        edges = np.flatnonzero(np.diff(blocks, prepend=-1, append=-1)).tolist() if len(places) else []
-        for low, high in pairwise(edges):
-            start = int(places[low])
-            offsets = places[low:high] - start
-            block = self._read(start, int(offsets[-1]) + 1)
-            if (taken := block["state"][offsets] != ABSENT).any():
-                return int(order[low:high][taken].min())
-            block[offsets] = cells[low:high]
-            self._file.seek(start * CELL.itemsize)
-            self._file.write(block.tobytes())
-            self._file.flush()
-        return None
+    def _add(self, file: IO[bytes], batch: Batch) -> None:
+        # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
+        stated = ~np.isnan(batch.values)
+        rows, sensors = np.nonzero(stated)[0], np.broadcast_to(batch.sensors, stated.shape)[stated]
+        rounds = batch.rounds[rows]
+        steps = to_steps(batch.values[stated], self._zero[sensors], self._resolution[sensors])
+        good = ~np.isnan(steps)
+        if not good.all() and not self._out_of_range:
+            self._first_out_of_range = (
+                f"{self._names[sensors[good.argmin()]]} in row {batch.rows[rows[good.argmin()]]}"
+            )
+        self._out_of_range += len(good) - int(np.count_nonzero(good))
+        self._sensor_heard[sensors[good]] = True
+        self._round_heard[rounds[good]] = True
+        cells = np.zeros(len(rows), CELL)
+        cells["state"], cells["steps"] = np.where(good, READING, OUT_OF_RANGE), np.where(good, steps, 0)
+        if (twice := _store(file, rounds * len(self._zero) + sensors, cells)) is not None:
+            cause = f"duplicate reading of {self._names[sensors[twice]]!r} for round {rounds[twice]}"
+            if self._source.timed:
+                cause += f"; its times must be a round ({self._source.round_seconds} s) apart, seconds shown"
+            raise self._source.error(batch.rows[rows[twice]], cause)
+
+
+def _store(file: IO[bytes], places: NDArray[np.int64], cells: NDArray[np.void]) -> int | None:
+    """Store cells, or return the index of one whose place is taken already."""
+    order = np.argsort(places, kind="stable")
+    places, cells = places[order], cells.take(order)
+    if len(repeats := np.flatnonzero(np.diff(places) == 0)):
+        return int(order[repeats + 1].min())
+    for low, high in pairwise(np.flatnonzero(np.diff(places // BLOCK_CELLS, prepend=-1, append=-1)).tolist()):
+        start = int(places[low])
+        offsets = places[low:high] - start
+        block = _read(file, start, int(offsets[-1]) + 1).copy()
+        if (taken := block["state"][offsets] != ABSENT).any():
+            return int(order[low:high][taken].min())
+        block.put(offsets, cells[low:high])
+        file.seek(start * CELL.itemsize)
+        file.write(block.tobytes())
+        file.flush()
+    return None

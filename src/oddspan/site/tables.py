@@ -2,18 +2,19 @@
 
 from functools import cached_property
 from pathlib import Path
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from oddspan.errors import UserError
 from oddspan.site import graph
+from oddspan.site.cache import cached
 from oddspan.site.events import event_notices, read_events
-from oddspan.site.model import Event, Links, Site
-from oddspan.site.roster import Index, read_roster
+from oddspan.site.model import Event, Links, Readings, Site
+from oddspan.site.roster import Index, read_roster, some
 from oddspan.site.settings import SiteSettings
 from oddspan.site.sources import CsvSource, Source
-from oddspan.site.spool import Spool
+from oddspan.site.spool import Spool, SpoolWriter
 
 
 class TableSite(Site):
@@ -26,26 +27,47 @@ class TableSite(Site):
         self.gateways = len(self.names) - self.sensors
         self._nodes = Index(self.names, "node", "sensors.csv or gateways.csv")
         self._owners: dict[tuple[int, bool], NDArray[np.int64]] = {}
-        self._rounds: int | None = None
+        self._readings_path = files.get("readings.csv") or files["readings.parquet"]
+
+    def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
+        tables = [
+            self._files[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in self._files
+        ]
+        with cached(tables, self._radio, self._write_mesh) as file, np.load(file) as stored:
+            return [stored[name] for name in arrays]
+
+    def _write_mesh(self, file: IO[bytes]) -> None:
+        if "links.csv" in self._files:
+            links = graph.read_links(self._files["links.csv"], self._nodes.find)
+        else:
+            links = graph.links_in_range(self._files["site.toml"], self._roster.positions, self._radio)
+        home, raw_bytes = graph.cheapest_paths(links, self.sensors, self.gateways)
+        np.savez(file, a=links.a, b=links.b, loss=links.loss, home=home, raw_bytes=raw_bytes)
 
     @cached_property
     def _links(self) -> Links:
-        if "links.csv" in self._files:
-            return graph.read_links(self._files["links.csv"], self._nodes.find)
-        return graph.links_in_range(self._files["site.toml"], self._roster.positions, self._radio)
+        return Links(*self._mesh("a", "b", "loss"))
 
     @cached_property
-    def _paths(self) -> tuple[NDArray[np.int32], NDArray[np.float64]]:
-        return graph.cheapest_paths(self._links, self.sensors, self.gateways)
+    def _paths(self) -> list[NDArray[Any]]:
+        return self._mesh("home", "raw_bytes")
 
     @cached_property
-    def _source(self) -> Source:
+    def _spool(self) -> Spool:
+        tables = [self._files["sensors.csv"], self._readings_path]
+        settings = self.round_slots, [(channel.name, channel.resolution) for channel in self.channels]
+        return Spool(cached(tables, settings, self._write_spool), self.sensors)
+
+    def _write_spool(self, file: IO[bytes]) -> None:
         sensors = Index(self.names[: self.sensors], "sensor", "sensors.csv")
         if "readings.csv" in self._files:
-            return CsvSource(self._files["readings.csv"], sensors, self.round_seconds)
-        from oddspan.site.parquet import ParquetSource
+            source: Source = CsvSource(self._readings_path, sensors, self.round_seconds)
+        else:
+            from oddspan.site.parquet import ParquetSource
 
-        return ParquetSource(self._files["readings.parquet"], sensors, self.round_seconds)
+            source = ParquetSource(self._readings_path, sensors, self.round_seconds)
+        resolution = np.array([channel.resolution for channel in self.channels])[self.channel_of]
+        SpoolWriter(source, self.names, self._roster.zero, resolution).write(file)
 
     @cached_property
     def events(self) -> list[Event]:
@@ -54,11 +76,7 @@ class TableSite(Site):
 
     @property
     def rounds(self) -> int:
-        if not self._rounds:
-            self._rounds = self._source.last_round() + 1
-        if not self._rounds:
-            raise UserError(f"{self._source.path} has no readings")
-        return self._rounds
+        return self._spool.contents.rounds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
@@ -82,11 +100,8 @@ class TableSite(Site):
     def raw_bytes(self, nodes: ArrayLike) -> NDArray[np.float64]:
         return self._paths[1][np.asarray(nodes, np.int64)]
 
-    def readings(self, nodes: ArrayLike) -> Spool:
-        resolution = np.array([channel.resolution for channel in self.channels])[self.channel_of]
-        spool = Spool(self._source, np.asarray(nodes, np.int64), self.names, self._roster.zero, resolution)
-        self._rounds = self._rounds or spool.rounds
-        return spool
+    def readings(self, nodes: ArrayLike) -> Readings:
+        return self._spool.readings(nodes)
 
     def members(self, gateway_row: int) -> NDArray[np.int64]:
         return np.flatnonzero(self.home == gateway_row)
@@ -111,42 +126,20 @@ class TableSite(Site):
         return self.names, self.channel_of.tolist()
 
     def check(self) -> list[str]:
-        notices = [
-            *self._roster.notices,
-            *self._mesh_notices(),
-            *self._source.notices,
-            *self._reading_notices(),
-        ]
+        notices = self._roster.notices + self._mesh_notices()
+        notices += [f"{self._readings_path}: {notice}" for notice in self._spool.contents.notices]
         if path := self._files.get("events.csv"):
             notices += event_notices(path, self)
         return notices
 
-    def _some(self, chosen: NDArray[np.bool_]) -> str:
-        sensors = np.flatnonzero(chosen)
-        more = ", …" if len(sensors) > 3 else ""
-        return f"{len(sensors):,} ({', '.join(self.names[sensor] for sensor in sensors[:3])}{more})"
-
     def _mesh_notices(self) -> list[str]:
         notices = []
         if (self.home < 0).any():
-            notices.append(f"sensors with no path to a gateway: {self._some(self.home < 0)}")
+            notices.append(f"sensors with no path to a gateway: {some(self.names, self.home < 0)}")
         counts = np.bincount(self.channel_of, minlength=len(self.channels))
         for channel, count in zip(self.channels, counts, strict=True):
             if count <= channel.k:
                 notices.append(f"channel {channel.name} has too few sensors for k = {channel.k}: {count}")
             if channel.threshold_steps is None and channel.top is None:
                 notices.append(f"channel {channel.name} sets neither threshold nor top, so it lists nothing")
-        return notices
-
-    def _reading_notices(self) -> list[str]:
-        spool, path, notices = self.readings(np.arange(self.sensors)), self._source.path, []
-        if silent := self.rounds - len(spool.round_has_reading):
-            notices.append(f"{path}: rounds in which no sensor has a reading: {silent:,} of {self.rounds:,}")
-        if spool.out_of_range:
-            notices.append(
-                f"{path}: {spool.out_of_range:,} infinite or beyond 32 bits of steps, and so no reading; "
-                f"the first is {spool.first_out_of_range}"
-            )
-        if not spool.has_reading.all():
-            notices.append(f"{path}: sensors with no reading in any round: {self._some(~spool.has_reading)}")
         return notices

@@ -129,7 +129,7 @@ def import_toa5(
     return [
         f"Wrote {rounds:,} rounds of {len(sensors):,} sensors to {folder / 'readings.csv'}.",
         f"One round is {interval / TICKS_PER_SECOND:,g} s of the logger's time.",
-        f"No reading: {int(np.isnan(table).sum()):,}, of which out of range (±7999 or INF): {out_of_range:,}.",
+        f"No reading: {int(np.isnan(table).sum()):,}, of which ±7999 or INF: {out_of_range:,}.",
         *([f"Passed over for a record nearer to the round: {passed_over:,}."] if passed_over else []),
         *report,
     ]
