@@ -72,6 +72,12 @@ class FakeDisk:
     def has_synced(self, link):
         return link.digest in self.ever_synced
 
+    def holds(self, link):
+        state = self.synced.state
+        return link.number < state.saved.length(_chain_of(link)) or (
+            state.proposal is not None and link in state.proposal.links
+        )
+
 
 class FakeStore:
     """`Store` and `Reader`, over a FakeDisk."""
@@ -163,6 +169,8 @@ class RealDisk:
     def has_synced(self, link):
         """Only a fake disk can tell."""
         return True
+
+    holds = has_synced
 
 
 def _chain_of(link):

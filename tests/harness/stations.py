@@ -210,6 +210,14 @@ class Stations:
         if machine.keeper.status.serving:
             self.lost.discard(name)
             self._check(name, machine)
+            self._check_copies()
+
+    def _check_copies(self):
+        """This finds a bug that only a further fault would turn into a lost round."""
+        sound = [machine.disk for name, machine in self.machines.items() if name not in self.lost]
+        for link in self.rounds[-1:] + self.notes[-1:]:
+            if sum(disk.holds(link) for disk in sound) < 2 - len(self.lost):
+                raise BrokenPromise(f"too few sound disks hold the saved link {link.number}")
 
     def _check(self, name, machine):
         status = machine.keeper.status

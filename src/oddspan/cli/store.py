@@ -51,7 +51,7 @@ def replace_station(
     ] = False,
     wait: Annotated[float, typer.Option(min=0, max=3600, help="Seconds to wait for the others.")] = 10.0,
 ) -> None:
-    """Prepare a new folder for a lost station. Run it on the new machine, while all the others are running."""
+    """Prepare a new folder for a lost station. Run it on the new machine, while all the others run."""
     import asyncio
 
     from oddspan.cluster.config import load_cluster

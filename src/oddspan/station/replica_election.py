@@ -38,6 +38,7 @@ class Election:
         self._replica = replica
         self._started_s = now_s
         self._heard_s: dict[int, float] = {}
+        self._ever_saved = 0
         self._outreached_s: float | None = None
         self._now_s = self._led_s = self._patient_until_s = now_s
         self.beats: dict[int, Beat] = {}
@@ -48,6 +49,7 @@ class Election:
     def hear(self, peer: int, beat: Beat, now_s: float) -> None:
         self.beats[peer] = beat
         self._heard_s[peer] = now_s
+        self._ever_saved = max(self._ever_saved, beat.report.state.saved.rounds)
 
     def tick(self, now_s: float) -> None:
         self._now_s = now_s
@@ -110,7 +112,7 @@ class Election:
     @property
     def horizon(self) -> int:
         """The first round that neither this station nor a linked one has decided."""
-        return max(self.frontier, self.furthest_saved, *(beat.frontier for beat in self.linked.values()))
+        return max(self.frontier, self._ever_saved, *(beat.frontier for beat in self.linked.values()))
 
     @property
     def duty(self) -> Duty | None:
@@ -118,7 +120,9 @@ class Election:
         if replica.role >= Role.CANDIDATE:
             proposal = replica.state.proposal
             return Duty(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))
-        settled = self._now_s - self._started_s >= SILENCE_S
+        # An emptied station that has heard nobody would refuse every round since the first.
+        informed = bool(self._heard_s) or not replica.state.lost
+        settled = informed and self._now_s - self._started_s >= SILENCE_S
         if settled and not self._near_leader and self._first_among(self.linked):
             return Duty(replica.index, self.horizon)
         return None

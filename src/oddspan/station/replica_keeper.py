@@ -326,7 +326,7 @@ class Keeper:
             notes=saved.notes,
             pending=election.frontier - oldest.round if oldest else 0,
             serving=replica.role is not Role.RECOVERING,
-            duty=election.duty if self._identity else None,
+            duty=election.duty,
             awaiting=tuple(names[station] for station in awaiting),
             reason=reason,
         )

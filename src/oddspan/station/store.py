@@ -87,7 +87,7 @@ class Reader:
 
     def head(self) -> tuple[Identity | None, State]:
         with self._connection() as db:
-            return read_head(db, self.path)
+            return read_head(db)
 
     def rounds(self, first: int, limit: int) -> list[Entry]:
         """Up to `limit` consecutive saved rounds."""
@@ -104,8 +104,8 @@ class Reader:
         try:
             # Never the writer's connection, whose cache would hide what other readers find.
             with self._snapshot() as db:
-                end = min(first + limit, _meta(db, "saved", Tip).length(chain))
-                with closing(db.execute(query, (min(number, end), max(end - 1, -1)))) as rows:
+                end = max(min(first + limit, _meta(db, "saved", Tip).length(chain)), 0)
+                with closing(db.execute(query, (min(number, end), end - 1))) as rows:
                     while number < end:
                         row = rows.fetchone()
                         if row is None or row[0] != number or not (link := make(*row)).intact:
@@ -144,6 +144,7 @@ class Reader:
                 raise BrokenStoreError("the file is gone")
             with closing(connect(self.path, "ro")) as db:
                 db.execute("BEGIN")
+                _check_format(db, self.path)
                 yield db
 
     def _connection(self) -> AbstractContextManager[sqlite3.Connection]:
@@ -166,7 +167,7 @@ class Store(Reader):
             db.execute("PRAGMA synchronous = FULL")
             db.execute("PRAGMA fullfsync = ON")
             db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
-            if db.execute("SELECT count(*) FROM sqlite_master").fetchone() == (0,):
+            if db.execute("PRAGMA page_count").fetchone()[0] <= 1:
                 with self._transaction():
                     for statement in _SCHEMA:
                         db.execute(statement)
@@ -174,7 +175,9 @@ class Store(Reader):
                     set_head(db, None, State(lost=True))
                 sync(self.path.parent)
                 sync(self.path.parent.parent)
-            head = read_head(db, self.path)
+            _check_format(db, self.path)
+            head = read_head(db)
+            self._check_writable()
             # A process that was killed while syncing leaves a commit that can be read but is not durable.
             for path in self._files():
                 if path.name.endswith("-wal"):
@@ -217,6 +220,17 @@ class Store(Reader):
         if self._db is not None:
             self._db.close()
             self._db = None
+
+    def _check_writable(self) -> None:
+        try:
+            with self._transaction() as db:
+                db.execute("DELETE FROM pending WHERE number < 0")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode == sqlite3.SQLITE_READONLY and all(
+                os.access(path, os.W_OK) for path in self._files()
+            ):
+                raise BrokenStoreError("its header forbids writing") from error
+            raise
 
     def _files(self) -> list[Path]:
         """The main file first: without it, SQLite discards the others."""
@@ -289,9 +303,14 @@ def _set_meta(db: sqlite3.Connection, key: str, value: object) -> None:
     db.execute("INSERT OR REPLACE INTO meta VALUES (?, ?, ?)", (key, encoded, digest_of(key, encoded)))
 
 
-def read_head(db: sqlite3.Connection, path: Path) -> tuple[Identity | None, State]:
+def _check_format(db: sqlite3.Connection, path: Path) -> None:
     if (version := _meta(db, "version", int)) != VERSION:
         raise UserError(f"{path} has format {version}, and this oddspan reads format {VERSION}")
+    if {statement for (statement,) in db.execute("SELECT sql FROM sqlite_master")} != set(_SCHEMA):
+        raise BrokenStoreError("the schema is damaged")
+
+
+def read_head(db: sqlite3.Connection) -> tuple[Identity | None, State]:
     state = _meta(db, "state", State)
     if state.saved != _meta(db, "saved", Tip):
         raise BrokenStoreError("the state and the end of the log disagree")

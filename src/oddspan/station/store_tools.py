@@ -89,7 +89,7 @@ def _chain_faults(reader: Reader, chain: Chain, origin: Tip, saved: Tip, progres
 
 
 def backup(folder: Path, target: Path, progress: Progress = lambda done, total: None) -> Tip:
-    """Copies a store, running or not, as it is at one moment. The copy appears once it is checked and synced."""
+    """Copies a store, running or not, as it is at one moment. The copy appears once checked and synced."""
     if not (folder / FILE).is_file():
         raise UserError(f"{folder} is not a station's folder: it has no {FILE}")
     if target.exists() and (not target.is_dir() or any(target.iterdir())):
@@ -113,7 +113,7 @@ def backup(folder: Path, target: Path, progress: Progress = lambda done, total: 
 def _seal(db: sqlite3.Connection, source: Path) -> None:
     """Makes the copy one file, which says that it is old, so that restoring it counts as a loss of data."""
     db.execute("PRAGMA journal_mode = DELETE")
-    identity, state = read_head(db, source)
+    identity, state = read_head(db)
     if identity is None:
         raise UserError(f"{source.parent} holds no log: its station has not yet had a copy from another")
     set_head(db, identity, structs.replace(state, lost=True))

@@ -1,0 +1,52 @@
+"""Explores every order of events for the real Replica, at larger bounds than the tests do.
+
+python -m benchmarks.replica_explore [--jobs 3]
+"""
+
+import argparse
+import time
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import asdict
+
+from tests.harness.explorer import Bounds, Explorer
+
+CASES = [
+    (Bounds(wipes=1, held=1), True),
+    (Bounds(rollbacks=1, held=1), True),
+    (Bounds(wipes=1, restarts=1), True),
+    (Bounds(rollbacks=1, restarts=1), True),
+    (Bounds(wipes=1, rollbacks=1), True),
+    (Bounds(links=2, wipes=1), True),
+    (Bounds(links=2, rollbacks=1), True),
+    (Bounds(campaigns=3, links=2), True),
+    (Bounds(campaigns=3, wipes=1), True),
+    (Bounds(campaigns=1, restarts=3), True),
+    (Bounds(stations=2, links=2, restarts=1, wipes=1, rollbacks=1), True),
+    (Bounds(stations=2, wipes=1, rollbacks=1, held=1), True),
+    (Bounds(campaigns=1, wipes=1), False),
+]
+
+
+def explore(case):
+    bounds, reduce = case
+    start_s = time.process_time()
+    explorer = Explorer(bounds, reduce=reduce)
+    states = explorer.run()
+    assert explorer.longest_log == bounds.links
+    named = ", ".join(
+        f"{name} {value}" for name, value in asdict(bounds).items() if value and name != "lost_at_once"
+    )
+    note = "" if reduce else " (unreduced)"
+    print(
+        f"| {named}{note} | {states:,} | {explorer.transitions:,} | {time.process_time() - start_s:.0f} |",
+        flush=True,
+    )
+    return states
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--jobs", type=int, default=3)
+    print("| bounds | states | transitions | CPU s |\n|---|---|---|---|", flush=True)
+    with ProcessPoolExecutor(parser.parse_args().jobs, max_tasks_per_child=1) as pool:
+        print(f"{sum(pool.map(explore, CASES)):,} states, no violation")

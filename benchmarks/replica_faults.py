@@ -1,0 +1,57 @@
+"""Throws seeded faults at the stations, and counts the seeds on which each planted bug shows.
+
+python -m benchmarks.replica_faults [--first 0] [--seeds 1000] [--planted]
+"""
+
+import argparse
+import logging
+from collections import Counter
+from unittest.mock import patch
+
+from oddspan.station import replica_keeper
+from oddspan.station.replica import Replica
+from tests.harness import planted
+from tests.harness.faults import simulate
+from tests.harness.stations import BrokenPromise
+
+
+def sound(seeds):
+    faults, rounds, notes, worst_s = Counter(), 0, 0, 0.0
+    for seed in seeds:
+        try:
+            stations, counts, recovery_s = simulate(seed)
+        except Exception as error:
+            error.add_note(f"seed {seed}")
+            raise
+        faults += counts
+        rounds, notes, worst_s = (
+            rounds + len(stations.rounds),
+            notes + len(stations.notes),
+            max(worst_s, recovery_s),
+        )
+    print(f"{len(seeds):,} seeds, {rounds:,} rounds, {notes:,} notes; slowest recovery {worst_s:.2f} s")
+    print(", ".join(f"{kind} {count:,}" for kind, count in faults.most_common()))
+
+
+def buggy(seeds):
+    for name, bug in vars(planted).items():
+        if getattr(bug, "__module__", None) == planted.__name__:
+            replica, keeper = (bug, replica_keeper.Keeper) if issubclass(bug, Replica) else (Replica, bug)
+            caught = []
+            for seed in seeds:
+                try:
+                    with patch.object(replica_keeper, "Replica", replica):
+                        simulate(seed, keeper=keeper)
+                except BrokenPromise:
+                    caught.append(seed)
+            print(f"{name}: {len(caught)} of {len(seeds)} seeds, first {caught[:1]}", flush=True)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--seeds", type=int, default=1000)
+    parser.add_argument("--planted", action="store_true")
+    options = parser.parse_args()
+    logging.disable()
+    (buggy if options.planted else sound)(range(options.first, options.first + options.seeds))
