@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from oddspan.site.load import load_site
-from oddspan.station.decision import ranges
+from oddspan.station.decision import members, ranges
 from tests.web.browser import chromium
 from tests.web.fake import served
 
@@ -57,12 +57,14 @@ def main():
             return rng.choice(site.sensors, count, replace=False).tolist()
 
         cases = {
-            "40 outliers, 6 unreached": (some(40), ranges(some(6))),
-            "40 outliers, half the site unreached": (some(40), [(site.sensors // 2, site.sensors)]),
-            "1,000 outliers, 6,000 scattered unreached": (some(1000), ranges(some(6000))),
+            "40 outliers, 6 unreached": (40, ranges(some(6))),
+            "40 outliers, half the site unreached": (40, [(site.sensors // 2, site.sensors)]),
+            "1,000 outliers, 6,000 scattered unreached": (1000, ranges(some(6000))),
         }
         print(f"{site.sensors:,} sensors")
-        for index, (title, (outliers, unreached)) in enumerate(cases.items()):
+        for index, (title, (flagged, unreached)) in enumerate(cases.items()):
+            gone = set(members(unreached))
+            outliers = [sensor for sensor in some(site.sensors) if sensor not in gone][:flagged]
             with served(site, folder / str(index)) as cluster:
                 cluster.save(outliers=outliers, unreached=unreached, times=3)
                 page = browser.new_page(

@@ -168,7 +168,7 @@ def test_alarms_are_acknowledged_and_shelved_for_every_operator(cluster, visit):
     expect(alarms(colleague, "shelved")).to_contain_text(
         "Shelved until 2027-03-02 16:34:30 UTC by Ines: Painting"
     )
-    send_note(page, "Acknowledge these 3", "")
+    send_note(page, "Acknowledge all 3", "")
     expect(figure(colleague, "New alarms")).to_contain_text("04 standing · 1 shelved")
     send_note(page, "Unshelve 10 sensors unreached", "")
     expect(alarms(colleague, "new")).to_contain_text("S20, S21, S22 and 7 more")
@@ -262,12 +262,31 @@ def test_awkward_names_and_comments_stay_text_and_fit_a_phone(tmp_path, visit):
         assert "round" not in page.evaluate("[...new URLSearchParams(location.hash.slice(1)).keys()]")
 
 
+def bridge(folder, spans):
+    query = "resolution = 1\nk = 3\nthreshold = 9\n"
+    channels = f"[channels.strain]\n{query}[channels.vibration]\n{query}"
+    (folder / "site.toml").write_text(f"{channels}[bridge]\nspans = {spans}\n")
+    return load_site(folder)
+
+
+@pytest.mark.parametrize("flood", [600, 1500])
+def test_a_flood_of_alarms_is_marked_whole_or_not_at_all(tmp_path, visit, flood):
+    with served(bridge(tmp_path, spans=1), tmp_path) as cluster:
+        cluster.save(outliers=range(0, 6000, 6000 // flood), times=ALARM_ROUNDS)
+        page = visit(cluster.urls[0])
+        expect_round(page, 2)
+        expect(figure(page, "New alarms")).to_contain_text(f"{flood:,}")
+        if flood > 1000:
+            expect(page.locator("#elevation-note")).to_have_text("too many new alarms to mark")
+            assert painted(page, "alarm") is None
+            send_note(page, "Acknowledge the newest 1,000", "")
+            expect(figure(page, "New alarms")).to_contain_text("5001,000 standing")
+        else:
+            assert painted(page, "alarm")["x"] == pytest.approx(0.5, abs=0.05)
+
+
 def test_a_site_too_large_to_draw_whole_still_shows_every_outlier(tmp_path, visit):
-    channels = "".join(
-        f"[channels.{name}]\nresolution = 1\nk = 3\nthreshold = 9\n" for name in ("strain", "vibration")
-    )
-    (tmp_path / "site.toml").write_text(f"{channels}[bridge]\nspans = 40\n")
-    site = load_site(tmp_path)
+    site = bridge(tmp_path, spans=40)
     with served(site, tmp_path) as cluster:
         drawn = httpx.get(f"{cluster.urls[0]}/api/layout", timeout=60).json()["numbers"]
         left_out = max(set(range(site.sensors // 4)) - set(drawn))
@@ -275,6 +294,6 @@ def test_a_site_too_large_to_draw_whole_still_shows_every_outlier(tmp_path, visi
         page = visit(cluster.urls[0])
         expect_round(page, 2)
         expect(alarms(page, "new")).to_contain_text(site.names[left_out])
-        expect(page.locator("#elevation-note")).to_contain_text("of 240,000 sensors")
+        expect(page.locator("#elevation-note")).to_contain_text("a sample of all 240,000")
         assert painted(page, "alarm")["x"] == pytest.approx(0.25, abs=0.05)
         assert painted(page, "absent")["x"] == pytest.approx(0.75, abs=0.05)

@@ -14,6 +14,7 @@ const GROUPS = {
 const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve" };
 const ABSENCES = { unreached: "unreached", no_reading: "with no reading" };
 const MOST_NAMES = 3;
+const MOST_ROWS = 100;
 
 export function alarmTitle({ kind, place, sensors }) {
   if (kind === "outlier") return place.name;
@@ -23,7 +24,13 @@ export function alarmTitle({ kind, place, sensors }) {
 /** Who did what to an alarm, and what they wrote. */
 export function remarks({ acknowledged, shelved }) {
   const remark = (done, { operator, comment }) =>
-    h("div", { class: "remark" }, `${done} by `, h("bdi", null, operator), comment && [": ", h("q", null, comment)]);
+    h(
+      "div",
+      { class: "remark" },
+      `${done} by `,
+      h("bdi", null, operator),
+      comment && [": ", h("q", null, comment)],
+    );
   return [
     acknowledged && remark("Acknowledged", acknowledged),
     shelved && remark(`Shelved until ${moment(shelved.until)}`, shelved),
@@ -36,7 +43,10 @@ function aboutOutlier(alarm, { site, flags }) {
   const { value, distance } = now ?? alarm.reading;
   const times = channel.threshold > 0 ? ` (${(distance / channel.threshold).toFixed(1)} × d)` : "";
   return [
-    [sensorLink(alarm.place.name, alarm.id), h("span", { class: "note" }, ` ${channel.name} at ${along(alarm.place)}`)],
+    [
+      sensorLink(alarm.place.name, alarm.id),
+      h("span", { class: "note" }, ` ${channel.name} at ${along(alarm.place)}`),
+    ],
     `${now ? "" : "Raised at "}${measure(value, channel)}, distance ${reading(distance, channel)}${times}`,
   ];
 }
@@ -80,6 +90,8 @@ function group(state, context) {
   const total = context.alarms.counts[state] ?? 0;
   const listed = context.alarms.alarms.filter((alarm) => alarm.state === state);
   if (total === 0 && state !== "new") return null;
+  const shown = listed.slice(0, MOST_ROWS);
+  const which = listed.length === total ? "all" : "the newest";
   const all = { "data-key": `all ${state}`, onclick: () => context.act("acknowledge", listed) };
   return h(
     "section",
@@ -88,11 +100,17 @@ function group(state, context) {
       "header",
       null,
       h("h3", null, `${title} ${count(total)} `, h("span", { class: "note" }, meaning)),
-      verbs.includes("acknowledge") && listed.length > 1 && h("button", all, `Acknowledge these ${listed.length}`),
+      verbs.includes("acknowledge") &&
+        listed.length > 1 &&
+        h("button", all, `Acknowledge ${which} ${count(listed.length)}`),
     ),
     total === 0 && note("No new alarms."),
-    h("ul", null, listed.map((alarm) => item(alarm, context))),
-    total > listed.length && note(`${count(total - listed.length)} more are not listed.`),
+    h(
+      "ul",
+      null,
+      shown.map((alarm) => item(alarm, context)),
+    ),
+    total > shown.length && note(`${count(total - shown.length)} more are not shown.`),
   );
 }
 

@@ -3,7 +3,8 @@
 const darkScheme = matchMedia("(prefers-color-scheme: dark)");
 
 /** A colour of the style sheet, so that drawings and legends cannot disagree. */
-export const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+export const colour = (name) =>
+  getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 
 export function whenLookChanges(element, redraw) {
   new ResizeObserver(redraw).observe(element);

@@ -12,11 +12,18 @@ export function watchControls(newest, search) {
     const round = (address().round ?? newest()) + by;
     if (round >= 0 && round <= newest()) go({ round });
   };
-  const keys = { "[": () => step(-1), "]": () => step(1), l: () => go({ round: null }), "/": () => find.focus() };
+  const keys = {
+    "[": () => step(-1),
+    "]": () => step(1),
+    l: () => go({ round: null }),
+    "/": () => find.focus(),
+  };
 
   byId("earlier").addEventListener("click", keys["["]);
   byId("later").addEventListener("click", keys["]"]);
-  byId("go-live").addEventListener("click", () => go({ round: address().round === null ? (newest() ?? null) : null }));
+  byId("go-live").addEventListener("click", () =>
+    go({ round: address().round === null ? (newest() ?? null) : null }),
+  );
   byId("round-form").addEventListener("submit", (event) => {
     event.preventDefault();
     go({ round: number.valueAsNumber });
@@ -25,7 +32,10 @@ export function watchControls(newest, search) {
 
   find.addEventListener("input", () => {
     const names = find.value ? search(find.value, SUGGESTIONS) : [];
-    fill(byId("find-names"), names.map((name) => h("option", { value: name })));
+    fill(
+      byId("find-names"),
+      names.map((name) => h("option", { value: name })),
+    );
   });
   byId("find-form").addEventListener("submit", (event) => {
     event.preventDefault();

@@ -43,7 +43,11 @@ export function table(headings, rows) {
 }
 
 export const row = (cells, selected = false) =>
-  h("tr", { class: selected && "selected" }, cells.map((cell) => h("td", null, cell)));
+  h(
+    "tr",
+    { class: selected && "selected" },
+    cells.map((cell) => h("td", null, cell)),
+  );
 
 export const figure = (label, value, detail, kind) =>
   h(
@@ -55,7 +59,11 @@ export const figure = (label, value, detail, kind) =>
   );
 
 export const legend = (entries) =>
-  h("ul", { class: "legend" }, entries.map(([kind, text]) => h("li", null, symbol(kind), text)));
+  h(
+    "ul",
+    { class: "legend" },
+    entries.map(([kind, text]) => h("li", null, symbol(kind), text)),
+  );
 
 /** A bar filled to `share` of its length, with a tick at `mark` of it. */
 export function bar(share, mark) {

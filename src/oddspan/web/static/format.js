@@ -16,7 +16,7 @@ export function reading(value, channel) {
   return value.toFixed(digits).replace("-", "−");
 }
 
-export const measure = (value, channel) => `${reading(value, channel)} ${channel.unit}`;
+export const measure = (value, channel) => `${reading(value, channel)} ${channel.unit}`.trim();
 
 /** Rounded down, so that one missing sensor in a million never reads as 100%. */
 export function coverage(part, all) {
@@ -40,9 +40,12 @@ const ordinalRules = new Intl.PluralRules("en", { type: "ordinal" });
 export const ordinal = (rank) => `${count(rank)}${ORDINALS[ordinalRules.select(rank)]}`;
 
 export const where = ({ position: [x, y, z] }) =>
-  Object.entries({ x, y, z }).map(([axis, metres]) => `${axis} ${number(+metres.toFixed(1))}`).join(", ") + " m";
+  Object.entries({ x, y, z })
+    .map(([axis, metres]) => `${axis} ${number(+metres.toFixed(1))}`)
+    .join(", ") + " m";
 
 export const along = ({ position }) => `${number(Math.round(position[0]) + 0)} m`;
 
 /** A station's words as a sentence. */
-export const sentence = (words) => (words ? `${words[0].toUpperCase()}${words.slice(1).replace(/\.$/, "")}.` : "");
+export const sentence = (words) =>
+  words ? `${words[0].toUpperCase()}${words.slice(1).replace(/\.$/, "")}.` : "";

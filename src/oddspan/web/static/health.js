@@ -37,9 +37,18 @@ const showShares = chart(byId("share"), drawShares);
 const years = (life) => `${life.toFixed(1)} years`;
 
 function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median, single_parent_count }) {
-  const ratio = busiest.length > 0 && median > 0 && `${(busiest[0].radio_uc / median).toFixed(1)} × the median of ${count(median)} µC`;
+  const ratio =
+    busiest.length > 0 &&
+    median > 0 &&
+    `${(busiest[0].radio_uc / median).toFixed(1)} × the median of ${count(median)} µC`;
   return [
-    share !== null && figure("Share of raw", percent(share), `The limit is ${MOST_SHARE * 100}%`, share > MOST_SHARE ? "warning" : ""),
+    share !== null &&
+      figure(
+        "Share of raw",
+        percent(share),
+        `The limit is ${MOST_SHARE * 100}%`,
+        share > MOST_SHARE ? "warning" : "",
+      ),
     worst &&
       figure(
         "Shortest battery life",
@@ -56,25 +65,45 @@ export function showHealth(health, site) {
   const reported = health?.round != null;
   byId("health-details").hidden = !reported;
   if (!reported) return fill(byId("health-figures"), note("No meters have been reported yet."));
-  const whose = health.sensors < site.sensors ? `${count(health.sensors)} of ${count(site.sensors)} sensors` : plural(health.sensors, "sensor");
+  const whose =
+    health.sensors < site.sensors
+      ? `${count(health.sensors)} of ${count(site.sensors)} sensors`
+      : plural(health.sensors, "sensor");
   byId("health-period").textContent = `Meters of ${whose}, as of round ${health.round}`;
   fill(byId("health-figures"), figures(health));
 
   const shares = health.recent_shares;
-  byId("share").setAttribute("aria-label", shares.length ? `Share of raw in the last round: ${percent(shares.at(-1)[1])}` : "No rounds");
+  byId("share").setAttribute(
+    "aria-label",
+    shares.length ? `Share of raw in the last round: ${percent(shares.at(-1)[1])}` : "No rounds",
+  );
   showShares(shares.length ? shares : null);
 
   const relay = ({ place, radio_uc, life_years }) =>
-    row([sensorLink(place.name), bar(radio_uc / health.busiest[0].radio_uc), count(radio_uc), years(life_years)]);
+    row([
+      sensorLink(place.name),
+      bar(radio_uc / health.busiest[0].radio_uc),
+      count(radio_uc),
+      years(life_years),
+    ]);
   const headings = [["Sensor"], ["Radio a round", "grow"], ["µC", "right"], ["Life", "right"]];
-  fill(byId("relays"), h("h3", null, "Busiest relays"), table(headings, health.busiest.slice(0, RELAYS).map(relay)));
+  fill(
+    byId("relays"),
+    h("h3", null, "Busiest relays"),
+    table(headings, health.busiest.slice(0, RELAYS).map(relay)),
+  );
 
   const single = health.single_parents.slice(0, SINGLE_PARENTS);
   fill(
     byId("single-parents"),
     h("h3", null, "Sensors with a single parent"),
-    h("div", { class: "names" }, single.map(({ name }) => sensorLink(name))),
+    h(
+      "div",
+      { class: "names" },
+      single.map(({ name }) => sensorLink(name)),
+    ),
     single.length === 0 && note("None."),
-    health.single_parent_count > single.length && note(`and ${count(health.single_parent_count - single.length)} more`),
+    health.single_parent_count > single.length &&
+      note(`and ${count(health.single_parent_count - single.length)} more`),
   );
 }

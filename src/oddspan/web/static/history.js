@@ -5,7 +5,12 @@ import { remarks } from "./alarms.js";
 import { byId, fill, h, note, row, symbol, table } from "./dom.js";
 import { count, duration, moment } from "./format.js";
 
-const KINDS = { threshold: "Outlier", top: "In the top list", unreached: "Unreached", no_reading: "No reading" };
+const KINDS = {
+  threshold: "Outlier",
+  top: "In the top list",
+  unreached: "Unreached",
+  no_reading: "No reading",
+};
 const ALARMS = { outlier: "Outlier alarm", unreached: "Unreached alarm", no_reading: "No-reading alarm" };
 const PAGE_RUNS = 50;
 const LEAST_ROUNDS = 120;
@@ -24,7 +29,8 @@ function lanes({ runs, round, next }) {
   const last = page.before === null ? round : Math.max(...runs.map((run) => run.last_round));
   const earliest = Math.min(...runs.map((run) => run.first_round));
   // Where older runs are not loaded, an empty stretch would pass for a quiet one.
-  const first = next === null ? Math.max(0, Math.min(earliest, last - LEAST_ROUNDS)) : runs.at(-1).first_round;
+  const first =
+    next === null ? Math.max(0, Math.min(earliest, last - LEAST_ROUNDS)) : runs.at(-1).first_round;
   const share = (rounds) => `${(100 * rounds) / (last - first + 1)}%`;
   const stretch = (run) => {
     const from = Math.max(first, run.first_round);
@@ -37,21 +43,43 @@ function lanes({ runs, round, next }) {
     const own = runs.filter((run) => run.kind === kind && run.last_round >= first);
     return own.length > 0 && [h("span", null, title), h("div", { class: "lane" }, own.map(stretch))];
   };
-  const ends = h("div", { class: "ends" }, h("span", null, `round ${first}`), h("span", null, `round ${last}`));
-  return h("div", { class: "lanes", "aria-hidden": "true" }, Object.entries(KINDS).map(lane), h("span"), ends);
+  const ends = h(
+    "div",
+    { class: "ends" },
+    h("span", null, `round ${first}`),
+    h("span", null, `round ${last}`),
+  );
+  return h(
+    "div",
+    { class: "lanes", "aria-hidden": "true" },
+    Object.entries(KINDS).map(lane),
+    h("span"),
+    ends,
+  );
 }
 
 function runRow(run, roundSeconds) {
   const rounds = run.last_round - run.first_round + 1;
-  const ends = [roundLink(run.first_round, run.first_round, run.kind), rounds > 1 && ["–", roundLink(run.last_round, run.last_round, run.kind)]];
+  const ends = [
+    roundLink(run.first_round, run.first_round, run.kind),
+    rounds > 1 && ["–", roundLink(run.last_round, run.last_round, run.kind)],
+  ];
   return row([KINDS[run.kind], ends, moment(run.first), duration(rounds * roundSeconds)]);
 }
 
 function episode(alarm) {
   const raised = roundLink(alarm.raised_round, `round ${alarm.raised_round}`, alarm.id);
-  const cleared = alarm.cleared_round !== null && [", cleared in ", roundLink(alarm.cleared_round, `round ${alarm.cleared_round}`, alarm.id)];
+  const cleared = alarm.cleared_round !== null && [
+    ", cleared in ",
+    roundLink(alarm.cleared_round, `round ${alarm.cleared_round}`, alarm.id),
+  ];
   const company = alarm.sensors.count > 1 && ` (one of ${count(alarm.sensors.count)} sensors)`;
-  return h("li", null, symbol(alarm.state), h("div", null, `${ALARMS[alarm.kind]} raised in `, raised, cleared, company, remarks(alarm)));
+  return h(
+    "li",
+    null,
+    symbol(alarm.state),
+    h("div", null, `${ALARMS[alarm.kind]} raised in `, raised, cleared, company, remarks(alarm)),
+  );
 }
 
 export function showHistory(history, roundSeconds, changed) {
@@ -66,11 +94,18 @@ export function showHistory(history, roundSeconds, changed) {
   };
   const headings = [["Was"], ["Rounds"], ["From", "spare"], ["For", "right"]];
   const rows = history.runs.map((run) => runRow(run, roundSeconds));
-  const pages = [page.before !== null && turn("Newest", null), history.next !== null && turn("Older", history.next)];
+  const pages = [
+    page.before !== null && turn("Newest", null),
+    history.next !== null && turn("Older", history.next),
+  ];
   fill(
     byId("history-lanes"),
     h("header", null, h("h3", null, "History"), h("div", { class: "actions" }, pages)),
     rows.length === 0 ? note("Never flagged and never absent.") : lanes(history),
   );
-  fill(byId("history-rows"), h("ul", { class: "episodes" }, history.alarms.map(episode)), rows.length > 0 && table(headings, rows));
+  fill(
+    byId("history-rows"),
+    h("ul", { class: "episodes" }, history.alarms.map(episode)),
+    rows.length > 0 && table(headings, rows),
+  );
 }

@@ -10,14 +10,22 @@ const MOST_ROWS = 300;
 const MOST_PENDING_NAMES = 20;
 
 const section = (title, detail, ...content) =>
-  h("section", { class: "group" }, h("header", null, h("h3", null, title, " ", h("span", { class: "note" }, detail))), content);
+  h(
+    "section",
+    { class: "group" },
+    h("header", null, h("h3", null, title, " ", h("span", { class: "note" }, detail))),
+    content,
+  );
 
 const unlisted = (total, listed, view) =>
   total > listed && note(`${count(total - listed)} more are listed at /api/rounds/${view.round}.`);
 
 function flaggedIn(channel, { scene, selected }) {
   const verdict = scene.view.channels[channel.name];
-  const query = [`k = ${channel.k}`, channel.threshold !== null && `d = ${measure(channel.threshold, channel)}`];
+  const query = [
+    `k = ${channel.k}`,
+    channel.threshold !== null && `d = ${measure(channel.threshold, channel)}`,
+  ];
   const title = [channel.name, query.filter(Boolean).join(", ")];
   if (!verdict || scene.view.status === "refused") return section(...title, note("No verdict."));
   if (verdict.too_few) return section(...title, note("Too few readings to have a distance."));
@@ -28,11 +36,23 @@ function flaggedIn(channel, { scene, selected }) {
     const standing = flag.threshold
       ? [symbol(kind), MARK_NAMES[kind], flag.certain === false && ", not certain"]
       : h("span", { class: "note" }, "Rank only");
-    const numbers = [along(flag), reading(flag.value, channel), reading(flag.distance, channel), flag.rank ?? ""];
+    const numbers = [
+      along(flag),
+      reading(flag.value, channel),
+      reading(flag.distance, channel),
+      flag.rank ?? "",
+    ];
     return row([sensorLink(sensor), standing, ...numbers], sensor === selected);
   };
   const rows = verdict.flags.slice(0, MOST_ROWS).map(line);
-  const headings = [["Sensor"], ["Flag"], ["At", "right spare"], ["Value", "right"], ["Distance", "right"], ["Rank", "right spare"]];
+  const headings = [
+    ["Sensor"],
+    ["Flag"],
+    ["At", "right spare"],
+    ["Value", "right"],
+    ["Distance", "right"],
+    ["Rank", "right spare"],
+  ];
   return section(...title, table(headings, rows), unlisted(verdict.flagged, rows.length, scene.view));
 }
 
@@ -42,7 +62,11 @@ function absentList({ scene: { view }, roster }) {
     return section(
       `${title} ${count(set.count)}`,
       meaning,
-      h("div", { class: "names" }, names.map((name) => sensorLink(name))),
+      h(
+        "div",
+        { class: "names" },
+        names.map((name) => sensorLink(name)),
+      ),
       unlisted(set.count, names.length, view),
     );
   };
@@ -64,7 +88,8 @@ function pendingList({ pending, status }) {
   };
   return [
     note("Decided but not saved: these may still change, and raise no alarm yet."),
-    status?.pending > pending.length && note(`These are the oldest ${count(pending.length)} of ${count(status.pending)}.`),
+    status?.pending > pending.length &&
+      note(`These are the oldest ${count(pending.length)} of ${count(status.pending)}.`),
     pending.toReversed().map(line),
   ];
 }
@@ -79,7 +104,8 @@ const TABS = [
   },
   {
     title: "Flagged",
-    size: ({ scene }) => scene && Object.values(scene.view.channels).reduce((sum, each) => sum + each.flagged, 0),
+    size: ({ scene }) =>
+      scene && Object.values(scene.view.channels).reduce((sum, each) => sum + each.flagged, 0),
     content: ofRound((context) => context.site.channels.map((channel) => flaggedIn(channel, context))),
   },
   {
@@ -87,7 +113,12 @@ const TABS = [
     size: ({ scene }) => scene && scene.view.unreached.count + scene.view.no_reading.count,
     content: ofRound(absentList),
   },
-  { title: "Pending", size: ({ status }) => status?.pending, content: pendingList, when: ({ pending }) => pending },
+  {
+    title: "Pending",
+    size: ({ status }) => status?.pending,
+    content: pendingList,
+    when: ({ pending }) => pending,
+  },
 ];
 
 let chosen = TABS[0];
@@ -118,7 +149,10 @@ export function watchTabs(changed) {
     byId("list").scrollTop = 0;
     changed();
   };
-  byId("tabs").addEventListener("click", ({ target }) => target.closest("button") && choose(target.closest("button")));
+  byId("tabs").addEventListener(
+    "click",
+    ({ target }) => target.closest("button") && choose(target.closest("button")),
+  );
   byId("tabs").addEventListener("keydown", ({ key, target }) => {
     const all = byId("tabs");
     if (key === "ArrowRight") choose(target.nextElementSibling ?? all.firstElementChild);

@@ -8,7 +8,7 @@ import { showBanners } from "./banners.js";
 import { showControls, watchControls } from "./controls.js";
 import { byId, fill, legend } from "./dom.js";
 import { Elevation } from "./elevation.js";
-import { count, measure, where } from "./format.js";
+import { measure, where } from "./format.js";
 import { showHealth } from "./health.js";
 import { historyPath, showHistory } from "./history.js";
 import { showLists, watchTabs } from "./lists.js";
@@ -22,7 +22,7 @@ import { showStations, showSummary } from "./summary.js";
 import { showTimeline, timelinePath } from "./timeline.js";
 import { showWhy } from "./why.js";
 
-const MOST_ALARMS = 300;
+const MOST_ALARMS = 1000;
 const MOST_PENDING = 240;
 
 let renderDue = false;
@@ -61,15 +61,17 @@ function want(what, path, version) {
 function describe(place) {
   const flag = scene?.flags.get(place.name);
   const kind = scene?.kinds.get(place.name) ?? scene?.absence(place);
-  const facts = [MARK_NAMES[kind], flag ? measure(flag.value, flag.channel) : place.channel?.name, where(place)];
+  const facts = [
+    MARK_NAMES[kind],
+    flag ? measure(flag.value, flag.channel) : place.channel?.name,
+    where(place),
+  ];
   return facts.filter(Boolean).join(" · ");
 }
 
 function setUp(site, layout) {
   roster = new Roster(site, layout);
   byId("site-name").textContent = site.name;
-  const sample = `a sample of ${count(roster.places.length)} of ${count(site.sensors)} sensors, and every outlier`;
-  byId("elevation-note").textContent = roster.sampled ? sample : "";
   fill(byId("elevation-legend"), legend([...Object.entries(MARK_NAMES), ["gateway", "Gateway"]]));
   byId("main").hidden = false;
   elevation = new Elevation(roster.places, site.gateways, describe, ({ name }) => go({ sensor: name }));
@@ -98,7 +100,11 @@ function renderSensor(site, name, version) {
   const { value: history, missing } = name ? want("the sensor’s history", historyPath(name), version) : {};
   const channel = site.channels.find((each) => each.name === history?.channel);
   const place = scene?.flags.get(name) ?? (history && { ...history.place, channel });
-  const instead = missing ? `No sensor is called ${name}.` : name ? "Loading." : "Choose a sensor to see more of it.";
+  const instead = missing
+    ? `No sensor is called ${name}.`
+    : name
+      ? "Loading."
+      : "Choose a sensor to see more of it.";
   showWhy(scene, place, instead);
   showHistory(history, site.round_seconds, changed);
   return place;
@@ -111,7 +117,9 @@ function renderSite(site, { round, sensor }) {
   const version = `${saved} ${status?.notes} ${notesSent}`;
   const alarms = want("the alarms", `/api/alarms?limit=${MOST_ALARMS}`, version).value;
   const stuck = status?.pending > 0 && !status.saving;
-  const pending = stuck ? want("pending rounds", `/api/pending?limit=${MOST_PENDING}`, status.pending).value : null;
+  const pending = stuck
+    ? want("pending rounds", `/api/pending?limit=${MOST_PENDING}`, status.pending).value
+    : null;
   const { view, before, missing } = chosenRounds(round);
   const marked = round === null ? alarms : null;
   // While a round loads, the last one stays on the page under its own number.
@@ -122,6 +130,7 @@ function renderSite(site, { round, sensor }) {
 
   const selected = sensor ?? (scene && suggest());
   elevation.show(scene?.marks, renderSensor(site, selected, version));
+  byId("elevation-note").textContent = scene?.omissions.join("; ") ?? "";
   showSummary(site, scene, alarms);
   const flags = round === null ? scene?.flags : null;
   showLists({ site, roster, scene, alarms, flags, selected, pending, status, held: round !== null, act });
@@ -140,7 +149,15 @@ function render() {
   const shown = roster ? renderSite(site, chosen) : {};
   showControls(chosen.round, stream.newest?.round);
   showStations(stations);
-  showBanners({ ...shown, stations, site, failures, round: chosen.round, newest: stream.newest, late: stream.late });
+  showBanners({
+    ...shown,
+    stations,
+    site,
+    failures,
+    round: chosen.round,
+    newest: stream.newest,
+    late: stream.late,
+  });
 }
 
 watchControls(

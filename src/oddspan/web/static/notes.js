@@ -18,7 +18,12 @@ const VERBS = {
     path: "/api/alarms/shelve",
     seconds: () => Number(byId("note-seconds").value),
   },
-  unshelve: { word: "Unshelve", effect: "The alarm comes back now.", path: "/api/alarms/shelve", seconds: () => 0 },
+  unshelve: {
+    word: "Unshelve",
+    effect: "The alarm comes back now.",
+    path: "/api/alarms/shelve",
+    seconds: () => 0,
+  },
 };
 
 /** A function that opens the dialog for a verb and some alarms. `saved` is called after each success. */

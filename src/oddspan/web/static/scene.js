@@ -1,20 +1,24 @@
 // What one round means for each sensor: its flag, whether that is new, and its mark on the elevation.
 
+import { count } from "./format.js";
 import { holds } from "./roster.js";
 
-const outliersOf = (view) => Object.values(view.channels).flatMap(({ flags }) => flags.filter((flag) => flag.threshold));
+const outliersOf = (view) =>
+  Object.values(view.channels).flatMap(({ flags }) => flags.filter((flag) => flag.threshold));
 
 /** Whether `view` shows that this sensor was read and was no outlier. Missing data shows nothing. */
 function wasClear(view) {
   const whole = Object.values(view?.channels ?? {}).every(({ flags, flagged }) => flags.length === flagged);
   if (!view || !isExact(view) || !whole) return () => false;
   const outliers = new Set(outliersOf(view).map((flag) => flag.number));
-  return (number) => !outliers.has(number) && !holds(view.unreached, number) && !holds(view.no_reading, number);
+  return (number) =>
+    !outliers.has(number) && !holds(view.unreached, number) && !holds(view.no_reading, number);
 }
 
 export const isExact = (view) => view.status === "complete" || view.status === "partial";
 
-export const outlierCount = (view) => Object.values(view.channels).reduce((sum, each) => sum + each.outliers, 0);
+export const outlierCount = (view) =>
+  Object.values(view.channels).reduce((sum, each) => sum + each.outliers, 0);
 
 export class Scene {
   /** `before` is the round before `view`, if it is at hand. Only the newest round has `alarms`. */
@@ -38,9 +42,19 @@ export class Scene {
       this.kinds.set(place.name, kind);
       this.marks[kind].push(place);
     };
-    for (const alarm of alarms?.alarms ?? []) {
-      if (alarm.kind === "outlier" && alarm.cleared === null) mark(alarm.state, alarm.place);
+    /** Each way in which the marks are less than the whole truth, in words. */
+    this.omissions = roster.sampled
+      ? [`grey and blue sensors are a sample of all ${count(site.sensors)}`]
+      : [];
+    for (const state of alarms ? ["new", "standing", "shelved"] : []) {
+      const listed = alarms.alarms.filter((alarm) => alarm.state === state);
+      // Marking only some of a flood would make it seem to be in one part of the structure.
+      if (listed.length < (alarms.counts[state] ?? 0))
+        this.omissions.push(`too many ${state} alarms to mark`);
+      else for (const { place, cleared } of listed) if (place && cleared === null) mark(state, place);
     }
+    if (outliersOf(view).length < outlierCount(view))
+      this.omissions.push("only the furthest outliers are marked");
     for (const flag of this.flags.values()) if (flag.threshold) mark(flag.fresh ? "fresh" : "flagged", flag);
     // A refused round lists every sensor as unreached, which says nothing about any one of them.
     this.marks.unreached = view.status === "refused" ? [] : roster.within(view.unreached);

@@ -26,7 +26,13 @@ export class Refusal extends Error {
 async function open(url, signal, body) {
   const headers = { ...authorization(), ...(body && { "Content-Type": "application/json" }) };
   const method = body ? "POST" : "GET";
-  const response = await fetch(url, { method, headers, signal, body: JSON.stringify(body), cache: "no-store" });
+  const response = await fetch(url, {
+    method,
+    headers,
+    signal,
+    body: JSON.stringify(body),
+    cache: "no-store",
+  });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
   throw new Refusal(response.status, problem.detail);
@@ -113,7 +119,10 @@ export class Stations {
       if (station.behind && saved(station) >= station.behind.round) station.behind = null;
       if (saved(station) < furthest) station.behind ??= { round: furthest, since: performance.now() };
     }
-    const best = this.all.reduce((kept, other) => (fitness(other) > fitness(kept) ? other : kept), this.current);
+    const best = this.all.reduce(
+      (kept, other) => (fitness(other) > fitness(kept) ? other : kept),
+      this.current,
+    );
     if (best === this.current) return;
     this.current = best;
     this.#leaving.abort();

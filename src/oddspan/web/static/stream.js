@@ -66,7 +66,8 @@ export class Stream {
     const opened = performance.now();
     return setInterval(() => {
       this.#noteDebt();
-      const stalled = this.#owedSince !== null && performance.now() - Math.max(opened, this.#owedSince) > STALL_MS;
+      const stalled =
+        this.#owedSince !== null && performance.now() - Math.max(opened, this.#owedSince) > STALL_MS;
       if (stalled || document.hidden) reading.abort();
     }, 500);
   }

@@ -14,7 +14,11 @@ const STATUSES = {
 function alarmFigure(alarms) {
   if (!alarms) return figure("New alarms", "–", "Not loaded");
   const { new: fresh = 0, standing = 0, returned = 0, shelved = 0 } = alarms.counts;
-  const others = [`${count(standing)} standing`, returned && `${count(returned)} returned`, shelved && `${count(shelved)} shelved`];
+  const others = [
+    `${count(standing)} standing`,
+    returned && `${count(returned)} returned`,
+    shelved && `${count(shelved)} shelved`,
+  ];
   const value = [fresh > 0 && symbol("new"), count(fresh)];
   return figure("New alarms", value, others.filter(Boolean).join(" · "), fresh > 0 ? "alarm" : "");
 }

@@ -13,7 +13,8 @@ function flagged(flag) {
   const verdict = flag.threshold
     ? "That is at least d, so this is an outlier."
     : `${d === null ? "This channel has no threshold" : "That is less than d"}, so it is listed for its rank only.`;
-  const doubt = flag.certain === false && " It is not proved to stay one, whatever the unreached sensors read.";
+  const doubt =
+    flag.certain === false && " It is not proved to stay one, whatever the unreached sensors read.";
   const longest = Math.max(distance, d ?? 0) * 1.1;
   const against = d > 0 && [`${(distance / d).toFixed(1)} × d`, bar(distance / longest, d / longest)];
   return [
@@ -21,7 +22,11 @@ function flagged(flag) {
       "div",
       { class: "figures" },
       figure("Value", reading(flag.value, channel), channel.unit),
-      figure("Distance", reading(distance, channel), flag.rank ? `${ordinal(flag.rank)} greatest` : channel.unit),
+      figure(
+        "Distance",
+        reading(distance, channel),
+        flag.rank ? `${ordinal(flag.rank)} greatest` : channel.unit,
+      ),
       against && figure(`Against d = ${reading(d, channel)}`, ...against),
     ),
     h("p", null, gap, " ", verdict, doubt),
@@ -44,7 +49,8 @@ function unflagged(scene, place, verdict) {
 
 /** `place` has its `channel`. Without a place, `instead` says why there is none. */
 export function showWhy(scene, place, instead) {
-  const kind = place && scene?.view.status !== "refused" && (scene?.kinds.get(place.name) ?? scene?.absence(place));
+  const kind =
+    place && scene?.view.status !== "refused" && (scene?.kinds.get(place.name) ?? scene?.absence(place));
   fill(
     byId("sensor-title"),
     place ? h("span", { class: "name" }, place.name) : "Sensor",
