@@ -6,6 +6,7 @@ changes between passes, the earlier queries are simply asked again.
 """
 
 from collections import deque
+from collections.abc import Container
 from statistics import median_low
 from typing import Final
 
@@ -30,7 +31,7 @@ _LONGEST_LAG_SLOTS: Final = 300
 _SLOW_HOP_SLOTS: Final = 16
 """What a hop adds to a call that comes too late for the trunk's closely spaced cells."""
 _MAIL_SHARE: Final = 0.15
-"""Of the round: about what waking the twigs on an order's path adds to a pass."""
+"""Of the round: the time allowed for waking the twigs on an order's path; twice that in a large repair."""
 _NOBODY: Final = Coverage(frozenset(), frozenset(), {}, {})
 
 
@@ -42,7 +43,7 @@ class Flash(msgspec.Struct, array_like=True):
 
 
 class Gateway(Relay):
-    time_sources = ()
+    time_sources: Container[int] = ()
 
     def __init__(self, survey: Survey, flash: Flash, settings: Settings) -> None:
         self.router = Router(survey, settings, flash.router)
@@ -55,6 +56,8 @@ class Gateway(Relay):
         self.shape = timing.Shape.of(self.router.route, node)
         self.lags: deque[int] = deque([EXCHANGE_SLOTS] * 5, 5)
         """How long the stations took to speak, in the last rounds."""
+        self.overruns: deque[int] = deque([0], 2)
+        """How late the last passes ended."""
         self.number = 0
         """Of the round's latest pass."""
         self.coverage: Coverage | None = None
@@ -95,6 +98,7 @@ class Gateway(Relay):
         yield from self.say_all_in((yield from self.gather(None)))
         plan = [] if self.plan is None else [self.plan[2]]
         _, outcome = yield from self.standing_pass(None)
+        self.overruns.append(max(0, self.now - self.reply_slot) * 2)
         self._file(plan, outcome)
         first = yield from self._settle(plan)
         until = self.end - (self.shape.down_slots * 2 if self.route.limbs else 0)
@@ -119,7 +123,7 @@ class Gateway(Relay):
         while True:
             coverage = self.coverage
             spoilt = coverage is None or self._disown(coverage)
-            mend = coverage is not None and self._worth_mending(len(coverage.heard))
+            mend = None if coverage is None else self._mending_until(len(coverage.heard))
             if not mend and self._best_file(queries)[2] == len(queries):
                 return self._answer(queries, last=self._passes_left() < 1)
             if self._passes_left() < 1:
@@ -128,7 +132,7 @@ class Gateway(Relay):
             asked = queries
             if same_readings and self._passes_left() >= 2 and coverage is not None:
                 asked = [query for query in queries if query not in self._folder(coverage)]
-            yield from self._pass(asked, self.upkeep.mail(final=False) if mend else None, same_readings)
+            yield from self._pass(asked, mend, same_readings)
 
     def _disown(self, coverage: Coverage) -> bool:
         """Have sensors that are counted twice forgotten in one place. Returns whether there were any."""
@@ -137,37 +141,47 @@ class Gateway(Relay):
             self.forget[keeper] = sensors.union(self.forget.get(keeper, ()))
         return bool(unwanted)
 
-    def _pass_slots(self) -> int:
+    def _nominal_slots(self) -> int:
         if not self.route.limbs:
             return 0
         late = self.now > self.call_slot + cells.ATTENTIVE_SLOTS
         return self.shape.pass_slots + late * _SLOW_HOP_SLOTS * self.router.trunk_height
 
+    def _pass_slots(self) -> int:
+        """From now until one more pass is over, if the links are as they have lately been."""
+        if not (nominal := self._nominal_slots()):
+            return 0
+        return max(0, self.call_slot - self.now) + nominal + min(nominal, max(self.overruns))
+
     def _passes_left(self) -> int:
         if not self.route.limbs:
             return frames.LAST_PASS
-        time = (self.end - max(self.now, self.call_slot)) // self._pass_slots()
-        return min(time, frames.LAST_PASS - 1 - self.number)
+        # A pass that fails takes nothing from the files, so the last is worth trying on a bare estimate.
+        fits = max(self.now, self.call_slot) + self._nominal_slots() < self.end
+        return min(max(fits, (self.end - self.now) // self._pass_slots()), frames.LAST_PASS - 1 - self.number)
 
-    def _worth_mending(self, heard: int) -> bool:
-        """A repair must leave time for one more pass, unless so much is missing that it matters more."""
-        if (
-            self.number >= frames.LAST_PASS - 3
-            or self.now > cells.bell_starts(self.settings.active_slots)[-1]
-        ):
-            return False
-        at_stake = self.upkeep.at_stake()
-        spare = self.end * (1 - _MAIL_SHARE) - self.now - 2 * self._pass_slots()
-        if at_stake * 20 > heard:
-            return spare > 0
-        return at_stake > 0 and spare > self._pass_slots() + self.end * _MAIL_SHARE
+    def _mending_until(self, heard: int) -> int | None:
+        """The last slot for waking twigs in a repair, or None if a repair is not worth its time.
 
-    def _pass(self, queries: list[bytes], mail: Mail | None, same_readings: bool) -> Steps[None]:
-        call = self._begin_call(mail, queries)
-        call.same_readings = same_readings
+        An unfinished round loses every sensor, so a small repair must leave time for two more passes.
+        """
+        if self.number >= frames.LAST_PASS - 3 or not (at_stake := self.upkeep.at_stake()):
+            return None
+        large = at_stake * 50 > heard
+        spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
+        until = min(spare, self.now + self.shape.down_slots + int(self.end * _MAIL_SHARE * (1 + large)))
+        soonest = max(self.now + self.shape.down_slots, cells.bell_starts(self.settings.active_slots)[0])
+        until = max(until, min(spare, soonest + int(self.end * _MAIL_SHARE)))
+        return until if until > soonest + self.end * _MAIL_SHARE / 2 else None
+
+    def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
+        call = self._begin_call(self.upkeep.mail(final=False) if mend else None, queries)
+        call.same_readings, call.last_try_slot = same_readings, mend or 0
         if not same_readings:
             call.forget = [(keeper, sorted(sensors)) for keeper, sensors in self.forget.items()]
         outcome = yield from self.called_pass(call, self.number, list(map(Query.decode, queries)), None)
+        if not mend:
+            self.overruns.append(max(0, self.now - (call.reply_slot or 0)))
         self._file(queries, outcome)
 
     def _begin_call(self, mail: Mail | None, queries: list[bytes]) -> Call:
@@ -178,7 +192,7 @@ class Gateway(Relay):
             self.shape = timing.Shape.of(self.router.route, self.node)
         call_frames = sum(map(len, queries)) // 100
         reply_slot = (
-            max(self.now, self.call_slot) + self._pass_slots() + call_frames * self.router.trunk_height
+            max(self.now, self.call_slot) + self._nominal_slots() + call_frames * self.router.trunk_height
         )
         valid = self.coverage is not None
         next_call_slot = timing.call_after(reply_slot, median_low(self.lags))
@@ -229,12 +243,12 @@ class Gateway(Relay):
             guests=sorted(coverage.heard - own),
             no_reading=sorted(coverage.blank),
             branches=len(self.route.limbs),
-            pass_slots=self._pass_slots() + max(0, self.call_slot - self.now) * bool(self.route.limbs),
+            pass_slots=self._pass_slots(),
             last=last,
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:
-        """The last call: it confirms the rolls, hands out plan, times and orders, and sends the trunk to sleep."""
+        """The last call confirms the rolls, hands out plan, times and orders, and ends the trunk's round."""
         if finish is not None and finish.plan and (self.plan is None or finish.plan != self.plan[2]):
             self.plan = self.row, self.round, finish.plan
         self.router.account(self.number, self.reply_bytes)
@@ -246,6 +260,7 @@ class Gateway(Relay):
         call = self._begin_call(mail, [])
         if mail is None:
             call.reply_slot = None
+        call.last_try_slot = self.end - self.shape.pass_slots
         call.next_reply_slot = self.shape.standing_slot(self.reply_slot)
         call.next_call_slot = timing.call_after(call.next_reply_slot, median_low(self.lags))
         outcome = yield from self.called_pass(call, frames.LAST_PASS, [], None)

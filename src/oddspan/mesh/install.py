@@ -1,9 +1,11 @@
 """Putting firmware on nodes: their first flash, and each boot from flash."""
 
+from collections.abc import Container
+
 import msgspec
 
 from oddspan.errors import DecodeError
-from oddspan.mesh import gateway, sensor, timing
+from oddspan.mesh import gateway, raw, sensor, timing
 from oddspan.mesh.radio import EXCHANGE_SLOTS, SAMPLE, Firmware, Steps
 from oddspan.mesh.route import Settings
 from oddspan.mesh.routing.router import Router
@@ -51,7 +53,7 @@ def boot_gateway(survey: Survey, flash: bytes, settings: Settings) -> Firmware:
 class _Unrouted:
     """A sensor to which the survey found no path. Links are never created, so its radio stays off."""
 
-    time_sources = ()
+    time_sources: Container[int] = ()
 
     def __init__(self, round_slots: int) -> None:
         self._round_slots = round_slots

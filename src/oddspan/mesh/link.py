@@ -95,11 +95,12 @@ class LinkLayer:
             slot = link.cell >> 4
             if until is not None and slot + 1 >= until:
                 break
-            if busy is not None and busy[1] >> 4 <= slot:
-                busy = busy[0], (yield from self._say_busy(*busy, links))
-                if busy[1] >> 4 >= self.end:
-                    busy = None
-                continue
+            if busy is not None and busy[1] >> 4 < min(slot + 1, self.end):
+                cell = busy[1] if busy[1] >> 4 >= self.now else cells.next_cell(self.node, self.now) + 16
+                # A turn that was missed is made up only once the parent has begun to lose patience.
+                if cell >> 4 <= slot or self.now > (busy[1] >> 4) + 2 * PERIOD_SLOTS:
+                    busy = busy[0], (yield from self._say_busy(busy[0], cell, links))
+                    continue
             done = False
             if self.now <= slot < self.end - 1:
                 calling = link.call and (slot != link.reply_slot or not link.misses)
@@ -124,12 +125,11 @@ class LinkLayer:
     def _say_busy(self, number: int, cell: int, links: list[Link]) -> Steps[int]:
         """Returns the cell in which to speak next."""
         slot = cell >> 4
-        if slot >= self.now:
-            periods = min(255, ((max(link.cell for link in links) >> 4) - slot) // PERIOD_SLOTS)
-            promise = periods >= _MIN_PROMISE_PERIODS
-            payload = bytes([frames.BUSY | number, periods] if promise else [frames.BUSY | number])
-            if (yield from self.send(slot, cell & 15, self.route.parent, payload, promise)):
-                return cells.next_cell(self.node, slot + periods * PERIOD_SLOTS) + 16
+        periods = min(255, ((max(link.cell for link in links) >> 4) - slot) // PERIOD_SLOTS)
+        promise = periods >= _MIN_PROMISE_PERIODS
+        payload = bytes([frames.BUSY | number, periods] if promise else [frames.BUSY | number])
+        if (yield from self.send(slot, cell & 15, self.route.parent, payload, promise)):
+            return cells.next_cell(self.node, slot + periods * PERIOD_SLOTS) + 16
         return cells.next_cell(self.node, self.now) + 16
 
     def _call(self, link: Link, number: int, accept: Callable[[int, bytes], bool]) -> Steps[bool]:

@@ -11,7 +11,7 @@ from msgspec import Struct
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
 from oddspan.mesh.route import Route
-from oddspan.mesh.values import Values, checked
+from oddspan.mesh.values import Edits, Values, checked
 
 KNOCKED: Final = 0
 """The node asked a neighbour for a place in the tree."""
@@ -53,8 +53,10 @@ class News(Struct, frozen=True):
 class Reply(Struct):
     notes: list[Note] = []
     values: Values | None = None
-    """From a twig. The rest is from a trunk node."""
+    """From a twig: its whole report, or with `edits` the entries to add."""
+    edits: Edits | None = None
     news: list[News] = []
+    """This and the rest are from a trunk node."""
     stamp: Stamp | None = None
     summaries: list[bytes] = []
     """One for each query; none if some node below did not have the sender's plan."""
@@ -92,6 +94,8 @@ class Call(Struct):
     plan: tuple[int, bytes] | None = None
     """The rounds since a plan was issued, and the plan."""
     mail: Mail | None = None
+    last_try_slot: int = 0
+    """With mail: a node that is not yet awake by then is left out, so that the pass ends in time."""
 
     @property
     def final(self) -> bool:
@@ -111,6 +115,11 @@ def encode_reply(reply: Reply, sender: int, channels: int) -> bytes:
         writer.number(len(keys))
         writer.rice([zigzag(key - last) for key, last in zip(keys, [sender * channels, *keys], strict=False)])
         writer.rice([zigzag(value) for value in values])
+        writer.flag(reply.edits is not None)
+        if reply.edits is not None:
+            writer.rising(reply.edits.dropped)
+            writer.rising(reply.edits.added)
+            writer.blob(reply.edits.changes)
         return writer.to_bytes()
     writer.number(len(reply.news))
     for news in reply.news:
@@ -138,6 +147,8 @@ def decode_reply(body: bytes, sender: int, channels: int) -> Reply:
         if min(keys, default=0) < 0:
             raise DecodeError("a report names a sensor that cannot exist")
         reply.values = keys, checked([unzigzag(code) for code in reader.rice(count)])
+        if reader.flag():
+            reply.edits = Edits(reader.rising(), reader.rising(), reader.blob())
         return reply
     for _ in range(reader.number()):
         keeper, whole = sender + reader.signed(8), reader.flag()
@@ -168,6 +179,7 @@ def encode_call(call: Call, callee: int) -> bytes:
         writer.blob(call.plan[1])
     writer.flag(call.mail is not None)
     if call.mail is not None:
+        writer.number(call.last_try_slot, 10)
         _write_mail(writer, call.mail, callee)
     return writer.to_bytes()
 
@@ -187,6 +199,7 @@ def decode_call(body: bytes, callee: int, caller: int) -> Call:
     if reader.flag():
         call.plan = reader.number(), reader.blob()
     if reader.flag():
+        call.last_try_slot = reader.number(10)
         call.mail = _read_mail(reader, callee, caller, _MAX_MAIL_DEPTH)
     return call
 

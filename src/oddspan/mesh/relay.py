@@ -22,7 +22,7 @@ from oddspan.mesh.link import PATIENCE, Link, LinkLayer
 from oddspan.mesh.messages import Call, Mail, News, Note, Roll, Stamp
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SEND, Steps
 from oddspan.mesh.route import RETRY_PERIODS, Route, Settings
-from oddspan.mesh.values import NO_READING, Values, decode_changes
+from oddspan.mesh.values import NO_READING, Values, apply, decode_changes
 
 WAKE_FREQUENCY: Final = 15
 WAKE_SLOTS: Final = 200
@@ -33,6 +33,7 @@ _TICK_SLOTS: Final = 1500
 _FINAL_CALLS: Final = 5
 """A last call gets few tries: when only the acknowledgement was lost, the child is already asleep."""
 _BELL_CALLS: Final = 3
+"""Unanswered bells after which a node counts as silent. It gets two more unless it is already absent."""
 _MAX_NOTES: Final = 24
 """Notes that can wait are dropped beyond this many; their senders repeat them."""
 _STRAIN_ROUNDS: Final = 16
@@ -157,6 +158,10 @@ class Relay(LinkLayer):
                 self.gathered[child] = keys, decode_changes(body, values)
                 return True
             reply = messages.decode_reply(body, child, self.settings.channels)
+            if reply.values is not None and reply.edits is not None:
+                if child not in self.before:
+                    return False
+                reply.values = apply(reply.edits, reply.values, self.before[child])
         except DecodeError:
             return False
         if reply.values is not None:
@@ -170,18 +175,18 @@ class Relay(LinkLayer):
         if silent or self.quiet:
             self.quiet = self.quiet.difference(replied).union(silent)
         for link in links:
-            if link.polls and link.child in replied:
+            if link.child in replied and link.polls >= len(link.assembly):
                 tally = self.strain.setdefault(link.child, [self.round, 0, _STRAIN_POLLS])
                 if self.round - tally[0] >= _STRAIN_ROUNDS:
                     tally[:2] = self.round, 0
-                tally[1] += min(link.polls, _STRAIN_POLLS // 3)
+                tally[1] += min(link.polls // len(link.assembly), _STRAIN_POLLS // 3)
                 if tally[1] >= tally[2]:
                     self.notes.append((link.child, messages.LOSS_PERCENT + _loss_percent(tally[1])))
                     tally[1:] = 0, tally[2] * 2
 
     def say_all_in(self, on_time: bool) -> Steps[None]:
         route = self.route
-        if on_time and (route.twigs or self.quiet):
+        if on_time and (route.twigs or self.quiet or route.parent < 0):
             yield from self.send(route.cell >> 4, route.cell & 15, BROADCAST, b"")
 
     def take_notes(self) -> list[Note]:
@@ -266,6 +271,7 @@ class Relay(LinkLayer):
                     self.limbs[link.child] += earlier.get(link.child, [])
             else:
                 blamed = link.misses >= min(link.patience, _BELL_CALLS)
+                self.quiet = self.quiet.union([link.child] if blamed else [])
                 outcome.notes.append((link.child, messages.SILENT if blamed else messages.UNTRIED))
         return outcome
 
@@ -312,8 +318,8 @@ class Relay(LinkLayer):
         link = Link(child, call.reply_slot, PATIENCE if mail else self._patience(child))
         link.call = frames.split(frames.CALL, number, messages.encode_call(call, child))
         if mail is not None and not mail.waiting:
-            link.call_cell = partial(_next_bell, cells.bells(child, self.settings.active_slots))
-            link.patience = _BELL_CALLS + (-1 if mail.absent else 1)
+            link.call_cell = partial(_next_bell, cells.bells(child, self.settings.active_slots), call)
+            link.patience = _BELL_CALLS + (-1 if mail.absent else 2)
         elif call_slot is None:
             link.call_cell = partial(cells.next_sparse_cell, child)
         else:
@@ -341,7 +347,7 @@ class Relay(LinkLayer):
             return
         outcome.notes += reply.notes
         if reply.values is not None:
-            if any(child == twig for twig, _ in self.route.twigs):
+            if reply.edits is None and any(child == twig for twig, _ in self.route.twigs):
                 self.parts = {**self.parts, child: reply.values}
         elif child in self.route.limbs:
             summaries = _decode_summaries(queries, reply.summaries)
@@ -392,8 +398,8 @@ def _keep_in(bodies: dict[int, bytes]) -> Callable[[int, bytes], bool]:
     return accept
 
 
-def _next_bell(bells: tuple[int, ...], slot: int) -> int | None:
-    return next((cell for cell in bells if cell >> 4 >= slot), None)
+def _next_bell(bells: tuple[int, ...], call: Call, slot: int) -> int | None:
+    return next((cell for cell in bells if slot <= cell >> 4 <= call.last_try_slot), None)
 
 
 def _loss_percent(polls: int) -> int:

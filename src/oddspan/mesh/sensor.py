@@ -23,7 +23,7 @@ from oddspan.mesh.messages import Call, News, Reply, Roll
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SAMPLE, SEND, Frame, Steps
 from oddspan.mesh.relay import Outcome, Relay
 from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, Route, Settings
-from oddspan.mesh.values import NO_READING, Values, encode_changes
+from oddspan.mesh.values import NO_READING, Values, edit, encode_changes
 
 _KNOCKS: Final = 4
 _CELLS_AT_ONCE: Final = 4
@@ -65,7 +65,7 @@ class Sensor(Relay):
         self.asleep = False
         self.incoming: frames.Assembly | None = None
         self.caller = -1, 0
-        self.gateway = -1
+        self.gateway: int | None = None
         self.sent_roll: Roll | None = None
         self.confirmed_roll: Roll | None = None
         self._follow_route()
@@ -74,8 +74,9 @@ class Sensor(Relay):
         return msgspec.msgpack.encode(Flash(self.route, self.nearer, self.reply_slot, self.call_slot))
 
     def install(self, route: Route) -> None:
+        if route.parent != self.route.parent:
+            self.reported = None
         super().install(route)
-        self.reported = None
         self._follow_route()
 
     def _follow_route(self) -> None:
@@ -87,17 +88,23 @@ class Sensor(Relay):
 
     def run(self, slot: int | None) -> Steps[None]:
         round_slots = self.settings.round_slots
-        self.synced = base = -CLOCK_SLOTS if slot is None else slot
-        self.parent_round = self.called_round = base // round_slots
+        if slot is None:
+            base = yield from self._rejoin(None)
+        else:
+            self.synced = base = slot
         while True:
-            if self.synced + CLOCK_SLOTS < max(base, 0) + self.end:
-                base = yield from self._rejoin()
+            if self.synced + CLOCK_SLOTS < base + self.end:
+                base = yield from self._rejoin(base)
                 continue
             reading = yield SAMPLE, base
             self._open(base)
             self.own = [self.key], [NO_READING if reading is None else reading]
             yield from self._trunk_round() if self.route.trunk else self._twig_round()
-            if self.unsure or self.round > self.parent_round + 1:
+            if (
+                self.unsure
+                or self.synced + CLOCK_SLOTS < base + 2 * self.end
+                or self.round > self.parent_round + 2
+            ):
                 yield from self._knock()
             if self.route.trunk or self.attentive_until or not self.bells or self.now > self.bells[0] >> 4:
                 yield from self._attend(self.end)
@@ -127,6 +134,9 @@ class Sensor(Relay):
         before, self.reported = self.reported, report
         if before is not None and not self.notes and before[0] == report[0]:
             self.offer = frames.split(frames.REPLY, frames.TWIG_PASS, encode_changes(report[1], before[1]))
+        elif before is not None:
+            edits, added = edit(report, before)
+            self._offer(Reply(self.take_notes(), added, edits))
         else:
             self._offer(Reply(self.take_notes(), report))
         short_of_time = base + slot + self.end * 3 // 2 > self.synced + CLOCK_SLOTS
@@ -171,7 +181,7 @@ class Sensor(Relay):
             outcome.news.append(News(self.node, known is None, roll if known is None else roll ^ known))
             self.confirmed_roll = None
         encoded = list(map(encode_summary, queries, summaries))
-        return Reply(outcome.notes + self.take_notes(), None, outcome.news, self.stamp, encoded)
+        return Reply(outcome.notes + self.take_notes(), None, None, outcome.news, self.stamp, encoded)
 
     def _offer(self, reply: Reply) -> None:
         body = messages.encode_reply(reply, self.node, self.settings.channels)
@@ -235,7 +245,8 @@ class Sensor(Relay):
 
     def _next_cells(self, until: int) -> tuple[int, ...]:
         waiting = self.route.trunk and self.round <= self.called_round + _FORSAKEN_ROUNDS
-        slot, watch = self.now, []
+        slot = self.now
+        watch: list[int] = []
         if not waiting and slot >= self.attentive_until:
             return tuple(cell for cell in self.bells if slot <= cell >> 4 < until)
         while len(watch) < (_CELLS_AT_ONCE if slot >= self.attentive_until else 2 * _CELLS_AT_ONCE):
@@ -296,8 +307,9 @@ class Sensor(Relay):
         if frame[1] == self.route.parent:
             self._hear_parent(frame[0])
         self.served, self.offer, self.attentive_until, self.called_round = number, [], 0, self.round
-        if call.gateway != self.gateway:
-            self.gateway, self.confirmed_roll, self.sent_roll = call.gateway, None, None
+        if self.gateway not in (None, call.gateway):
+            self.confirmed_roll = self.sent_roll = None
+        self.gateway = call.gateway
         if call.whole_rolls:
             self.confirmed_roll = None
         elif call.confirmed:
@@ -338,7 +350,7 @@ class Sensor(Relay):
             if cell is None:
                 return
             yield from self._attend(cell >> 4)
-            if self.asleep or (not self.unsure and self.parent_round == self.round):
+            if self.asleep or (not self.unsure and self.synced >= self.base):
                 return
             if self.now <= cell >> 4 and (
                 yield from self.send(cell >> 4, cell & 15, neighbour, frames.KNOCK, True)
@@ -347,11 +359,11 @@ class Sensor(Relay):
                     self.synced = self.base + (cell >> 4)
                 return
 
-    def _rejoin(self) -> Steps[int]:
+    def _rejoin(self, base: int | None) -> Steps[int]:
         """Find the clock, and pass it on. Returns the start of the next round."""
         round_slots, route = self.settings.round_slots, self.route
         sources, self.time_sources = self.time_sources, Anyone()
-        slot, _, _, payload = yield from find_clock(sources, route.parent_cell & 15, round_slots)
+        slot, _, _, payload = yield from find_clock(sources, route.parent_cell, round_slots, base)
         self.time_sources, self.synced, self.unsure = sources, slot, True
         self._open(slot)
         self.now = 1

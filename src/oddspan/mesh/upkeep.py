@@ -11,6 +11,7 @@ from typing import Final
 
 from oddspan.mesh import messages
 from oddspan.mesh.messages import Mail, Note
+from oddspan.mesh.route import Route
 from oddspan.mesh.routing.router import Router
 from oddspan.site.survey import Survey
 
@@ -40,6 +41,8 @@ class Upkeep:
         self._calling: set[int] = set()
         """Absent nodes to try in the next mail."""
         self._waiting = {node for node in router.parent if router.route(node).trunk and node not in self.owed}
+        self._told = {node: router.route(node) for node in router.parent if node not in self.owed}
+        """The route that each node is known to have."""
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
         self._missing: set[int] = set()
@@ -65,6 +68,8 @@ class Upkeep:
         for node, path in self._sent.items():
             if failed.isdisjoint(path):
                 self._delivered(node)
+            else:
+                self._told.pop(node, None)
         self._calling.difference_update(self._sent)
         self._sent = {}
         for node, note in notes:
@@ -76,6 +81,7 @@ class Upkeep:
 
     def _delivered(self, node: int) -> None:
         self.owed.pop(node, None)
+        self._told[node] = self.router.route(node)
         (self._waiting.add if self.router.route(node).trunk else self._waiting.discard)(node)
         if node in self._absent:
             for returned in self._subtree(node):
@@ -90,7 +96,7 @@ class Upkeep:
             return
         tops = {node for node in missing if parent[node] not in missing}
         suspects = {node for node in tops if node not in self.owed and parent[node] not in self.owed}
-        suspects.update(silent & parent.keys())
+        suspects.update(silent & missing)
         ranked = sorted(suspects, key=lambda node: (-len(self._subtree(node)), node))
         blamed = ranked[: max(0, _MAX_SUSPECTS - self._blamed)]
         self._blamed += len(blamed)
@@ -159,6 +165,7 @@ class Upkeep:
                 self._absent.pop(node, None)
                 self._calling.discard(node)
                 self._waiting.discard(node)
+                self._told.pop(node, None)
 
     def _subtree(self, node: int) -> list[int]:
         nodes = [node]
@@ -180,21 +187,29 @@ class Upkeep:
         paths = (self._path(node) for node in self.owed.keys() - absent.keys() | calling)
         return [path for path in paths if all(node not in absent or node in calling for node in path)]
 
+    def _urgent(self, node: int) -> bool:
+        """Whether this round's coverage may need its order. One that only moves cells can wait."""
+        route, told = self.router.route(node), self._told.get(node)
+        topmost = node in self._missing and route.parent not in self._missing
+        return topmost or told is None or _shape(told) != _shape(route)
+
+    def _overdue(self, paths: list[list[int]]) -> bool:
+        owed = (self.owed[path[-1]] for path in paths if path[-1] not in self._calling)
+        return min(owed, default=self._round) + _OVERDUE_ROUNDS < self._round
+
     def at_stake(self) -> int:
         """How many sensors a pass with mail might bring into this round."""
-        ends = {path[-1] for path in self._addressees()}
-        if any(
-            self.owed.get(node, self._round) + _OVERDUE_ROUNDS < self._round for node in ends - self._calling
-        ):
-            return len(self.router.parent)
-        parent = self.router.parent
-        helped = {node for node in self._missing if node in ends or parent.get(node) in ends}
-        return len(self._missing) if helped else 0
+        paths = self._addressees()
+        helpful = self._missing and any(self._urgent(path[-1]) for path in paths)
+        return len(self._missing) if helpful else self._overdue(paths)
 
     def mail(self, final: bool) -> Mail | None:
-        """The orders owed, missing sensors' first, nested along their paths."""
+        """The orders owed, nested along their paths. Before the verdict, only those that it needs."""
         root, self._sent, wakes = Mail(), {}, 0
-        for path in sorted(self._addressees(), key=lambda p: (p[-1] not in self._missing, len(p), p[-1])):
+        paths = self._addressees()
+        if not (final or self._overdue(paths)):
+            paths = [path for path in paths if self._urgent(path[-1])]
+        for path in sorted(paths, key=lambda path: (not self._urgent(path[-1]), len(path), path[-1])):
             if len(self._sent) >= _MAX_ORDERS:
                 break
             mail = root
@@ -206,3 +221,7 @@ class Upkeep:
             if final and mail.absent and self._absent[node][1] >= _WAKE_FROM_TRY and wakes < _MAX_WAKES:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None
+
+
+def _shape(route: Route) -> tuple[object, ...]:
+    return route.parent, route.trunk, route.limbs, {twig for twig, _ in route.twigs}

@@ -1,12 +1,13 @@
 """A twig's report in its usual form: the changes since the round before.
 
-A reading travels under a key, `sensor * channels + channel`. A report names its keys only when they differ
-from the last round's, and then it goes as a Reply (messages.py). The reference is always the report of the
-round just before on the same link. The slot tells both ends which round that is, so there is no version
-number to wrap, and a parent that lacks the reference knows it.
+A reading travels under a key, `sensor * channels + channel`. Keys are sent only when they join a report. The
+reference is always the report of the round just before on the same link. The slot tells both ends which
+round that is, so there is no version number to wrap, and a parent that lacks the reference knows it.
 """
 
 from typing import Final
+
+from msgspec import Struct
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
@@ -16,6 +17,17 @@ NO_READING: Final = 2**31
 
 Values = tuple[list[int], list[int]]
 """Keys, and a value for each."""
+
+
+class Edits(Struct, frozen=True):
+    """Turns the last round's report into this one's when their keys differ. New entries travel whole."""
+
+    dropped: list[int]
+    """Positions in the old report."""
+    added: list[int]
+    """Positions in the new one."""
+    changes: bytes
+    """Of the entries that stay."""
 
 
 def encode_changes(values: list[int], before: list[int]) -> bytes:
@@ -43,3 +55,34 @@ def checked(values: list[int]) -> list[int]:
     if values and (min(values) < -NO_READING or max(values) > NO_READING):
         raise DecodeError("a value is beyond 32 bits")
     return values
+
+
+def edit(report: Values, before: Values) -> tuple[Edits, Values]:
+    """Returns the edits and the added entries. An entry that has moved is dropped and added."""
+    was_at = {key: position for position, key in enumerate(before[0])}
+    kept: dict[int, int] = {}
+    added, last = [], -1
+    for position, (key, value) in enumerate(zip(*report, strict=True)):
+        if was_at.get(key, -1) > last:
+            last = was_at[key]
+            kept[last] = value
+        else:
+            added.append(position)
+    dropped = [position for position in range(len(before[0])) if position not in kept]
+    changes = encode_changes(list(kept.values()), [before[1][position] for position in kept])
+    return Edits(dropped, added, changes), ([report[0][at] for at in added], [report[1][at] for at in added])
+
+
+def apply(edits: Edits, added: Values, before: Values) -> Values:
+    dropped = set(edits.dropped)
+    kept = [position for position in range(len(before[0])) if position not in dropped]
+    keys = [before[0][position] for position in kept]
+    values = decode_changes(edits.changes, [before[1][position] for position in kept])
+    if len(edits.added) != len(added[0]):
+        raise DecodeError("edits name more or fewer entries than came with them")
+    for position, key, value in zip(edits.added, *added, strict=True):
+        if not 0 <= position <= len(keys):
+            raise DecodeError("an entry is added outside its report")
+        keys.insert(position, key)
+        values.insert(position, value)
+    return keys, values
