@@ -40,6 +40,7 @@ class Chatter:
 
     def __init__(self, peers, node, flash=b"", pause_slots=4):
         self.node, self.peers, self.pause_slots = node, peers.get(node, ()), pause_slots
+        self.habits = [tuple(16 * slot + node % 2 for slot in range(first, 20, 3)) for first in range(3)]
 
     def run(self, now):
         state = self.node
@@ -49,13 +50,18 @@ class Chatter:
         while True:
             rng = random.Random(repr((state, now)))
             slot, kind = now + rng.randrange(self.pause_slots), rng.random()
-            if kind < 0.02:
+            if kind < 0.01:
                 now += -now % ROUND_SLOTS
                 result = yield SAMPLE, now
             elif kind < 0.4:
                 to, payload = rng.choice([*self.peers, BROADCAST]), rng.randbytes(rng.choice([0, 5, 110]))
                 result = yield SEND, slot, rng.randrange(2), to, payload, rng.random() < 0.8
                 now = slot + 1
+            elif kind < 0.42:
+                now += -now % ROUND_SLOTS
+                cells = rng.choice(self.habits)
+                result = yield LISTEN, now, cells
+                now = 1 + (result[0] if result else now + (cells[-1] >> 4))
             elif kind < 0.97:
                 offsets = sorted(rng.sample(range(50), rng.choice([1, 1, 3, 8, 40])))
                 result = yield LISTEN, slot, tuple(16 * offset + rng.randrange(2) for offset in offsets)

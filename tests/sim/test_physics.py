@@ -15,7 +15,7 @@ from oddspan.sim.world import build_world, settings_for
 from tests.sim.rigs import ROUND_SLOTS, Chatter, rows_of, run, run_hosts, split
 from tests.sites import random_site
 
-SENSORS, ROUNDS = 36, 10
+SENSORS, ROUNDS = 36, 20
 
 
 def chattering(folder, seed, pause_slots=4):

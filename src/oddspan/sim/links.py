@@ -49,6 +49,8 @@ class Links:
         numbers = np.array(nodes.tolist(), object)
         peers = numbers[np.searchsorted(nodes, listeners[order])]
         losses = np.tile(np.asarray(loss, np.float32), 2)[order]
+        self._common_loss = float(losses[0]) if len(losses) and (losses == losses[0]).all() else None
+        """Saves looking a link up while all are alike."""
         bounds = [*starts.tolist(), len(order)]
         for node, start, stop in zip(numbers, bounds, bounds[1:], strict=False):
             self.peers[node] = tuple(peers[start:stop])
@@ -62,7 +64,8 @@ class Links:
         return {radio for radio in radios if peers[bisect_left(peers, radio, 0, len(peers) - 1)] == radio}
 
     def spares(self, sender: int, listener: int, slot: int) -> bool:
-        loss = self._loss[sender][bisect_left(self.peers[sender], listener)]
+        if (loss := self._common_loss) is None:
+            loss = self._loss[sender][bisect_left(self.peers[sender], listener)]
         link = (sender << 32 | listener) * 0xD1342543DE82EF95 + self._seed
         if self._burst_slots:
             block_slots = max(1.0, self._burst_slots * (1 - loss))
@@ -72,6 +75,7 @@ class Links:
     def set_loss(self, a: int, b: int, loss: float) -> None:
         """Change one link, or with -1 for an end, every link that has the other."""
         a, b = max(a, b), min(a, b)
+        self._common_loss = float(np.float32(loss)) if a < 0 else None
         if a < 0:
             for node, peers in self.peers.items():
                 self._loss[node] = array("f", [loss]) * len(peers)

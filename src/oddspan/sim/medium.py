@@ -90,7 +90,14 @@ class Medium:
         self.gateways = [node.number - world.first_gateway for node in self._gateways]
         """The rows of this medium's gateways."""
         self._radios = Radios(
-            self._nodes, world.links, self.border, world.first_gateway, world.clock_slots, trace, purpose
+            self._nodes,
+            world.links,
+            self.border,
+            world.first_gateway,
+            world.round_slots,
+            world.clock_slots,
+            trace,
+            purpose,
         )
         self._radios.airtime.round = self.now // world.round_slots
         self._waiting: dict[Node, None] = {}
@@ -263,12 +270,10 @@ class Medium:
         for row in np.flatnonzero(self._empty):
             if self._sensors[row].firmware:
                 self._cut_power(self._sensors[row], slot)
-        radios.forget(slot)
         self.border.forget(slot)
         if self._trace:
             self._trace.close_round(radios.airtime.round, slot - self.world.round_slots)
-        self.closed.append(radios.airtime)
-        radios.airtime = Airtime(radios.airtime.round + 1)
+        self.closed.append(radios.turn_round())
 
     def _apply_events(self, slot: int) -> None:
         while self._events and self._events[0].slot <= slot:

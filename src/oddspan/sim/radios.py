@@ -1,8 +1,10 @@
 """Radios: taking each step that firmware asks for, within the rules, and charging for it.
 
-Work follows frames, not slots. A listener leaves its number in each cell that it will listen in, and a
-scanner on its frequency. A sender looks up its own cell and finds who is there. Cells in which nothing was
-heard are charged in one sum, when the step ends or the round does.
+Work follows frames, not slots. A listener leaves its number in each cell of the round that it will listen in,
+and a scanner on its frequency. A sender looks up its own cell, and asks those whom it finds there whether they
+are listening now. Numbers stay where they are for some rounds, so a node that listens in the same cells every
+round has nothing to enter. Cells in which nothing was heard are charged in one sum, when the step ends or the
+round does.
 """
 
 from bisect import bisect_left
@@ -29,6 +31,8 @@ from oddspan.sim.node import ENDS, SENDS, WAKES, Agenda, Node
 
 TUNED_CELLS: Final = 16
 """A long LISTEN is entered this many cells at a time, as most end early."""
+SWEEP_ROUNDS: Final = 16
+"""How often the cells are cleared of old listeners. More often costs time, and less often memory."""
 
 
 class Radios:
@@ -38,6 +42,7 @@ class Radios:
         links: Links,
         border: Border,
         first_gateway: int,
+        round_slots: int,
         clock_slots: int,
         tracer: trace.Trace | None,
         purpose: Callable[[bytes], str] | None,
@@ -48,6 +53,8 @@ class Radios:
         self._links = links
         self._border = border
         self._first_gateway = first_gateway
+        self._round_slots = round_slots
+        self._round_cells = round_slots * FREQUENCIES
         self._clock_slots = clock_slots
         self._trace = tracer
         self._purpose = purpose
@@ -63,12 +70,24 @@ class Radios:
             return
         kind = step[0]
         if kind == LISTEN:
-            node.charged = node.tuned = 0
-            if not step[2]:
+            _, base, cells = step
+            if not cells:
                 raise node.refuse("listens in no cell")
-            if step[1] + (step[2][-1] >> 4) > node.clock_until:
+            last = base + (cells[-1] >> 4)
+            if last > node.clock_until:
                 raise node.refuse("listens without the clock")
-            self._tune(node, earliest)
+            if base + (cells[0] >> 4) < earliest:
+                raise node.refuse(f"listens before slot {earliest}")
+            node.charged, node.tuned = 0, len(cells)
+            if node.tuned == 1:
+                self._listeners[((base << 4) + cells[0]) % self._round_cells].add(node.number)
+            elif base % self._round_slots or (cells is not node.entered and cells is not node.entered_before):
+                node.tuned = 0
+                last = self._tune(node)
+            node.queue = queue = self.agenda[last][ENDS]
+            queue[node] = None
+            if node.sides:
+                self._watch_cells(node, 0)
             return
         slot = step[1] + earliest if kind == SCAN else step[1]
         if slot < earliest:
@@ -100,22 +119,25 @@ class Radios:
         elif kind == WAIT and step[2] < step[1]:
             raise node.refuse("waits until a slot that is past")
 
-    def _tune(self, node: Node, earliest: int) -> None:
+    def _tune(self, node: Node) -> int:
+        """Enter the next cells of a LISTEN. Returns the slot of the last."""
         _, base, cells = node.step
-        listeners, number, first = self._listeners, node.number, base << 4
-        cells = cells[node.tuned : node.tuned + TUNED_CELLS]
-        taken = (earliest - base << 4) - 1
-        for cell in cells:
+        listeners, number, first, round_cells = self._listeners, node.number, base << 4, self._round_cells
+        taken = cells[node.tuned - 1] | 15 if node.tuned else cells[0] - 1
+        for cell in cells[node.tuned : node.tuned + TUNED_CELLS]:
             if cell <= taken:
-                raise node.refuse(f"listens before slot {earliest}, or twice in one slot")
+                raise node.refuse("listens twice in one slot, or out of order")
             taken = cell | 15
-            listeners[first + cell].add(number)
-        node.tuned += len(cells)
-        node.queue = queue = self.agenda[base + (taken >> 4)][ENDS]
-        queue[node] = None
-        if node.sides:
-            for cell in cells:
-                self.watch(node, 2 * (base + (cell >> 4)) + 1)
+            listeners[(first + cell) % round_cells].add(number)
+        node.tuned = min(node.tuned + TUNED_CELLS, len(cells))
+        if len(cells) <= TUNED_CELLS and type(cells) is tuple and not first % round_cells:
+            node.entered, node.entered_before = cells, node.entered
+        return int(base + (taken >> 4))
+
+    def _watch_cells(self, node: Node, first: int) -> None:
+        _, base, cells = node.step
+        for cell in cells[first : node.tuned]:
+            self.watch(node, 2 * (base + (cell >> 4)) + 1)
 
     def watch(self, node: Node, half: int) -> None:
         self.agenda[half >> 1]
@@ -154,10 +176,7 @@ class Radios:
         node.queue.pop(node, None)
         self.settle(node, slot)
         step = node.step
-        if step[0] == LISTEN:
-            for cell in step[2][node.charged : node.tuned]:
-                self._listeners[(step[1] << 4) + cell].remove(node.number)
-        elif step[0] == SCAN and node.tuned:
+        if step[0] == SCAN and node.tuned:
             self._scanners[step[3]].remove(node.number)
             if node.sides:
                 self._border.restless.subtract(node.sides)
@@ -191,19 +210,25 @@ class Radios:
 
     def hear(self, slot: int, frames: list[Transmission]) -> set[int]:
         """The second half of a slot. Returns the senders on this host that were acknowledged."""
-        links, listeners, scanners = self._links, self._listeners, self._scanners
-        offered: dict[int, Transmission | None] = {}
+        links, nodes, listeners, scanners = self._links, self._nodes, self._listeners, self._scanners
+        offered: dict[Node, Transmission | None] = {}
         for frame in frames:
-            frequency = frame[1]
-            for radios in (listeners.get(slot << 4 | frequency), scanners[frequency]):
-                if radios:
-                    for number in links.among(frame[2], radios):
-                        offered[number] = None if number in offered else frame
+            cell = slot << 4 | frame[1]
+            if entered := listeners.get(cell % self._round_cells):
+                for number in links.among(frame[2], entered):
+                    node = nodes[number]
+                    step = node.step
+                    if step[0] == LISTEN and cell - (step[1] << 4) in step[2]:
+                        offered[node] = None if node in offered else frame
+            if scanning := scanners[frame[1]]:
+                for number in links.among(frame[2], scanning):
+                    node = nodes[number]
+                    offered[node] = None if node in offered else frame
         acknowledged = set()
-        for number, alone in offered.items():
-            if alone and links.spares(alone[2], number, slot) and self._receive(self._nodes[number], alone):
+        for node, alone in offered.items():
+            if alone and links.spares(alone[2], node.number, slot) and self._receive(node, alone):
                 sender = alone[2]
-                if not links.spares(number, sender, slot):
+                if not links.spares(node.number, sender, slot):
                     continue
                 if sender in self._nodes:
                     acknowledged.add(sender)
@@ -217,10 +242,9 @@ class Radios:
         step, acknowledges = node.step, False
         if step[0] == LISTEN:
             action = trace.LISTEN
-            if node.tuned == 1:
-                del node.queue[node]
-            else:
-                self.cancel(node, slot)
+            del node.queue[node]
+            if node.tuned > 1:
+                self._charge_cells(node, step[2].index((slot - step[1] << 4) + frequency))
             node.charge += meter.RECEIVE + meter.RECEIVE_BYTE * len(payload)
             if ask_ack and to == node.number:
                 acknowledges = True
@@ -249,7 +273,11 @@ class Radios:
             if node.step[0] == SCAN:
                 self.cancel(node, slot + 1)
             elif node.tuned < len(node.step[2]):
-                self._tune(node, slot + 1)
+                first = node.tuned
+                node.queue = self.agenda[self._tune(node)][ENDS]
+                node.queue[node] = None
+                if node.sides:
+                    self._watch_cells(node, first)
                 continue
             else:
                 self._charge_cells(node, node.tuned)
@@ -268,7 +296,15 @@ class Radios:
                 self._trace.frame(slot, number, trace.SEND, frequency, to, len(payload), ack)
             self.resume(node, got, slot + 1)
 
-    def forget(self, before: int) -> None:
-        first = before << 4
-        kept = {cell: radios for cell, radios in self._listeners.items() if cell >= first}
-        self._listeners = defaultdict(set, kept)
+    def turn_round(self) -> meter.Airtime:
+        """Returns the airtime of the round that is over."""
+        airtime, self.airtime = self.airtime, meter.Airtime(self.airtime.round + 1)
+        if self.airtime.round % SWEEP_ROUNDS == 0:
+            self._listeners.clear()
+            for node in self._nodes.values():
+                node.entered = node.entered_before = None
+                if node.step[0] == LISTEN:
+                    _, base, cells = node.step
+                    for cell in cells[node.charged : node.tuned]:
+                        self._listeners[((base << 4) + cell) % self._round_cells].add(node.number)
+        return airtime
