@@ -48,4 +48,4 @@ def _lane(current: Lane, scene: Scene) -> Lane:
             return current
     counted = spans.grown(np.array([[low, high]]), _SPARE_BUCKETS * width)
     zones = spans.zones((counted, COUNT, width), (spans.EVERYTHING, NAMES, 1))
-    return replace(current, zones=zones, count_cap=MAX_CELLS)
+    return replace(current, zones=zones, cap=MAX_CELLS)

@@ -26,7 +26,7 @@ PASS_UC: Final = 220
 """To wake for one more pass, whatever it carries."""
 MEAN_BYTE_UC: Final = BYTE_UC + FRAME_UC / FRAME_BYTES
 """Channels share frames, so a lane is charged for its part of one."""
-_SAMPLE_READINGS: Final = 12_000
+_SAMPLE_READINGS: Final = 30_000
 """Crowded pieces are thinned to keep a rehearsal near this size."""
 
 
@@ -64,10 +64,14 @@ class Scene:
     @cached_property
     def sample(self) -> Ints:
         """Like all the readings, as far as sparse places go."""
-        crowded = self.finding.picture.more
-        most = max(6 * (self.query.k + 1), _SAMPLE_READINGS // max(1, int(crowded.sum())))
-        counts = np.where(crowded, self.counts.clip(max=most), self.counts)
-        return self.finding.picture.scatter(counts, np.random.default_rng(0))
+        picture = self.finding.picture
+        # Thinning must leave a crowded piece crowded, however many thresholds wide it is.
+        enough = (
+            6 * (self.query.k + 1) * (1 + (picture.high - picture.low) // (self.query.threshold or 2**32))
+        )
+        most = enough.clip(min=_SAMPLE_READINGS // max(1, int(picture.more.sum())))
+        counts = np.where(picture.more, np.minimum(self.counts, most), self.counts)
+        return picture.scatter(counts, np.random.default_rng(0))
 
     @cached_property
     def branch(self) -> list[tuple[int, int]]:

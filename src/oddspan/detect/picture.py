@@ -62,7 +62,7 @@ class Picture:
             scale = lane.scale(kind, shift)
             low, high = _edges(scale, np.fromiter(counts, np.int64, len(counts)))
             count = np.fromiter(counts.values(), np.int64, len(counts))
-            more = (count >= lane.cap_of(kind)) & (names is None)
+            more = (count >= lane.cap) & (names is None)
             parts.append((low, high, count, more, np.full(len(low), self.queries)))
             if kind == NAMES and names is not None:
                 cells, sensors = np.array(names, np.int64).reshape(-1, 2).T

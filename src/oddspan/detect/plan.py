@@ -26,34 +26,41 @@ from oddspan.detect.cost import MEAN_BYTE_UC, PASS_UC, Price, Scene, cheapest
 from oddspan.detect.exact import Ints
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
-from oddspan.detect.refine import RELAY_READINGS, pull
+from oddspan.detect.refine import RELAY_READINGS, finishing_uc
 from oddspan.detect.spans import Spans
 
-HISTORY_ROUNDS = 32
-"""More rounds show more of the noise, but blur a drift."""
-REVIEW_ROUNDS = 8
-PAYBACK_ROUNDS = 20
+HISTORY_ROUNDS: Final = 32
+"""More rounds show more of the noise and the drift, and make a review slower."""
+REVIEW_ROUNDS: Final = 8
+PAYBACK_ROUNDS: Final = 20
 """A new plan must repay its sending within this many rounds."""
-NAME_MARGIN = 1.2
+LEAD_ROUNDS: Final = 24
+"""How far ahead a plan follows the drift. Further means fewer plans and more bytes in each round."""
+NAME_MARGIN: Final = 1.2
 """In standard deviations of a count of k. More costs bytes in every round, and less costs second passes."""
-VALUE_MARGIN = 2.4
-COUNT_MARGIN = 2.0
-CLOSE_CALL = 0.25
-"""The chance of a second pass, given a round that the plan decided with little to spare."""
-CLOSE_MARGIN = 0.4
-SURVEY_PARTS = (3, 6, 12)
-PAD = 0.3
-LEAD_ROUNDS = 24
-_TREND_ROUNDS = 12
-CAP_PART = 1.0
+VALUE_MARGIN: Final = 2.4
+COUNT_MARGIN: Final = 2.0
+PAD: Final = 0.3
+"""A further margin, as a part of the deciding distance."""
+CLOSE_CALL: Final = 0.25
+"""The chance of a second pass, if every recent round had less than CLOSE_MARGIN of the margins to spare."""
+CLOSE_MARGIN: Final = 0.4
+SURVEY_PARTS: Final = (3, 6, 12)
+"""Buckets to the deciding distance."""
+_HISTORY_READINGS: Final = 1_000_000
+_REVIEW_READINGS: Final = 4_000
+"""A review's work grows with the readings that it rehearses, so it waits a round for every so many."""
+_TREND_ROUNDS: Final = 12
 _REHEARSALS: Final = 2
 _BLIND_CELLS: Final = 256
 _BLIND_NAMES: Final = 64
+_CROWD: Final = 4
+"""So many times k + 1 readings are surely no outliers, and dear to send."""
 
 
 def blind(query: ChannelQuery) -> Lane:
     cap = min(query.k + 1, MAX_CELLS)
-    return Lane(spans.zones((spans.EVERYTHING, NAMES, 1)), cap, cap, _BLIND_CELLS, _BLIND_NAMES)
+    return Lane(spans.zones((spans.EVERYTHING, NAMES, 1)), cap, _BLIND_CELLS, _BLIND_NAMES)
 
 
 def sparse(values: Ints, fewer: int, reach: int) -> Spans:
@@ -73,7 +80,8 @@ class Need(NamedTuple):
     """Where a bucket as wide as the deciding distance may not prove itself crowded."""
 
 
-def need(scene: Scene, sample: Ints, margin: float = 1.0) -> Need:
+def need(scene: Scene, sample: Ints, margin: float = 1.0, sharp: bool = False) -> Need:
+    """`sharp` keeps the margin out of a crowd that has a sharp edge."""
     k, bar = scene.query.k, scene.bar
 
     def fewer(deviations: float) -> int:
@@ -81,6 +89,9 @@ def need(scene: Scene, sample: Ints, margin: float = 1.0) -> Need:
 
     pad = int(margin * PAD * bar)
     values = spans.grown(sparse(sample, fewer(VALUE_MARGIN), bar), bar + pad)
+    if sharp:
+        needless = spans.outside(spans.grown(sparse(sample, _CROWD * (k + 1), bar), bar))
+        values = spans.without(values, needless)
     thin = sparse(sample, fewer(COUNT_MARGIN), (bar + 1) // 2)
     return Need(spans.grown(sparse(sample, fewer(NAME_MARGIN), bar), pad), values, thin)
 
@@ -88,7 +99,7 @@ def need(scene: Scene, sample: Ints, margin: float = 1.0) -> Need:
 def forecasts(history: Sequence[Scene]) -> list[Ints]:
     """Each round's readings, carried along the drift of their crowd into the coming rounds."""
     samples = [scene.sample for scene in history]
-    if len(history) < _TREND_ROUNDS or not LEAD_ROUNDS:
+    if len(history) < _TREND_ROUNDS:
         return samples
     crowded = [spans.outside(sparse(s.sample, s.query.k + 1, s.bar)) for s in history]
     crowds = spans.union(*crowded)
@@ -109,10 +120,10 @@ def forecasts(history: Sequence[Scene]) -> list[Ints]:
     return moved[::-1]
 
 
-def direct(history: Sequence[Scene]) -> Lane:
+def direct(history: Sequence[Scene], sharp: bool = False) -> Lane:
     # Few rounds show little of the noise, so the margin makes up for it.
     margin = 1 + 2 / len(history)
-    needs = [need(scene, sample, margin) for scene, sample in zip(history, forecasts(history), strict=True)]
+    needs = [need(*pair, margin, sharp) for pair in zip(history, forecasts(history), strict=True)]
     names, values, thin = (spans.union(*column) for column in zip(*needs, strict=True))
     names = spans.join(names, spans.lengths(spans.gaps(names)) < history[-1].bar // 2)
     lane = _draft(history, names, spans.union(names, values), thin, 3)
@@ -122,13 +133,12 @@ def direct(history: Sequence[Scene]) -> Lane:
     return lane
 
 
-def survey(history: Sequence[Scene], parts: int) -> Lane:
-    k = history[-1].query.k
-    peopled = spans.union(*(spans.outside(sparse(scene.sample, k // 2 + 1, scene.bar)) for scene in history))
+def surveys(history: Sequence[Scene]) -> list[Lane]:
+    k, recent = history[-1].query.k, history[-REVIEW_ROUNDS:]
+    peopled = spans.union(*(spans.outside(sparse(scene.sample, k // 2 + 1, scene.bar)) for scene in recent))
     names = spans.outside(spans.grown(peopled, history[-1].bar))
-    return _draft(
-        history, names, names, spans.union(*(need(scene, scene.sample).thin for scene in history)), parts
-    )
+    thin = spans.union(*(need(scene, scene.sample).thin for scene in recent))
+    return [_draft(recent, names, names, thin, parts) for parts in SURVEY_PARTS]
 
 
 def _draft(history: Sequence[Scene], names: Spans, values: Spans, thin: Spans, parts: int) -> Lane:
@@ -137,9 +147,10 @@ def _draft(history: Sequence[Scene], names: Spans, values: Spans, thin: Spans, p
     fine = max(1, coarse // parts)
     # A bucket cut short proves little, and a short zone saves less than its edges cost.
     dense = spans.outside(spans.union(values, thin))
-    length = spans.lengths(dense)
-    dense[:, 1] -= np.where(length > coarse, length % coarse, 0)
-    dense = dense[(length >= 2 * coarse) | (spans.held(dense, latest.sample) > 4 * (latest.query.k + 1))]
+    crowd, length = _CROWD * (latest.query.k + 1), spans.lengths(dense)
+    stub = np.column_stack([dense[:, 1] + 1 - length % coarse, dense[:, 1]])
+    dense[:, 1] -= np.where(spans.held(stub, latest.sample) > crowd, 0, length % coarse)
+    dense = dense[(length >= 2 * coarse) | (spans.held(dense, latest.sample) > crowd)]
     middling = spans.outside(spans.union(values, dense))
     middling = middling[spans.lengths(middling) >= 2 * coarse]
     layers = (names, NAMES, 1), (dense, COUNT, coarse), (middling, COUNT, fine), (spans.EVERYTHING, VALUES, 1)
@@ -149,7 +160,7 @@ def _draft(history: Sequence[Scene], names: Spans, values: Spans, thin: Spans, p
     exact = spans.outside(spans.union(dense, middling))
     cells = max(_BLIND_CELLS, _limit(latest, exact))
     cap = blind(latest.query).cap
-    return replace(lane, cap=cap, count_cap=round(cap * CAP_PART), cells=cells, names=_limit(latest, names))
+    return replace(lane, cap=cap, cells=cells, names=_limit(latest, names))
 
 
 def _limit(scene: Scene, region: Spans) -> int:
@@ -170,28 +181,38 @@ class _Track:
         before = self.history[-1] if self.history else scene
         self.jumps.append(_jumped(before, scene) or _jumped(scene, before))
         self.history.append(scene)
+        while len(self.history) > 1 and len(self.history) * len(scene.sample) > _HISTORY_READINGS:
+            self.history.popleft()
+            self.jumps.popleft()
+
+    @property
+    def restless(self) -> bool:
+        return sum(self.jumps) > 2 and len(self.history) > 4
 
     def _split(self) -> tuple[list[Scene], list[Scene]]:
         """The rounds to draft from, and those to rehearse on."""
         history, jumps = list(self.history), np.flatnonzero(self.jumps)
-        if len(jumps) > 2 and len(history) > 4:
+        if self.restless:
             # The readings keep jumping, so drafts must prove themselves on rounds that they have not seen.
             return history[:-4], history[-4:]
         history = history[jumps[-1] :] if len(jumps) else history
         return history, history[-_REHEARSALS:]
 
     def one_pass(self, current: Lane) -> list[Price]:
-        """The current lane, then a direct one."""
+        """The current lane, then direct ones."""
         history, trials = self._split()
         kept = _price(current, trials)
         if kept.another < 1 and not current.first:
             close = sum(not _covers(current, scene) for scene in history[-REVIEW_ROUNDS:]) / REVIEW_ROUNDS
             kept = kept._replace(another=max(kept.another, CLOSE_CALL * close))
-        return [kept, _price(direct(history), trials)]
+        prices = [kept, _price(direct(history), trials)]
+        if prices[1].now_uc > PASS_UC:
+            prices.append(_price(direct(history, sharp=True), trials))
+        return prices
 
     def two_pass(self) -> list[Price]:
         history, trials = self._split()
-        drafts = dict.fromkeys([*(survey(history, parts) for parts in SURVEY_PARTS), blind(trials[0].query)])
+        drafts = dict.fromkeys([*surveys(history), blind(trials[0].query)])
         prices = [_price(lane, trials) for lane in drafts]
         return [price._replace(another=1) for price in prices]
 
@@ -204,7 +225,7 @@ def _jumped(before: Scene, after: Scene) -> bool:
 
 def _covers(lane: Lane, scene: Scene) -> bool:
     """Whether the lane has what the scene needs, and some to spare."""
-    names, values, _ = need(scene, scene.sample, CLOSE_MARGIN)
+    names, values, _ = need(scene, scene.sample, CLOSE_MARGIN, sharp=True)
     unnamed = spans.of((zone.low, zone.high) for zone in lane.zones if zone.kind != NAMES)
     vague = spans.of((zone.low, zone.high) for zone in lane.zones if zone.width > 1)
     lacking = spans.union(
@@ -215,7 +236,7 @@ def _covers(lane: Lane, scene: Scene) -> bool:
 
 def _price(lane: Lane, trials: Sequence[Scene]) -> Price:
     outcomes = [scene.rehearse(lane, Picture.blank()) for scene in trials]
-    later = [after.pass_uc(pull(after)) for after in outcomes if not after.finding.decided]
+    later = [finishing_uc(after) for after in outcomes if not after.finding.decided]
     now_uc = float(np.mean([len(scene.sent(lane)) for scene in trials])) * MEAN_BYTE_UC
     return Price(lane, now_uc, sum(later) / len(trials), len(later) / len(trials))
 
@@ -224,20 +245,32 @@ class Planner:
     def __init__(self, channels: Sequence[ChannelQuery]) -> None:
         self.plan = Query(tuple(blind(query) for query in channels))
         self._tracks = [_Track() for _ in channels]
+        self._seen = 0
         self._rest = 0
         """Rounds until the next review."""
         self._expects_pull = False
 
     def observe(self, scenes: Sequence[Scene]) -> None:
-        """Learn from the end of a round, and change the plan if that pays."""
+        """Learn from the end of a round. If the plan served it badly, it is reviewed at once."""
         for track, scene in zip(self._tracks, scenes, strict=True):
             track.add(scene)
-        passes = max(scene.finding.picture.queries for scene in scenes)
         self._rest -= 1
-        jumped = any(track.jumps[-1] and sum(track.jumps) <= 3 for track in self._tracks)
-        if self._rest > 0 and not jumped and passes <= 1 + self._expects_pull:
-            return
-        self._rest = min(REVIEW_ROUNDS, len(self._tracks[0].history))
+        self._seen += 1
+        missed = scenes[0].finding.picture.queries > 1 + self._expects_pull
+        jumped = any(track.jumps[-1] and not track.restless for track in self._tracks)
+        if missed or jumped or self._seen == 1:
+            self._review()
+
+    def idle(self) -> None:
+        """Make any routine review now, while no gateway waits for the result."""
+        if self._rest <= 0 and self._seen:
+            self._review()
+
+    def _review(self) -> None:
+        work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS
+        self._rest = min(
+            max(REVIEW_ROUNDS, work, len(self._tracks)), self._seen * (1 + work // REVIEW_ROUNDS)
+        )
         options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
         kept, kept_uc = cheapest([own[:1] for own in options], PASS_UC)
         chosen, chosen_uc = cheapest(options, PASS_UC)

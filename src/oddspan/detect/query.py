@@ -47,6 +47,11 @@ class ChannelQuery(NamedTuple):
     threshold: int | None = None
     top: int | None = None
 
+    def within(self, sensors: int) -> "ChannelQuery":
+        """The same question for a roster of this length, in numbers that cannot overflow."""
+        threshold = None if self.threshold is None else min(max(self.threshold, 0), 2**32)
+        return ChannelQuery(min(self.k, sensors), threshold, self.top and min(self.top, sensors))
+
 
 class Zone(NamedTuple):
     low: int
@@ -80,8 +85,6 @@ class Lane:
     """In rising order, and disjoint."""
     cap: int = 1
     """A link may report any greater count as this one. It takes k + 1 to prove a bucket crowded."""
-    count_cap: int = 1
-    """The same for COUNT zones, where the branches' counts may add up to the proof."""
     cells: int = 1
     names: int = 0
     first: int = 0
@@ -93,9 +96,6 @@ class Lane:
         if (kind, shift) not in self._scales:
             self._scales[kind, shift] = Scale([zone for zone in self.zones if zone.kind == kind], shift)
         return self._scales[kind, shift]
-
-    def cap_of(self, kind: int) -> int:
-        return self.count_cap if kind == COUNT else self.cap
 
     @cached_property
     def kinds(self) -> list[int]:
@@ -127,7 +127,7 @@ class Query:
             if lane.first:
                 _write_zones(out, [Zone(*span, NAMES) for span in lane.among])
             if lane.zones:
-                limits = lane.cap, lane.count_cap, lane.cells, lane.names
+                limits = lane.cap, lane.cells, lane.names
                 out.flag(limits != before)
                 if limits != before:
                     for limit in limits:
@@ -144,7 +144,7 @@ class Query:
 def _decode(data: bytes) -> Query:
     source = Reader(data)
     lanes = []
-    limits = [0, 0, 0, 0]
+    limits = [0, 0, 0]
     for _ in range(source.number()):
         zones = _read_zones(source)
         first = source.number()
@@ -154,9 +154,9 @@ def _decode(data: bytes) -> Query:
             continue
         if source.flag():
             limits = [source.number(4) for _ in limits]
-        cap, count_cap, cells, names = limits
-        lane = Lane(zones, cap, count_cap, cells, names, first, among)
-        if not (cap and count_cap and cells) or max(*limits, lane.scale(COUNT).size) > MAX_CELLS:
+        cap, cells, names = limits
+        lane = Lane(zones, cap, cells, names, first, among)
+        if not (cap and cells) or max(*limits, lane.scale(COUNT).size) > MAX_CELLS:
             raise DecodeError("a query's limits are out of range")
         lanes.append(lane)
     return Query(tuple(lanes))

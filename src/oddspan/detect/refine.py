@@ -28,6 +28,8 @@ SPLIT_CELLS: Final = 192
 _EDGE_BITS: Final = 7
 """What one more zone adds to a query. A gap whose readings cost less is not worth leaving out."""
 _VALUE_BITS: Final = 5
+_MANY_TIES: Final = 4
+"""Times n. Each branch sends its own first n, so fewer are cheaper to name outright."""
 _GUESS_SAVING_UC: Final = 15
 """Guessing the top-n cut risks a further pass, so it must save at least this."""
 
@@ -55,7 +57,13 @@ def _price(scene: Scene, lane: Lane) -> Price:
     after = scene.rehearse(lane, scene.finding.picture)
     if after.finding.decided:
         return Price(lane, scene.pass_uc(lane), 0, 0)
-    return Price(lane, scene.pass_uc(lane), after.pass_uc(pull(after)), 1)
+    return Price(lane, scene.pass_uc(lane), finishing_uc(after), 1)
+
+
+def finishing_uc(scene: Scene) -> float:
+    """The cost of a pull that no limit cuts short. One that is cut short looks cheap, but decides nothing."""
+    lane = pull(scene)
+    return scene.pass_uc(replace(lane, cells=MAX_CELLS, names=MAX_CELLS) if lane.zones else lane)
 
 
 def pull(scene: Scene, guess: bool = True) -> Lane:
@@ -88,7 +96,7 @@ def limited(scene: Scene, lane: Lane) -> Lane:
     """Give a follow-up its limits. They grow if a round drags on, so that every round can end."""
     growth = 2 * max(0, scene.finding.picture.queries - 3) if scene.mesh.share else 11
     most, cap = min(RELAY_READINGS << growth, MAX_CELLS), min(scene.query.k + 1, MAX_CELLS)
-    return replace(lane, cap=cap, count_cap=cap, cells=most, names=most)
+    return replace(lane, cap=cap, cells=most, names=most)
 
 
 def _wanted(scene: Scene, cut: int) -> tuple[Mask, Mask]:
@@ -111,25 +119,30 @@ def _wanted(scene: Scene, cut: int) -> tuple[Mask, Mask]:
 
 
 def _pull(scene: Scene, doubt: Mask, rings: Mask) -> Lane:
-    finding, picture, top = scene.finding, scene.finding.picture, scene.query.top or 0
-    # These can at best tie with the n-th, so only the first n of them in the roster can be listed.
-    tied = doubt & ~finding.threshold_doubt & (finding.lower == finding.cut) & (finding.upper == finding.cut)
-    # Narrow, crowded pieces most likely hold such ties, at distance 0.
-    stuck = scene.counts > 2 * (scene.query.k + 1) * (picture.high - picture.low + 1)
-    tied |= doubt & stuck & ((scene.query.threshold or 0) > 0 or scene.query.threshold is None)
-    if scene.counts[tied].sum() * (scene.mesh.share or 1) <= top or picture.queries > 5:
-        tied &= picture.exact & (scene.counts[tied].sum() > RELAY_READINGS)
+    picture, tied = scene.finding.picture, _tied(scene, doubt)
     name_bits = scene.mesh.sensors.bit_length()
     names = _bridged(scene, picture.spans(doubt & ~tied), name_bits, picture.spans(tied))
     values = _bridged(scene, spans.union(names, picture.spans(rings | (tied & ~picture.exact))), _VALUE_BITS)
     lane = Lane(spans.zones((names, NAMES, 1), (values, VALUES, 1)))
     if lane.zones:
         lane = limited(scene, lane)
-    if tied.any() and top:
+    if tied.any():
         among = picture.spans(tied)
         empty = ~spans.touches(picture.spans(~tied), *spans.gaps(among).T)
-        lane = replace(lane, first=top, among=tuple(map(tuple, spans.join(among, empty).tolist())))
+        lane = replace(
+            lane, first=scene.query.top or 0, among=tuple(map(tuple, spans.join(among, empty).tolist()))
+        )
     return lane
+
+
+def _tied(scene: Scene, doubt: Mask) -> Mask:
+    """Pieces whose readings at best tie with the n-th, if they are many. Only the first n can be listed."""
+    finding, picture, query = scene.finding, scene.finding.picture, scene.query
+    tied: Mask = ~finding.threshold_doubt & (finding.lower == finding.cut) & (finding.upper == finding.cut)
+    if query.threshold != 0:
+        # A narrow, crowded piece most likely holds only such ties, at distance 0.
+        tied |= scene.counts > 2 * (query.k + 1) * (picture.high - picture.low + 1)
+    return tied & doubt & bool(query.top and scene.counts[tied & doubt].sum() > _MANY_TIES * query.top)
 
 
 def _bridged(scene: Scene, region: Spans, bits: int, barred: Spans | None = None) -> Spans:

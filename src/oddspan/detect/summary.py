@@ -180,7 +180,7 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
                     wider = min(shift + step, MAX_SHIFT)
                     counts, shift = _widen(lane, kind, counts, shift, wider), wider
                 out.number(shift)
-            cap = lane.cap_of(kind)
+            cap = lane.cap
             if not wired and counts and max(counts.values()) > cap:
                 counts = {cell: count if count < cap else cap for cell, count in counts.items()}
             _write_counts(out, counts, lane.scale(kind, shift).origin)

@@ -68,7 +68,8 @@ class Conductor:
         neighbours: Callable[[int], list[int]] | None = None,
     ) -> None:
         """`neighbours` gives the gateways that might reach a gateway's sensors; by default, nearby rows."""
-        self._channels, self._lockstep, self._round_slots = list(channels), lockstep, settings.round_slots
+        self._channels = [channel.within(len(home)) for channel in channels]
+        self._lockstep, self._round_slots = lockstep, settings.round_slots
         self._roster = Roster(channel_of, home, gateways, len(channels))
         self._adoption = Adoption(self._roster, neighbours)
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
@@ -132,6 +133,8 @@ class Conductor:
 
     def drain(self) -> tuple[list[Word], list[Decision]]:
         decisions = []
+        if self._term is not None:
+            self._planner.idle()
         while self._term is not None and self._ready() and (decision := self._step(self._term)):
             decisions.append(decision)
             self._round = self._open(decision.round + 1)
@@ -189,6 +192,7 @@ class Conductor:
         waited = [start + report.answer.slot for report in self._heard.values()]
         this.slot = max(this.slot, *waited, 0 if self._lockstep or passed else self._now) + EXCHANGE_SLOTS
         this.steps += 1
+        self._planner.idle()
         reports = {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}
         if not passed and this.steps < MOST_STEPS and self._ask(term, reports):
             return None

@@ -1,0 +1,51 @@
+"""What rounds cost once a plan stands, and how plans recover."""
+
+import numpy as np
+import pytest
+
+from benchmarks.paper_mesh import PaperMesh
+from benchmarks.workloads import WORKLOADS
+from oddspan.detect.cost import FRAME_BYTES
+
+
+def bills(workload, rounds, sensors=6000, **options):
+    channels, channel_of, table = WORKLOADS[workload](np.random.default_rng(7), sensors, rounds)
+    mesh, made = PaperMesh(channels, channel_of, **options), []
+    for steps in table:
+        decision = mesh.play(steps)
+        assert decision.channels == mesh.truth(steps, decision)
+        assert len(decision.encode()) < 1000 + 5 * len(decision.channels[0].threshold)
+        made.append(mesh.gateways[0].bill)
+    return made
+
+
+@pytest.mark.parametrize("workload", ["4 modes", "heavy tails", "wide threshold"])
+def test_a_standing_plan_decides_most_rounds_alone_and_is_seldom_changed(workload):
+    settled = bills(workload, 30)[10:]
+    assert sum(len(bill.down) for bill in settled) <= 3
+    assert np.mean([np.mean(bill.up[0]) for bill in settled]) <= 2 * FRAME_BYTES
+
+
+@pytest.mark.parametrize("workload", ["all equal", "coarse steps"])
+def test_thousands_of_ties_at_the_cut_form_no_funnel(workload):
+    first, *rest = bills(workload, 4)
+    assert np.sum(first.up, axis=0).max() <= 2 * FRAME_BYTES
+    assert all(len(bill.up) == 1 and max(bill.up[0]) <= FRAME_BYTES for bill in rest)
+
+
+def test_a_step_change_costs_one_dear_round():
+    made = bills("step change", 38)
+    assert [len(bill.up) for bill in made[29:]] == [1, 2, 1, 1, 1, 1, 1, 1, 1]
+
+
+def test_readings_that_jump_every_round_do_not_get_a_new_plan_every_round():
+    settled = bills("jumping", 24)[12:]
+    assert sum(len(bill.down) - (len(bill.up) - 1) for bill in settled) <= 2
+
+
+def test_with_hundreds_of_buckets_near_the_threshold_refining_costs_half_of_pulling_them():
+    detector, classic = (bills("uniform", 8, protocol=protocol)[3:] for protocol in ("detector", "classic"))
+    assert all(len(bill.up) <= 2 for bill in detector)
+    assert (
+        sum(bill.branch_uc().max() for bill in detector) < sum(bill.branch_uc().max() for bill in classic) / 2
+    )

@@ -1,0 +1,150 @@
+"""Queries, summaries and bounds, taken one at a time on random input."""
+
+import contextlib
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from oddspan.detect import exact
+from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.bounds import lower_bounds, upper_bounds
+from oddspan.detect.cost import Mesh
+from oddspan.detect.method import assess
+from oddspan.detect.picture import Picture
+from oddspan.detect.plan import blind
+from oddspan.detect.query import COUNT, HIGHEST, KINDS, LOWEST, NAMES, ChannelQuery, Lane, Query, Zone
+from oddspan.detect.summary import decode_summary, encode_summary, may_hold, merge, summarize
+from oddspan.errors import DecodeError
+
+
+def random_lane(rng, whole):
+    unit = int(rng.choice([1, 12]))
+    edges = [LOWEST, *(np.unique(rng.integers(-40, 40, rng.integers(0, 25))) * unit).tolist(), HIGHEST + 1]
+    zones = []
+    for low, stop in pairwise(edges):
+        kind = int(rng.choice(KINDS[1:] if stop - low > 2**20 else KINDS))
+        if whole or rng.random() < 0.4:
+            zones.append(Zone(low, stop - 1, kind, int(rng.integers(1, 30)) if kind == COUNT else 1))
+    ties = {"first": int(rng.integers(1, 9)), "among": ((-90, -5), (30, 44))} if rng.random() < 0.3 else {}
+    limits = [int(rng.choice(options)) for options in ([2, 6, 99], [3, 40, 999], [0, 20, 999])]
+    return Lane(tuple(zones), *limits, **ties) if zones else Lane(**ties)
+
+
+def random_readings(rng, channels=1):
+    count = int(rng.choice([3, 30, 400]))
+    values = np.rint(rng.standard_t(2, count) * rng.choice([2, 100])).astype(int)
+    sensors = rng.choice(6_000_000, count, replace=False)
+    return list(
+        zip(sensors.tolist(), rng.integers(0, channels, count).tolist(), values.tolist(), strict=True)
+    )
+
+
+def over_the_air(query, readings):
+    """Up a chain of three relays."""
+    below = []
+    for start in range(3):
+        summary = merge(query, [summarize(query, readings[start::3]), *below])
+        below = [decode_summary(query, encode_summary(query, summary))]
+    return below[0]
+
+
+def test_a_query_survives_its_codec():
+    rng = np.random.default_rng(0)
+    for _ in range(300):
+        query = Query(tuple(random_lane(rng, rng.random() < 0.5) for _ in range(rng.integers(0, 4))))
+        assert Query.decode(query.encode()) == query
+
+
+def test_lists_of_numbers_survive_their_codes():
+    rng = np.random.default_rng(0)
+    for size in [0, 1, 2, 3, 9, 200] * 20:
+        values = (rng.pareto(rng.uniform(0.3, 5), size) * rng.choice([1, 1000])).clip(0, 2**33).astype(int)
+        out = Writer()
+        out.rice(values.tolist())
+        out.numbers(values.tolist())
+        source = Reader(out.to_bytes())
+        assert source.rice(size) == source.numbers(size) == values.tolist()
+
+
+def test_any_queries_give_a_true_picture_and_true_bounds():
+    rng = np.random.default_rng(1)
+    for _ in range(400):
+        readings, picture = random_readings(rng), Picture.blank()
+        values = np.array([value for _, _, value in readings])
+        k = int(rng.integers(1, min(8, len(values))))
+        distance = exact.distances(values, k)
+        for _ in range(3):
+            query = Query((random_lane(rng, rng.random() < 0.4),))
+            picture = picture.overlay(query.lanes[0], over_the_air(query, readings)[0])
+            piece = np.searchsorted(picture.high, values)
+            held = np.bincount(piece, minlength=len(picture.low))
+            assert (picture.low[piece] <= values).all()
+            assert np.where(picture.more, held >= picture.count, held == picture.count).all()
+            assert (lower_bounds(picture, k)[piece] <= distance).all()
+            assert (upper_bounds(picture, k)[piece] >= distance).all()
+            assert picture.named.items() <= {sensor: value for sensor, _, value in readings}.items()
+            for (sensor, _, _), horizon in zip(readings, picture.horizon()[piece], strict=True):
+                assert sensor > horizon or sensor in picture.named
+
+
+def test_merging_leaves_its_parts_unchanged():
+    rng = np.random.default_rng(2)
+    query = Query((random_lane(rng, True), random_lane(rng, True)))
+    parts = [summarize(query, random_readings(rng, 2)) for _ in range(6)]
+    before = repr(parts)
+    encode_summary(query, merge(query, parts))
+    assert repr(parts) == before
+
+
+def test_a_subtree_is_spared_only_if_it_holds_nothing_that_is_asked():
+    rng, spared = np.random.default_rng(3), 0
+    for _ in range(600):
+        readings = random_readings(rng)[: rng.integers(1, 6)]
+        earlier, query = (Query((random_lane(rng, whole),)) for whole in (rng.random() < 0.9, False))
+        if not may_hold(query, earlier, over_the_air(earlier, readings)):
+            spared += 1
+            assert summarize(query, readings) == summarize(query, [])
+    assert spared > 50
+
+
+def test_a_stale_plan_that_names_everything_cannot_flood_a_relay():
+    rng = np.random.default_rng(4)
+    query = Query((blind(ChannelQuery(10)),))
+    values = rng.integers(LOWEST, HIGHEST, 6000).tolist()
+    summary = summarize(query, [(sensor, 0, value) for sensor, value in enumerate(values)])
+    data = encode_summary(query, summary)
+    assert len(data) < 400
+    assert decode_summary(query, data)[0].tallies[NAMES].names is None
+
+
+def damaged(data, rng):
+    if rng.random() < 0.2 or not data:
+        return rng.bytes(rng.integers(0, 80))
+    changed = bytearray(data)
+    changed[rng.integers(len(data))] ^= 1 << rng.integers(8)
+    return bytes(changed[: rng.choice([len(data), rng.integers(len(data) + 1)])])
+
+
+def test_damaged_bytes_are_refused_or_harmless():
+    rng, accepted = np.random.default_rng(5), 0
+    for _ in range(150):
+        query, readings = Query((random_lane(rng, True), random_lane(rng, False))), random_readings(rng, 2)
+        sound = encode_summary(query, summarize(query, readings))
+        for _ in range(8):
+            with contextlib.suppress(DecodeError):
+                other = Query.decode(damaged(query.encode(), rng))
+                decode_summary(other, encode_summary(other, summarize(other, readings)))
+            with contextlib.suppress(DecodeError):
+                summary = merge(
+                    query, [decode_summary(query, damaged(sound, rng)), summarize(query, readings)]
+                )
+                encode_summary(query, summary)
+                assess([ChannelQuery(3, 9, 4)] * 2, [(query, summary)], [200] * 2, [1] * 2, Mesh(0.2, 400))
+                accepted += 1
+    assert 0 < accepted < 1200
+
+
+def test_a_query_for_too_many_buckets_is_refused():
+    with pytest.raises(DecodeError):
+        Query.decode(Query((Lane((Zone(LOWEST, HIGHEST, COUNT),)),)).encode())

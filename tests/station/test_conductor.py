@@ -1,0 +1,264 @@
+"""The conductor against gateways that are late, silent, out of step or wrong."""
+
+import contextlib
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.paper_mesh import FIRST_SLOT, ROUND_SLOTS, PaperMesh
+from oddspan.detect.query import ChannelQuery
+from oddspan.errors import DecodeError
+from oddspan.mesh.radio import EXCHANGE_SLOTS
+from oddspan.mesh.wire import Ask, Finish
+from oddspan.station.decision import Decision, members, refused
+
+EACH = 600
+STEPS = np.rint(np.random.default_rng(0).normal(0, 150, 3 * EACH))
+
+
+def three_gateways(lockstep=False):
+    home = np.arange(3 * EACH) // EACH
+    return PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(3 * EACH, int), home, lockstep=lockstep)
+
+
+def paced(mesh, answers=lambda gateway, ask: True, before=lambda: None, alter=lambda answer: answer):
+    """One round on a ticking clock. Returns its decision, and all that the station said."""
+    start = mesh.round * ROUND_SLOTS
+    mesh.begin(STEPS)
+    before()
+    flying = [gateway.answer() for gateway in mesh.gateways if answers(gateway, None)]
+    said, decisions = [], []
+    for slot in range(0, ROUND_SLOTS, 10):
+        mesh.conductor.tick(start + slot)
+        for answer in [answer for answer in flying if answer.slot <= slot]:
+            flying.remove(answer)
+            mesh.conductor.receive(alter(answer))
+        words, decided = mesh.conductor.drain()
+        said += words
+        decisions += decided
+        for row, _, word in words:
+            gateway = mesh.gateways[row]
+            gateway.slot = slot
+            if isinstance(word, Finish):
+                gateway.finish(word.plan)
+            elif answers(gateway, word):
+                flying.append(gateway.answer(word))
+    (decision,) = decisions
+    if decision.status in ("complete", "partial"):
+        (verdict,), (truth,) = decision.channels, mesh.truth(STEPS, decision)
+        assert verdict.top == truth.top
+        assert [entry[:3] for entry in verdict.threshold] == [entry[:3] for entry in truth.threshold]
+    return decision, said
+
+
+def warm():
+    mesh = three_gateways()
+    paced(mesh)
+    return mesh
+
+
+def asked(said):
+    return [row for row, _, word in said if isinstance(word, Ask)]
+
+
+def test_a_planned_round_is_decided_one_exchange_after_the_last_answer():
+    decision, said = paced(warm())
+    assert (decision.status, decision.decided_slot) == ("complete", FIRST_SLOT + EXCHANGE_SLOTS)
+    assert [(row, slot) for row, slot, _ in said] == [(row, ROUND_SLOTS + 905) for row in range(3)]
+
+
+def test_in_lockstep_the_order_of_arrival_changes_nothing():
+    outcomes = []
+    for order in itertools.permutations(range(3)):
+        mesh, log = three_gateways(lockstep=True), []
+        mesh.begin(STEPS)
+        asks = dict.fromkeys(order)
+        for gateway in mesh.gateways:
+            gateway.slot += 7 * gateway.row
+        while asks:
+            for row in order:
+                assert row in mesh.conductor.awaited()
+                mesh.conductor.receive(mesh.gateways[row].answer(asks[row]))
+                words, decisions = mesh.conductor.drain()
+                log += words + decisions
+            asks = {row: word for row, _, word in words if isinstance(word, Ask)}
+        outcomes.append(log)
+    assert outcomes[0][-1].status == "complete"
+    assert all(outcome == outcomes[0] for outcome in outcomes)
+
+
+def test_a_silent_gateway_is_waited_for_once_and_rejoins_when_it_returns():
+    mesh = warm()
+    first, second = (paced(mesh, lambda gateway, ask: gateway.row != 1)[0] for _ in range(2))
+    assert first.unreached == second.unreached == [(EACH, 2 * EACH)]
+    assert first.status == second.status == "partial"
+    assert 0.6 * ROUND_SLOTS <= first.decided_slot < 0.85 * ROUND_SLOTS
+    assert second.decided_slot < 0.4 * ROUND_SLOTS
+    assert paced(mesh)[0].status == "complete"
+
+
+def test_a_gateway_that_is_always_slow_is_waited_for_from_its_second_round():
+    mesh = warm()
+    rounds = [paced(mesh, before=lambda: setattr(mesh.gateways[2], "slot", 2500))[0] for _ in range(3)]
+    assert [decision.status for decision in rounds] == ["partial", "complete", "complete"]
+
+
+@pytest.mark.parametrize("noticed", [False, True])
+def test_a_gateway_that_dies_between_passes_is_taken_out_of_every_count(noticed):
+    mesh = three_gateways()
+
+    def answers(gateway, ask):
+        dead = gateway.row == 0 and ask is not None and len(ask.queries) > 1
+        if dead and noticed:
+            mesh.conductor.gateway_down(0, gateway.slot)
+        return not dead
+
+    decision, _ = paced(mesh, answers)
+    assert (decision.status, decision.unreached) == ("partial", [(0, EACH)])
+
+
+def test_when_every_gateway_falls_silent_what_they_proved_is_kept():
+    decision, _ = paced(three_gateways(), lambda gateway, ask: ask is None or len(ask.queries) == 1)
+    assert (decision.status, decision.covered) == ("incomplete", 3 * EACH)
+    assert decision.decided_slot < ROUND_SLOTS
+
+
+@pytest.mark.parametrize("other_plan", [False, True])
+def test_only_the_gateway_that_lacks_the_plan_is_asked_again(other_plan):
+    mesh = warm()
+    mesh.gateways[1].plan = next(iter(mesh.gateways[1].known)) if other_plan else None
+    decision, said = paced(mesh)
+    assert (decision.status, asked(said)) == ("complete", [1])
+
+
+def test_a_sensor_heard_by_three_gateways_stays_with_its_home():
+    mesh, lonely = warm(), int(np.argmax(STEPS[:EACH]))
+    decision, said = paced(mesh, before=lambda: [gateway.heard.add(lonely) for gateway in mesh.gateways])
+    assert (decision.status, decision.covered) == ("complete", 3 * EACH)
+    assert [(row, word.exclude) for row, _, word in said[:2]] == [(1, [lonely]), (2, [lonely])]
+
+
+def test_a_sensor_counted_twice_with_no_time_left_costs_a_gateway_and_not_the_truth():
+    mesh = warm()
+
+    def before():
+        mesh.gateways[2].heard.add(5)
+        for gateway in mesh.gateways:
+            gateway.last_slot = 0
+
+    assert paced(mesh, before=before)[0].unreached == [(2 * EACH, 3 * EACH)]
+
+
+def test_guests_are_covered_while_their_home_is_down():
+    mesh = warm()
+    mesh.conductor.gateway_down(0, ROUND_SLOTS)
+    decision, _ = paced(mesh, lambda gateway, ask: gateway.row, lambda: mesh.gateways[1].heard.update([3, 4]))
+    assert decision.unreached == [(0, 3), (5, EACH)]
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        {"summaries": [b""]},
+        {"summaries": []},
+        {"queries": [b"\x00"]},
+        {"missing": [0]},
+        {"guests": [10**9]},
+        {"no_reading": [-1]},
+    ],
+)
+def test_a_damaged_answer_costs_only_its_own_sensors(damage):
+    decision, _ = paced(
+        warm(), alter=lambda answer: replace(answer, **damage) if answer.gateway == 2 else answer
+    )
+    assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
+
+
+def test_counts_that_exceed_the_listed_sensors_give_no_verdict():
+    mesh = warm()
+    overstated = list(range(EACH - 1))
+    decision, _ = paced(mesh, alter=lambda a: replace(a, missing=overstated) if a.gateway == 0 else a)
+    assert decision.status == "refused"
+
+
+def test_rounds_that_pass_unseen_are_refused_in_order():
+    mesh = warm()
+    mesh.conductor.tick(4 * ROUND_SLOTS + 1)
+    _, decisions = mesh.conductor.drain()
+    assert [(each.round, each.status, each.covered) for each in decisions] == [
+        (r, "refused", 0) for r in (1, 2, 3)
+    ]
+    assert decisions[0].unreached == [(0, 3 * EACH)]
+
+
+def test_a_new_leader_finishes_the_round_that_it_overheard_and_keeps_the_plan():
+    mesh = warm()
+    plan, heir = mesh.gateways[0].plan, mesh.station()
+    for _ in range(2):
+        mesh.begin(STEPS)
+        for gateway in mesh.gateways:
+            heir.receive(gateway.answer())
+    assert heir.drain() == ([], [])
+    heir.lead(5, 0)
+    words, decisions = heir.drain()
+    assert [decision.status for decision in decisions] == ["refused", "complete", "complete"]
+    assert [word for _, _, word in words] == [Finish(2, 5, plan)] * 3
+
+
+def test_a_new_leader_carries_on_from_a_pass_that_reached_only_some_gateways():
+    mesh = three_gateways()
+    heir, asks = mesh.station(), dict.fromkeys(range(3))
+    mesh.begin(STEPS)
+    for rows in range(3), range(3), [1]:
+        for row in rows:
+            answer = mesh.gateways[row].answer(asks[row])
+            mesh.conductor.receive(answer)
+            heir.receive(answer)
+        asks |= {row: word for row, _, word in mesh.conductor.drain()[0]}
+    heir.lead(2, 0)
+    assert [(row, word.queries) for row, _, word in heir.drain()[0]] == [
+        (row, asks[1].queries) for row in (0, 2)
+    ]
+
+
+def test_sensors_that_stay_unreached_are_offered_to_other_gateways_ever_less_often():
+    mesh, offered = warm(), {}
+    for missed in range(1, 10):
+        _, said = paced(mesh, before=lambda: mesh.gateways[0].heard.difference_update([7, 9]))
+        offered |= {
+            (missed, row): word.adopt for row, _, word in said if isinstance(word, Finish) and word.adopt
+        }
+    assert offered == {(missed, row): [7, 9] for missed in (2, 4, 8) for row in (1, 2)}
+
+
+def test_the_explanation_holds_every_reading_and_shows_outliers_as_pulled():
+    decision, _ = paced(warm())
+    (bands,) = decision.explanation.histograms
+    held = [int(((band.low <= STEPS) & (band.high >= STEPS)).sum()) for band in bands]
+    assert sum(held) == len(STEPS)
+    assert all(
+        band.count == n or (band.at_least and band.count < n) for band, n in zip(bands, held, strict=True)
+    )
+    assert "pruned" in {band.fate for band in bands}
+    for entry in decision.channels[0].top:
+        assert [band.fate for band in bands if band.low <= entry.value <= band.high] == ["pulled"]
+
+
+def test_a_million_unreached_sensors_take_a_few_bytes():
+    decision = refused(3_200_000, "the Größe", 6_000_000, 2)
+    assert len(decision.encode()) < 50
+    assert Decision.decode(decision.encode()) == decision
+    assert list(members([(2, 4), (9, 10)])) == [2, 3, 9]
+
+
+def test_a_damaged_decision_is_refused_or_harmless():
+    data, rng = paced(warm())[0].encode(), np.random.default_rng(0)
+    with pytest.raises(DecodeError, match="version"):
+        Decision.decode(b"\x09" + data[1:])
+    for cut in range(len(data)):
+        with pytest.raises(DecodeError):
+            Decision.decode(data[:cut])
+        with contextlib.suppress(DecodeError):
+            Decision.decode(data[:cut] + rng.bytes(200))
