@@ -68,7 +68,7 @@ class Gateway(Relay):
         self.spoken_to: int | None = None
 
     def flash(self) -> bytes:
-        flash = Flash(self.router.save(), sorted(self.upkeep.owed), self.reply_slot, self.call_slot)
+        flash = Flash(self.router.save(), sorted(self.upkeep.owed), self.reply_slot, self.first_call_slot)
         return msgspec.msgpack.encode(flash)
 
     def run(self, slot: int | None) -> Steps[None]:
@@ -123,7 +123,9 @@ class Gateway(Relay):
         while True:
             coverage = self.coverage
             spoilt = coverage is None or self._disown(coverage)
-            mend = None if coverage is None else self._mending_until(len(coverage.heard))
+            mend = None
+            if coverage is not None and (at_stake := self.upkeep.at_stake()):
+                mend = self._mending_until(large=at_stake * 50 > len(coverage.heard))
             if not mend and self._best_file(queries)[2] == len(queries):
                 return self._answer(queries, last=self._passes_left() < 1)
             if self._passes_left() < 1:
@@ -160,14 +162,13 @@ class Gateway(Relay):
         fits = max(self.now, self.call_slot) + self._nominal_slots() < self.end
         return min(max(fits, (self.end - self.now) // self._pass_slots()), frames.LAST_PASS - 1 - self.number)
 
-    def _mending_until(self, heard: int) -> int | None:
+    def _mending_until(self, large: bool) -> int | None:
         """The last slot for waking twigs in a repair, or None if a repair is not worth its time.
 
         An unfinished round loses every sensor, so a small repair must leave time for two more passes.
         """
-        if self.number >= frames.LAST_PASS - 3 or not (at_stake := self.upkeep.at_stake()):
+        if self.number >= frames.LAST_PASS - 3:
             return None
-        large = at_stake * 50 > heard
         spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
         until = min(spare, self.now + self.shape.down_slots + int(self.end * _MAIL_SHARE * (1 + large)))
         soonest = max(self.now + self.shape.down_slots, cells.bell_starts(self.settings.active_slots)[0])
@@ -211,7 +212,8 @@ class Gateway(Relay):
         if self.number == frames.STANDING_PASS:
             self.upkeep.welcome(coverage.heard)
         if self.now < self.end - cells.ATTENTIVE_SLOTS:
-            self.upkeep.review(coverage.heard.union(*self.forget.values()), silent)
+            in_time = self._mending_until(large=True) is not None
+            self.upkeep.review(coverage.heard.union(*self.forget.values()), silent, in_time)
 
     def _folder(self, coverage: Coverage) -> dict[bytes, bytes]:
         for filed, folder in self.files:

@@ -11,6 +11,7 @@ A reply is fixed once made, and is stored under its child and pass, so a repeat 
 """
 
 from collections.abc import Callable
+from functools import partial
 from operator import attrgetter
 from typing import Final
 
@@ -25,8 +26,8 @@ BURST_FRAMES: Final = 24
 """The most frames sent in answer to one poll, so that one child cannot starve its siblings."""
 QUIET_SLOTS: Final = 4
 """Either end leaves a run of frames after this many failures in a row."""
-_EARLY_CALLS: Final = 9
-"""Tries before the reply is due. The rest are kept for after it, as only the acknowledgement may be lost."""
+_EARLY_CALLS: Final = 8
+"""Tries before the reply is due. Patience then starts afresh, as only the acknowledgement may be lost."""
 _MIN_PROMISE_PERIODS: Final = 3
 """A shorter promise of silence saves less than its acknowledgement costs."""
 
@@ -48,7 +49,7 @@ class Link:
         """Where the next step falls: a call, a poll, or a listen."""
         self.call: list[bytes] = []
         """The frames of a call that are not yet acknowledged."""
-        self.call_cell: Callable[[int], int | None] = lambda slot: cells.next_cell(child, slot)
+        self.call_cell: Callable[[int], int | None] = partial(cells.next_cell, child)
         self.assembly = frames.Assembly()
         self.poll = False
         self.redo = False
@@ -110,7 +111,10 @@ class LinkLayer:
 
     def _reschedule(self, link: Link) -> bool:
         if link.cell >> 4 < self.now:
-            link.poll = link.poll or link.reply_slot == link.cell >> 4
+            if link.reply_slot == link.cell >> 4:
+                link.poll = True
+                if link.call and link.misses:
+                    link.misses, link.call_cell = 0, partial(cells.next_cell, link.child)
             cell = link.call_cell(self.now) if link.call else cells.next_cell(link.child, self.now)
             due = link.reply_slot
             if due is not None and due >= self.now:
@@ -141,7 +145,7 @@ class LinkLayer:
             if (yield from self.send(slot, frequency, link.child, link.call[0], True)):
                 del link.call[0]
                 link.misses = failures = 0
-                link.call_cell = lambda slot: cells.next_cell(link.child, slot)
+                link.call_cell = partial(cells.next_cell, link.child)
                 link.patience = PATIENCE
             slot += 1
         if link.reply_slot is None:

@@ -21,7 +21,7 @@ from oddspan.mesh import cells, frames, messages, timing
 from oddspan.mesh.link import PATIENCE, Link, LinkLayer
 from oddspan.mesh.messages import Call, Mail, News, Note, Roll, Stamp
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SEND, Steps
-from oddspan.mesh.route import RETRY_PERIODS, Route, Settings
+from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, Route, Settings
 from oddspan.mesh.values import NO_READING, Values, apply, decode_changes
 
 WAKE_FREQUENCY: Final = 15
@@ -34,6 +34,7 @@ _FINAL_CALLS: Final = 5
 """A last call gets few tries: when only the acknowledgement was lost, the child is already asleep."""
 _BELL_CALLS: Final = 3
 """Unanswered bells after which a node counts as silent. It gets two more unless it is already absent."""
+_RING_PERIODS: Final = 3
 _MAX_NOTES: Final = 24
 """Notes that can wait are dropped beyond this many; their senders repeat them."""
 _STRAIN_ROUNDS: Final = 16
@@ -55,15 +56,17 @@ class Outcome:
 
 class Relay(LinkLayer):
     __slots__ = (
-        "before", "call_slot", "forgotten", "gathered", "limbs", "notes", "own", "parts", "plan", "quiet",
+        "before", "call_slot", "first_call_slot", "forgotten", "gathered", "limbs", "notes", "own", "parts", "plan", "quiet",
         "reply_bytes", "reply_slot", "settings", "stamps", "strain", "synced",
     )  # fmt: skip
 
     def __init__(self, node: int, route: Route, settings: Settings, reply_slot: int, call_slot: int) -> None:
         super().__init__(node, route)
         self.settings = settings
-        self.reply_slot, self.call_slot = reply_slot, call_slot
-        """When the standing summary is due, and when the next call is."""
+        self.reply_slot, self.first_call_slot = reply_slot, call_slot
+        """When the standing summary is due, and a round's first call."""
+        self.call_slot = call_slot
+        """When the next call is due."""
         self.plan: tuple[int, int, bytes] | None = None
         """Its gateway's row, the round of its issue, and the query."""
         self.own: Values = [], []
@@ -97,7 +100,7 @@ class Relay(LinkLayer):
         self.before = self.gathered if base == self.base + self.settings.round_slots else {}
         self.gathered = self.parts = {}
         self.own = [], []
-        self.base, self.now = base, 0
+        self.base, self.now, self.call_slot = base, 0, self.first_call_slot
         if self.limbs or self.stamps or self.forgotten:
             self.limbs, self.stamps, self.reply_bytes, self.forgotten = {}, {}, {}, frozenset()
 
@@ -255,7 +258,7 @@ class Relay(LinkLayer):
         ]
         self.call_slot = call.next_call_slot
         if call.next_reply_slot is not None:
-            self.reply_slot = call.next_reply_slot
+            self.reply_slot, self.first_call_slot = call.next_reply_slot, call.next_call_slot
         expected = [link for link in links if link.reply_slot is not None]
         if call.reply_slot is not None:
             spared = {link.child for link in links if link.reply_slot is None}
@@ -270,7 +273,7 @@ class Relay(LinkLayer):
                 if call.same_readings and link.child in self.limbs:
                     self.limbs[link.child] += earlier.get(link.child, [])
             else:
-                blamed = link.misses >= min(link.patience, _BELL_CALLS)
+                blamed = link.misses >= min(link.patience, _BELL_CALLS * _RING_PERIODS)
                 self.quiet = self.quiet.union([link.child] if blamed else [])
                 outcome.notes.append((link.child, messages.SILENT if blamed else messages.UNTRIED))
         return outcome
@@ -302,6 +305,8 @@ class Relay(LinkLayer):
             for slot in (call.reply_slot, call.next_reply_slot)
         )
         limb = child in self.route.limbs
+        if mail is not None and not mail.waiting:
+            reply_slot = 0
         return replace(
             call,
             reply_slot=reply_slot,
@@ -318,8 +323,8 @@ class Relay(LinkLayer):
         link = Link(child, call.reply_slot, PATIENCE if mail else self._patience(child))
         link.call = frames.split(frames.CALL, number, messages.encode_call(call, child))
         if mail is not None and not mail.waiting:
-            link.call_cell = partial(_next_bell, cells.bells(child, self.settings.active_slots), call)
-            link.patience = _BELL_CALLS + (-1 if mail.absent else 2)
+            link.call_cell = _ringing(child, self.settings.active_slots, call.last_try_slot)
+            link.patience = _RING_PERIODS * (_BELL_CALLS + (-1 if mail.absent else 2))
         elif call_slot is None:
             link.call_cell = partial(cells.next_sparse_cell, child)
         else:
@@ -398,8 +403,13 @@ def _keep_in(bodies: dict[int, bytes]) -> Callable[[int, bytes], bool]:
     return accept
 
 
-def _next_bell(bells: tuple[int, ...], call: Call, slot: int) -> int | None:
-    return next((cell for cell in bells if slot <= cell >> 4 <= call.last_try_slot), None)
+def _ringing(node: int, active_slots: int, last_slot: int) -> Callable[[int], int | None]:
+    """A twig's bells, each followed by a few cells in which to notice that it did hear, and is answering."""
+    periods = [
+        (bell >> 4) // PERIOD_SLOTS for bell in cells.bells(node, active_slots) if bell >> 4 <= last_slot
+    ]
+    rings = [cells.own_cell(node, period + after) for period in periods for after in range(_RING_PERIODS)]
+    return lambda slot: next((cell for cell in rings if cell >> 4 >= slot), None)
 
 
 def _loss_percent(polls: int) -> int:

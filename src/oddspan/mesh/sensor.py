@@ -71,7 +71,7 @@ class Sensor(Relay):
         self._follow_route()
 
     def flash(self) -> bytes:
-        return msgspec.msgpack.encode(Flash(self.route, self.nearer, self.reply_slot, self.call_slot))
+        return msgspec.msgpack.encode(Flash(self.route, self.nearer, self.reply_slot, self.first_call_slot))
 
     def install(self, route: Route) -> None:
         if route.parent != self.route.parent:

@@ -17,6 +17,7 @@ from oddspan.site.survey import Survey
 
 _MAX_ORDERS: Final = 200
 """In one pass. More would make the call too long for the time between two bells."""
+_STORM_SUSPECTS: Final = 12
 _MAX_SUSPECTS: Final = 24
 """Blamed in one round. More at once is an outage, after which the old tree is the best one."""
 _MAX_RETRIES: Final = 48
@@ -46,14 +47,16 @@ class Upkeep:
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
         self._missing: set[int] = set()
-        self._round = self._blame_from = self._blamed = 0
+        self._suspected: set[int] = set()
+        self._suspected_before: set[int] = set()
+        self._round = self._blame_from = self._blamed = self._planned_round = self._mailed_round = 0
 
     def rebooted(self, round_: int) -> None:
-        self._blame_from = round_ + _GRACE_ROUNDS
+        self._blame_from = self._planned_round = round_ + _GRACE_ROUNDS
 
     def open_round(self, round_: int) -> None:
         self._round, self._blamed = round_, 0
-        self._missing = set()
+        self._missing, self._suspected, self._suspected_before = set(), set(), self._suspected
 
     def welcome(self, heard: frozenset[int]) -> None:
         """Sensors that reported unasked are alive."""
@@ -87,20 +90,29 @@ class Upkeep:
             for returned in self._subtree(node):
                 self._absent.pop(returned, None)
 
-    def review(self, heard: frozenset[int], silent: set[int]) -> None:
-        """Blame and bypass whatever keeps sensors from being heard."""
+    def review(self, heard: frozenset[int], silent: set[int], in_time: bool) -> None:
+        """Blame and bypass whatever keeps sensors from being heard.
+
+        If the round cannot be mended `in_time`, or many are silent at once, only those that were silent in
+        the round before too are blamed: changing the tree for a passing storm would outlast the storm.
+        """
         router, absent = self.router, self._absent
         parent = router.parent
         self._missing = missing = parent.keys() - heard - absent.keys()
-        if self._round < self._blame_from or not (missing or silent):
+        if self._planned_round + _OVERDUE_ROUNDS < self._round:
+            self.plan_ahead([])
+        if self._round < self._blame_from or not missing:
             return
         tops = {node for node in missing if parent[node] not in missing}
         suspects = {node for node in tops if node not in self.owed and parent[node] not in self.owed}
         suspects.update(silent & missing)
         ranked = sorted(suspects, key=lambda node: (-len(self._subtree(node)), node))
-        blamed = ranked[: max(0, _MAX_SUSPECTS - self._blamed)]
+        self._suspected |= suspects
+        at_once = in_time and len(suspects) <= _STORM_SUSPECTS
+        blamed = [node for node in ranked if at_once or node in self._suspected_before]
+        del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
         self._blamed += len(blamed)
-        spared = {below for node in ranked[len(blamed) :] for below in self._subtree(node)}
+        spared = {below for node in suspects.difference(blamed) for below in self._subtree(node)}
         guests = [node for node in blamed if node not in router.own]
         router.bypass(blamed, absent.keys() | spared)
         for node in blamed:
@@ -118,6 +130,7 @@ class Upkeep:
     def plan_ahead(self, adopt: list[int]) -> None:
         """Changes that can wait for the round's last call."""
         router, absent, round_ = self.router, self._absent, self._round
+        self._planned_round = round_
         due = [node for node, (when, _) in absent.items() if when <= round_]
         if due:
             self._retry_due(due)
@@ -194,20 +207,22 @@ class Upkeep:
         return topmost or told is None or _shape(told) != _shape(route)
 
     def _overdue(self, paths: list[list[int]]) -> bool:
-        owed = (self.owed[path[-1]] for path in paths if path[-1] not in self._calling)
-        return min(owed, default=self._round) + _OVERDUE_ROUNDS < self._round
+        """Whether rounds keep ending too late for their last call to carry the mail."""
+        return bool(paths) and self._mailed_round + _OVERDUE_ROUNDS < self._round
 
     def at_stake(self) -> int:
         """How many sensors a pass with mail might bring into this round."""
         paths = self._addressees()
         helpful = self._missing and any(self._urgent(path[-1]) for path in paths)
-        return len(self._missing) if helpful else self._overdue(paths)
+        return len(self.router.parent) if self._overdue(paths) else len(self._missing) * bool(helpful)
 
     def mail(self, final: bool) -> Mail | None:
         """The orders owed, nested along their paths. Before the verdict, only those that it needs."""
         root, self._sent, wakes = Mail(), {}, 0
         paths = self._addressees()
-        if not (final or self._overdue(paths)):
+        if final or self._overdue(paths):
+            self._mailed_round = self._round
+        else:
             paths = [path for path in paths if self._urgent(path[-1])]
         for path in sorted(paths, key=lambda path: (not self._urgent(path[-1]), len(path), path[-1])):
             if len(self._sent) >= _MAX_ORDERS:
@@ -218,7 +233,7 @@ class Upkeep:
                 if node in self.owed or node in self._calling:
                     mail.route, mail.absent = self.router.route(node), node in self._absent
                     self._sent[node] = path[:depth]
-            if final and mail.absent and self._absent[node][1] >= _WAKE_FROM_TRY and wakes < _MAX_WAKES:
+            if mail.absent and self._absent[node][1] >= _WAKE_FROM_TRY and wakes < _MAX_WAKES:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None
 
