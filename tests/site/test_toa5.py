@@ -35,6 +35,14 @@ def test_a_new_folder_becomes_a_site_with_gaps_and_out_of_range_as_no_reading(tm
     assert (load_site(tmp_path / "site").home == 0).all()
 
 
+@pytest.mark.parametrize("processing", [b"", b"\r\n,,\r\n"])
+def test_no_record_is_lost_when_the_blank_processing_row_is_dropped_or_doubled(tmp_path, processing):
+    file = logger(tmp_path, "a.dat", ["SG"], [("00:00", "1"), ("00:30", "2")])
+    file.write_bytes(file.read_bytes().replace(b'"","",""\r\n', processing))
+    import_toa5(tmp_path / "site", [file])
+    assert_array_equal(values(tmp_path / "site")[1], [[1], [2]])
+
+
 def test_loggers_and_overlapping_downloads_merge(tmp_path):
     files = [
         logger(tmp_path, "a.dat", ["SG"], [("00:00", "1"), ("00:30", "2")]),

@@ -7,9 +7,11 @@ taken for the sensor named `STATION.FIELD`, or else `FIELD`.
 import csv
 import json
 import math
+import re
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path
 from statistics import multimode
 from typing import Final
@@ -59,9 +61,11 @@ def read_logger(path: Path) -> Logger:
     parts: dict[int, list[NDArray[np.float64]]] = {column: [] for column in fields}
     faults: dict[int, UserError] = {}
     for rows in table.batches():
-        if rows.numbers[0] == 3:
-            units = [cell.strip() for cell in rows.cells[: len(units)]]
-        skip = sum(number <= 4 for number in rows.numbers[:2])
+        # The rows of units and of processing have no time in them. The second is blank for some tables.
+        heads = [] if stamps else rows.text("timestamp")[:2]
+        skip = len(list(takewhile(lambda cell: not re.search(r"\d", cell), heads)))
+        if skip and heads[0]:
+            units = [_printable(cell) for cell in rows.cells[: len(units)]]
         numbers += rows.numbers[skip:]
         stamps += rows.text("timestamp")[skip:]
         for column in list(parts):
@@ -218,7 +222,7 @@ def _series(
 def _write_outline(folder: Path, loggers: list[Logger], table: NDArray[np.float64]) -> None:
     """A channel for each unit, and every sensor beside one gateway."""
     units = _units(loggers)
-    channel_of = [unit.replace("\ufffd", "?").lower() or "other" for unit in units.values()]
+    channel_of = [unit.lower() or "other" for unit in units.values()]
     counts = Counter(channel_of)
     if len(counts) > limits.MAX_CHANNELS:
         raise UserError(
@@ -249,6 +253,13 @@ def _write_outline(folder: Path, loggers: list[Logger], table: NDArray[np.float6
     write_csv(folder / "sensors.csv", ["sensor", "channel", *"xyz"], roster)
     write_csv(folder / "gateways.csv", ["gateway", *"xyz"], [("gateway 1", len(units) / 2, 5, 0)])
     (folder / "site.toml").write_text("\n".join(lines) + "\n", encoding="utf-8")
+
+
+def _printable(text: str) -> str:
+    kept = (
+        letter if letter.isprintable() and letter != "\ufffd" else "?" for letter in " ".join(text.split())
+    )
+    return "".join(kept)[:40].strip()
 
 
 def _quoted(text: str) -> str:
