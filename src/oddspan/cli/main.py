@@ -1,32 +1,29 @@
 """The `oddspan` command. Each command imports what it needs only when it runs."""
 
+import io
 import os
 import sys
-from importlib import import_module
+from collections.abc import Callable
 from typing import Annotated, Final
 
 import typer
 
+from oddspan.cli import client, cluster, host, sites, store
 from oddspan.cluster import lifeline
 from oddspan.errors import UserError
 
-COMMANDS: Final[dict[str, dict[str, tuple[str, ...]]]] = {
-    "Play a site": {"cluster": ("demo", "run", "up")},
-    "Prepare a site": {"sites": ("new", "check", "tune", "import_toa5")},
-    "Read results": {"client": ("watch", "export")},
-    "Several machines": {"cluster": ("keys", "init", "station"), "host": ("host",)},
-    "Look after a store": {"store": ("verify", "backup", "replace_station")},
+COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
+    "Play a site": [cluster.demo, cluster.run, cluster.up],
+    "Prepare a site": [sites.new, sites.check, sites.tune, sites.import_toa5],
+    "Read results": [client.watch, client.export],
+    "Several machines": [cluster.keys, cluster.init, cluster.station, host.host],
+    "Look after a store": [store.verify, store.backup, store.replace_station],
 }
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
-
-for panel, modules in COMMANDS.items():
-    for module, names in modules.items():
-        for name in names:
-            try:
-                app.command(rich_help_panel=panel)(getattr(import_module(f"oddspan.cli.{module}"), name))
-            except (ModuleNotFoundError, AttributeError):
-                continue
+for panel, commands in COMMANDS.items():
+    for command in commands:
+        app.command(rich_help_panel=panel)(command)
 
 
 def _show_version(wanted: bool) -> None:
@@ -48,8 +45,11 @@ def _options(
 
 def main() -> None:
     lifeline.hold()
-    # Nothing here multiplies matrices, and OpenBLAS spins up a thread for each core when NumPy is imported.
+    # Both would start a thread for each core, in every process, which costs more than their work here.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    os.environ.setdefault("POLARS_MAX_THREADS", "2")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="oddspan")
     except UserError as error:

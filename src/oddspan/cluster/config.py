@@ -43,6 +43,15 @@ class Address(NamedTuple):
         except ValueError:
             return self.machine == "localhost"
 
+    @property
+    def interface(self) -> str | None:
+        """Where to listen so as to be reached here; None is everywhere.
+
+        A machine often resolves its own name to loopback, where nobody else would find it.
+        """
+        named = ":" not in self.machine and not self.machine.replace(".", "").isdigit()
+        return None if named and not self.loopback else self.machine
+
     def __str__(self) -> str:
         return f"[{self.machine}]:{self.port}" if ":" in self.machine else f"{self.machine}:{self.port}"
 

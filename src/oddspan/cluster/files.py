@@ -28,6 +28,8 @@ def write_whole(path: Path, content: bytes, mode: int = 0o644) -> None:
 @contextmanager
 def exclusive(folder: Path) -> Iterator[None]:
     """Make `folder` if need be, and keep other processes out. The lock ends with its process."""
+    if folder.exists() and not folder.is_dir():
+        raise UserError(f"{folder} is not a folder")
     folder.mkdir(parents=True, exist_ok=True)
     descriptor = os.open(folder, os.O_RDONLY)
     try:

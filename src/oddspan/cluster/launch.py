@@ -25,6 +25,7 @@ from oddspan.cluster.keys import make_keys, token_for
 from oddspan.cluster.ports import Ports
 from oddspan.errors import UserError
 from oddspan.site.model import Site
+from oddspan.site.write import written_whole
 from oddspan.station.record import Identity
 from oddspan.station.store import initialise
 from oddspan.web.models import Status
@@ -68,7 +69,11 @@ def earlier_cluster(folder: Path, site: Site) -> Cluster | None:
             f"{folder} holds the rounds of another site: the roster, the queries or the length of a round"
             " differ; name a new folder"
         )
-    return load_cluster(folder / "cluster.toml") if (folder / "cluster.toml").exists() else None
+    if not (folder / "cluster.toml").exists():
+        return None
+    if not marker.exists():
+        raise UserError(f"{folder} has a cluster.toml that `oddspan up` did not write; name a new folder")
+    return load_cluster(folder / "cluster.toml")
 
 
 def place(ports: Ports, site: Site, http: Sequence[Address | None], hosts: int) -> Cluster:
@@ -88,10 +93,11 @@ def launched(folder: Path, site: Site, cluster: Cluster, start_time: datetime) -
     stores = [folder / name for name in cluster.station_names]
     # In a folder that has been used, an empty store has lost its data, and must recover from the others.
     if not cluster_file.exists() and not any(store.exists() and any(store.iterdir()) for store in stores):
-        write_whole(folder / "site.txt", f"{site.fingerprint}\n".encode())
         identity = Identity.new(site.fingerprint, cluster.station_names, start_time)
         for store in stores:
-            initialise(store, identity)
+            with written_whole(store) as draft:
+                initialise(draft, identity)
+    write_whole(folder / "site.txt", f"{site.fingerprint}\n".encode())
     make_keys(folder / cluster.keys, cluster.addresses)
     write_whole(cluster_file, msgspec.toml.encode(cluster))
     cluster = load_cluster(cluster_file)

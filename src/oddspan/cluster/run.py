@@ -10,7 +10,7 @@ from msgspec import structs
 
 from oddspan.client import saved_rounds
 from oddspan.cluster.children import require_alive
-from oddspan.cluster.config import role_of
+from oddspan.cluster.config import Cluster, role_of
 from oddspan.cluster.files import exclusive
 from oddspan.cluster.launch import STATIONS, Running, launched, place, polling
 from oddspan.cluster.ports import Ports
@@ -63,11 +63,11 @@ def run_site(
         )
         try:
             with launched(folder, site, cluster, START_TIME) as running:
-                _await_end(running, rounds, progress)
+                parts = _await_end(running, rounds, progress)
                 url = running.cluster.stations[0].local_url
                 with written_whole(out / "rounds.jsonl") as path, path.open("wb") as file:
                     file.writelines(line + b"\n" for line in saved_rounds(url))
-            summary = _write_figures(site, running, rounds, out)
+            summary = _write_figures(site, running.cluster, merge(parts), out)
         except KeyboardInterrupt:
             shutil.rmtree(folder)
             raise
@@ -76,33 +76,38 @@ def run_site(
         return summary
 
 
-def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -> None:
+def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -> list[Part]:
     hosts = [child for child in running.children if role_of(child.name) == "host"]
+    parts: dict[str, Part] = {}
     saved, sound_s = 0, None
     for now_s in polling():
         require_alive(running.children, hosts_finish=True)
-        playing = any(host.process.returncode is None for host in hosts)
+        for host in hosts:
+            if host.process.returncode is not None and host.name not in parts:
+                try:
+                    parts[host.name] = Part.load(running.cluster.folder(host.name))
+                except FileNotFoundError:
+                    raise UserError(host.obituary()) from None
+        playing = len(parts) < len(hosts)
         status = running.status(running.cluster.stations[0])
         if status is not None:
             before, saved = saved, 0 if status.last_saved is None else status.last_saved + 1
             progress(saved)
             if saved >= rounds and not playing:
-                return
+                return [parts[host.name] for host in hosts]
             if sound_s is None or saved > before or (playing and status.saving):
                 sound_s = now_s
         if sound_s is not None and now_s - sound_s > STALLED_S:
-            reason = status.reason or "the hosts have ended" if status else "the first station is silent"
-            raise UserError(f"the run is stuck after {saved} of {rounds} rounds: {reason}")
+            break
+    reason = status.reason or "the hosts have ended" if status else "the first station is silent"
+    raise UserError(f"the run is stuck after {saved} of {rounds} rounds: {reason}")
 
 
-def _write_figures(site: Site, running: Running, rounds: int, out: Path) -> str:
-    cluster = running.cluster
-
+def _write_figures(site: Site, cluster: Cluster, whole: Part, out: Path) -> str:
     def decisions() -> Iterator[Decision]:
-        entries = Reader(cluster.folder(cluster.stations[0].name)).links("round", 0, rounds)
+        entries = Reader(cluster.folder(cluster.stations[0].name)).links("round", 0, len(whole.airtime))
         return (Decision.decode(entry.body) for entry in entries)
 
-    whole = merge([Part.load(cluster.folder(name)) for name in cluster.addresses if role_of(name) == "host"])
     radio = radio_rows(site, whole.airtime, decisions())
     write_outputs(site, out, whole, radio)
     return summarize(site, decisions(), radio[cluster.warmup :], whole)

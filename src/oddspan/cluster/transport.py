@@ -14,9 +14,10 @@ import asyncio
 import logging
 import os
 import random
+import socket
 import ssl
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import closing
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Final, cast
@@ -89,7 +90,8 @@ class Endpoint:
         try:
             self._server = await asyncio.get_running_loop().create_server(
                 lambda: _Connection(self, None),
-                *address,
+                address.interface,
+                address.port,
                 ssl=self._server_tls,
                 ssl_handshake_timeout=HANDSHAKE_S,
                 backlog=4096,
@@ -150,15 +152,9 @@ class Endpoint:
             pause_s = min(1.5 * pause_s, REDIAL_S[1])
 
     async def _connect(self, peer: str) -> "_Connection":
-        loop = asyncio.get_running_loop()
-        async with asyncio.timeout(CONNECT_S):
-            plain, _ = await loop.create_connection(asyncio.Protocol, *self._cluster.addresses[peer])
-        # The handshake gets longer than the connect, as a station may be greeting a thousand hosts at once.
-        with closing(plain):
-            connected = plain.get_extra_info("socket").dup()
-        _, connection = await loop.create_connection(
+        _, connection = await asyncio.get_running_loop().create_connection(
             lambda: _Connection(self, peer),
-            sock=connected,
+            sock=await _reach(self._cluster.addresses[peer]),
             ssl=self._client_tls,
             server_hostname="",
             ssl_handshake_timeout=HANDSHAKE_S,
@@ -192,6 +188,23 @@ class Endpoint:
             del self._up[connection.peer]
             if not self._closing:
                 self._handlers[role_of(connection.peer)][0].down(connection.peer)
+
+
+async def _reach(address: Address) -> socket.socket:
+    """Only the connect is hurried: a name server may be slow, and a station may be greeting 1,000 hosts."""
+    loop, failure = asyncio.get_running_loop(), OSError()
+    for family, kind, protocol, _, target in await loop.getaddrinfo(*address, type=socket.SOCK_STREAM):
+        try:
+            with ExitStack() as unconnected:
+                plain = unconnected.enter_context(socket.socket(family, kind, protocol))
+                plain.setblocking(False)
+                async with asyncio.timeout(CONNECT_S):
+                    await loop.sock_connect(plain, target)
+                unconnected.pop_all()
+                return plain
+        except OSError as error:
+            failure = error
+    raise failure
 
 
 def cannot_listen(address: Address, error: OSError) -> UserError:

@@ -2,29 +2,30 @@
 
 import asyncio
 import threading
+from abc import ABC, abstractmethod
 from collections.abc import Callable
-from functools import partial
+
+from oddspan.cluster.transport import Endpoint
 
 
-class Worker:
-    """Calls `step` on its own thread soon after each `wake`, and at least every `tick_s`.
+class Worker(ABC):
+    """Takes a step on its own thread soon after each `wake`, and at least every `tick_s`."""
 
-    `step` returns what is left to do on the event loop, if anything. The thread does not wait for that,
-    and an idle tick does not disturb the loop.
-    """
-
-    def __init__(self, name: str, step: Callable[[], Callable[[], None] | None], tick_s: float) -> None:
+    def __init__(self, name: str, tick_s: float) -> None:
         self._name = name
-        self._step = step
         self._tick_s = tick_s
         self._woken = threading.Event()
         self._stopping = False
 
+    @abstractmethod
+    def _step(self) -> Callable[[Endpoint], None] | None:
+        """Returns what is left to do on the event loop, if anything. The thread does not wait for that."""
+
     def wake(self) -> None:
         self._woken.set()
 
-    async def run(self) -> None:
-        """Until it is cancelled, or `step` raises. No step is running once this has ended."""
+    async def run(self, endpoint: Endpoint) -> None:
+        """Until it is cancelled, or a step raises. No step is running once this has ended."""
         loop = asyncio.get_running_loop()
         ended: asyncio.Future[None] = loop.create_future()
 
@@ -32,11 +33,11 @@ class Worker:
             try:
                 while not self._stopping:
                     if rest := self._step():
-                        loop.call_soon_threadsafe(rest)
+                        loop.call_soon_threadsafe(rest, endpoint)
                     self._woken.wait(self._tick_s)
                     self._woken.clear()
             except BaseException as error:
-                loop.call_soon_threadsafe(partial(ended.set_exception, error))
+                loop.call_soon_threadsafe(ended.set_exception, error)
             else:
                 loop.call_soon_threadsafe(ended.set_result, None)
 

@@ -1,0 +1,136 @@
+"""What a real station costs when idle, and how it bears 1,000 hosts and 1,000 streaming clients.
+
+    python -m benchmarks.station_load [--hosts 1000] [--clients 1000] [--busy] [--switch-ms 0.2]
+
+A few hosts play a tiny site, a round every 2 s. The rest hold no sensors, and report once a second as a real
+host does. With --busy a thread of the leading station computes without a break, as its desk does in a hard
+round. A round's delay runs from its first arrival at any client to its arrival at the last. Linux only.
+"""
+
+import argparse
+import asyncio
+import os
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from datetime import UTC, datetime
+from pathlib import Path
+from statistics import median
+
+import msgspec
+from msgspec import structs
+
+from oddspan.cluster.children import argv
+from oddspan.cluster.config import Address, host_name, load_cluster
+from oddspan.cluster.hostlink import Pulse, Report
+from oddspan.cluster.keys import make_keys
+from oddspan.cluster.launch import place
+from oddspan.cluster.ports import Ports
+from oddspan.cluster.process import raise_open_file_limit
+from oddspan.cluster.transport import Endpoint, Handler
+from oddspan.station.record import Identity
+from oddspan.station.store import initialise
+from tests.cluster.processes import Processes, until
+from tests.sites import random_site
+
+WATCH_S = 30
+LEADER = """
+import threading, oddspan.cli.main, oddspan.cluster.station, oddspan.cluster.station_pair as pair
+oddspan.cluster.station.SWITCH_S = {switch_ms} / 1000
+def spin():
+    while True: pass
+step, spinner = pair.PairThread._step, threading.Thread(target=spin, daemon=True)
+def step_then_spin(self):
+    if {busy} and self.keeper.status.rounds and not spinner.is_alive(): spinner.start()
+    return step(self)
+pair.PairThread._step = step_then_spin
+oddspan.cli.main.main()
+"""
+
+
+def usage(pid):
+    """CPU seconds and resident megabytes."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return cpu_s, int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+async def measure(cluster, site, empty_hosts, clients, pid, status):
+    drops, arrivals, began = [], defaultdict(list), time.monotonic()
+    handler = Handler(Pulse, lambda *_: None, down=drops.append)
+    endpoints = [Endpoint(cluster, name, site.fingerprint, {"station": handler}) for name in empty_hosts]
+    for endpoint in endpoints:
+        endpoint.dial("a")
+
+    async def report(endpoint, offset_s):
+        await asyncio.sleep(offset_s)
+        while True:
+            endpoint.send("a", Report(0, running=False))
+            await asyncio.sleep(1)
+
+    async def follow():
+        http = Address.parse(cluster.stations[0].http)
+        reader, writer = await asyncio.open_connection(*http)
+        writer.write(f"GET /api/stream HTTP/1.1\r\nHost: {http}\r\n\r\n".encode())
+        async for line in reader:
+            if line.startswith(b"id: "):
+                arrivals[int(line[4:])].append(time.monotonic())
+
+    tasks = [asyncio.create_task(report(each, n / len(endpoints))) for n, each in enumerate(endpoints)]
+    while not all(endpoint.is_up("a") for endpoint in endpoints):
+        await asyncio.sleep(0.05)
+    print(f"{len(endpoints):,} hosts connected in {time.monotonic() - began:.1f} s")
+    tasks += [asyncio.create_task(follow()) for _ in range(clients)]
+    while (await asyncio.to_thread(status))["last_saved"] is None or (clients and len(arrivals[0]) < clients):
+        await asyncio.sleep(0.5)
+    await asyncio.sleep(5)
+    first, (cpu_s, _) = await asyncio.to_thread(status), usage(pid)
+    await asyncio.sleep(WATCH_S)
+    (end_cpu_s, megabytes), last = usage(pid), await asyncio.to_thread(status)
+    print(f"CPU {(end_cpu_s - cpu_s) / WATCH_S:.1%} of a core, {megabytes:.0f} MB")
+    print(f"{len(drops)} dropped hosts, {last['term'] - first['term']} terms passed")
+    rounds = [arrivals[number] for number in range(first["last_saved"] + 1, last["last_saved"] - 1)]
+    if delays := [times[-1] - times[0] for times in rounds if clients and len(times) == clients]:
+        print(f"{len(delays)} of {len(rounds)} rounds reached every client", end="; ")
+        print(f"delay: median {median(delays):.3f} s, worst {max(delays):.3f} s")
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hosts", type=int, default=1000)
+    parser.add_argument("--clients", type=int, default=1000)
+    parser.add_argument("--busy", action="store_true")
+    parser.add_argument("--switch-ms", type=float, default=0.2)
+    options = parser.parse_args()
+    raise_open_file_limit()
+    with tempfile.TemporaryDirectory() as scratch, Ports() as ports, Processes(scratch) as processes:
+        folder, file = Path(scratch), Path(scratch, "cluster.toml")
+        site = random_site(folder / "site", "star", sensors=4, rounds=500)
+        file.write_bytes(
+            msgspec.toml.encode(structs.replace(place(ports, site, [None] * 3, options.hosts), speed=15.0))
+        )
+        cluster = load_cluster(file)
+        make_keys(Path(cluster.keys), cluster.addresses)
+        initialise(cluster.folder("a"), Identity.new(site.fingerprint, "abc", datetime.now(UTC)))
+        command = argv(file, "a")
+        leader = processes.spawn(
+            [sys.executable, "-c", LEADER.format(**vars(options)), *command[command.index("station") :]]
+        )
+        shares = {host_name(index): site.share(options.hosts, index) for index in range(options.hosts)}
+        for name in ("b", "c", *(name for name, share in shares.items() if len(share))):
+            processes.spawn(argv(file, name))
+
+        def status():
+            return processes.status(cluster.stations[0].local_url)
+
+        until(lambda: status().get("saving"))
+        empty = [name for name, share in shares.items() if not len(share)]
+        asyncio.run(measure(cluster, site, empty, options.clients, leader.pid, status))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,64 @@
+"""A station's desk on its own thread, between the hosts' sockets and the keeper."""
+
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import Final
+
+from oddspan.cluster.config import Cluster, host_index, host_name
+from oddspan.cluster.hostdesk import gateway_desk
+from oddspan.cluster.hostlink import Pulse, Report
+from oddspan.cluster.station_pair import PairThread
+from oddspan.cluster.transport import Endpoint, Handler
+from oddspan.cluster.worker import Worker
+from oddspan.errors import DecodeError
+from oddspan.site.model import Site
+
+TICK_S: Final = 0.25
+
+
+class DeskThread(Worker):
+    def __init__(self, cluster: Cluster, site: Site, pair: PairThread) -> None:
+        super().__init__("desk", TICK_S)
+        self.desk = gateway_desk(cluster, site)
+        self.handler = Handler(Report, self._receive, down=partial(self._receive, report=None))
+        self._pair = pair
+        self._term: int | None = None
+        self._reports: deque[tuple[int, Report | None, float]] = deque()
+        """Each with its host and the time of its arrival. None stands for a lost connection."""
+        pair.subscribers.append(self.wake)
+
+    def _receive(self, peer: str, report: Report | None) -> None:
+        self._reports.append((host_index(peer), report, time.monotonic()))
+        self.wake()
+
+    def _step(self) -> Callable[[Endpoint], None] | None:
+        desk, keeper = self.desk, self._pair.keeper
+        duty = keeper.status.duty
+        if (term := duty.term if duty else None) != self._term:
+            self._term = term
+            desk.lead(term, duty.next_round if duty else 0)
+        faults = []
+        for _ in range(len(self._reports)):
+            host, report, arrived_s = self._reports.popleft()
+            try:
+                if report is None:
+                    desk.host_down(host)
+                else:
+                    desk.receive(host, report, arrived_s)
+            except DecodeError as error:
+                faults.append((host, f"sent a bad message: {error}"))
+        pulses, decisions = desk.drain(time.monotonic())
+        keeper.gateways = desk.gateways_up
+        for decision in decisions:
+            keeper.decide(decision)
+            self._pair.wake()
+        return partial(_answer, pulses, faults) if pulses or faults else None
+
+
+def _answer(pulses: list[tuple[int, Pulse]], faults: list[tuple[int, str]], endpoint: Endpoint) -> None:
+    for host, pulse in pulses:
+        endpoint.send(host_name(host), pulse)
+    for host, fault in faults:
+        endpoint.refuse(host_name(host), fault)

@@ -1,0 +1,86 @@
+"""What a station's threads show to its HTTP interface."""
+
+import asyncio
+import hashlib
+from collections.abc import Callable, Sequence
+from datetime import datetime
+from pathlib import Path
+
+from oddspan.cluster.config import Address, Cluster
+from oddspan.cluster.keys import token_for
+from oddspan.cluster.station_desk import DeskThread
+from oddspan.cluster.station_pair import PairThread
+from oddspan.site.model import Site
+from oddspan.station.decision import Decision
+from oddspan.station.health import HostHealth
+from oddspan.station.record import Entry, Note
+from oddspan.web.backend import Unavailable, WebOptions
+from oddspan.web.models import Status
+
+
+def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
+    station = cluster.station(name)
+    http = Address.parse(station.http)
+    return WebOptions(
+        folder,
+        http.machine,
+        http.port,
+        {each.name: each.public_url for each in cluster.stations},
+        token_for(cluster, name),
+        Path(station.certificate) if station.certificate else None,
+        Path(station.private_key) if station.private_key else None,
+        cluster.webhook,
+    )
+
+
+class StationBackend:
+    def __init__(self, site: Site, pair: PairThread, desk: DeskThread) -> None:
+        self.site = site
+        self._pair = pair
+        self._keeper = pair.keeper
+        self._desk = desk
+
+    def status(self) -> Status:
+        status = self._keeper.status
+        return Status(
+            name=status.name,
+            leader=status.leader,
+            pair=list(status.pair),
+            last_saved=status.last_saved,
+            saving=status.saving,
+            serving=status.serving,
+            term=status.term,
+            pending=status.pending,
+            notes=status.notes,
+            awaiting=status.awaiting,
+            reason=status.reason,
+        )
+
+    def start_time(self) -> datetime:
+        if (identity := self._keeper.status.identity) is None:
+            raise Unavailable("this station holds no log")
+        return identity.start_time
+
+    def rounds(self, first: int, limit: int) -> Sequence[Entry]:
+        return self._keeper.reader.rounds(first, limit)
+
+    def notes(self, first: int, limit: int) -> Sequence[Note]:
+        return self._keeper.reader.notes(first, limit)
+
+    async def pending(self, limit: int) -> Sequence[Decision]:
+        status = self._keeper.status
+        if not status.pending:
+            return []
+        drafts = self._keeper.reader.drafts(status.rounds, limit)
+        return await asyncio.to_thread(lambda: [Decision.decode(draft.body) for draft in drafts])
+
+    async def submit(self, note: bytes) -> None:
+        saved = self._keeper.submit(hashlib.sha256(note).hexdigest(), note)
+        self._pair.wake()
+        await asyncio.wrap_future(saved)
+
+    def health(self) -> Sequence[HostHealth]:
+        return list(self._desk.desk.health.values())
+
+    def subscribe(self, wake: Callable[[], None]) -> None:
+        self._pair.subscribers.append(wake)
