@@ -323,6 +323,25 @@ def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_pa
     assert list(first) == expected
 
 
+def test_the_webhooks_url_is_never_logged(tmp_path, hook, caplog):
+    caplog.set_level("INFO")
+    hook.status = 500
+    with served(small_site(tmp_path), tmp_path, webhook=f"{hook.url}secret") as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: "the webhook failed" in caplog.text)
+    assert "secret" not in caplog.text
+
+
+def test_a_webhook_added_to_an_old_log_starts_a_day_back(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.stop(0)
+        cluster.save(outliers=[4], times=3)
+        cluster.save(outliers=[4, 6], times=2880)
+        cluster.start(0)
+        eventually(lambda: hook.accepted)
+    assert changes(hook.accepted) == [("raised", "outlier-6-5", 5, False)]
+
+
 def test_a_new_leader_does_not_repeat_what_is_known_to_be_delivered(tmp_path, hook):
     with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
         cluster.save(outliers=[4], times=3)

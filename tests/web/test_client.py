@@ -17,6 +17,7 @@ from oddspan import client
 from oddspan.cli.main import app
 from oddspan.errors import UserError
 from oddspan.web import export
+from tests.sites import random_site
 from tests.web.fake import Log, served
 from tests.web.helpers import get, small_site
 
@@ -146,6 +147,15 @@ def test_the_verdict_of_an_array_matches_scikit_learn():
     assert oddspan.verdict([1, 2], 2, top=1) == (True, [], [])
     with pytest.raises(UserError, match="one dimension"):
         oddspan.verdict([[1, 2]], 1)
+
+
+def test_run_plays_a_site_and_names_a_bad_one(tmp_path):
+    site = random_site(tmp_path / "site", sensors=30, rounds=3, loss=0)
+    rounds = list(oddspan.run(site.folder, tmp_path / "out", rounds=2).rounds())
+    expected = oddspan.verdict(site.readings(np.arange(30))(1), 3, top=5).top
+    assert [top.sensor for top in rounds[-1].channels["strain"].top] == [f"S{top.row}" for top in expected]
+    with pytest.raises(UserError, match="nowhere"):
+        oddspan.run(tmp_path / "nowhere", tmp_path / "out")
 
 
 def test_importing_the_package_loads_no_library():

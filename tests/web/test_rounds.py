@@ -1,5 +1,6 @@
 import json
 import socket
+import threading
 from contextlib import ExitStack
 from itertools import islice
 
@@ -141,6 +142,18 @@ def test_an_idle_stream_says_whether_the_station_is_saving(cluster):
         assert next(comments) == ": saving"
         cluster.saving = False
         assert ": not saving" in islice(comments, 3)
+
+
+def test_a_stream_keeps_talking_while_a_round_is_slow_to_render(cluster, monkeypatch):
+    monkeypatch.setattr(feed, "KEEP_ALIVE_S", 0.05)
+    read, done = cluster.backends[0].rounds, threading.Event()
+    cluster.backends[0].rounds = lambda *page: done.wait(60) and read(*page)
+    cluster.save()
+    with http.stream("GET", f"{cluster.urls[0]}/api/stream") as response:
+        lines = response.iter_lines()
+        assert ": working" in islice(lines, 3)
+        done.set()
+        assert "id: 0" in lines
 
 
 def test_many_clients_share_one_reading_of_each_round(cluster):

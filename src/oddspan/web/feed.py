@@ -75,11 +75,11 @@ class Feed:
                             yield piece
                         first += 1
                     written = clock()
-                elif clock() - written >= KEEP_ALIVE_S - Pulse.TICK_S:
-                    yield b": saving\n\n" if self._pulse.status.saving else b": not saving\n\n"
-                    written = clock()
                 else:
                     await self._pulse.next_round_or_tick()
+                    if first >= self._pulse.rounds and clock() - written >= KEEP_ALIVE_S - Pulse.TICK_S / 2:
+                        yield b": saving\n\n" if self._pulse.status.saving else b": not saving\n\n"
+                        written = clock()
         except (Unavailable, StoreError):
             return
         finally:

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -26,6 +27,8 @@ log = logging.getLogger(__name__)
 PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
 _BATCH: Final = 256
+_BATCH_BYTES: Final = 256 * 1024
+"""Stopping the station waits for a batch, and rounds with long lists are slow to take."""
 _DAMAGE: Final = (Stale, sqlite3.DatabaseError, msgspec.DecodeError)
 
 
@@ -130,8 +133,10 @@ class Keeper:
         if first_note + len(more) < notes:
             rounds = more[-1].rounds_before
         count = min(_BATCH, rounds - ledger.rounds)
+        entries = self._backend.rounds(ledger.rounds, count) if count > 0 else ()
+        sizes = accumulate(len(entry.body) for entry in entries)
         try:
-            ledger.take(self._backend.rounds(ledger.rounds, count) if count > 0 else (), more)
+            ledger.take(entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)], more)
         except Exception:
             # Its memory is now ahead of its file, and a question may be waiting on this thread.
             self._close()

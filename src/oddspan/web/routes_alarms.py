@@ -106,6 +106,9 @@ async def _act(station: Service, request: Acknowledgement, rounds: int | None) -
     try:
         async with asyncio.timeout(SAVE_TIMEOUT_S):
             await station.backend.submit(encode_note(act))
+            # The station's status may trail its answer, and the operator must see the action in the list.
+            while not await station.ask(lambda ledger: ledger.has_act(act.nonce)):
+                await station.pulse.next_round_or_tick()
     except TimeoutError:
         raise Unavailable("this was not saved in time; it may still be, and is safe to send again") from None
     return await _list(station, None, 0, LISTED)

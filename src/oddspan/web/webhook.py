@@ -42,6 +42,8 @@ class Webhook:
         self.failures = 0
 
     async def run(self) -> None:
+        # The URL often holds a secret, and httpx quotes it in its log and in its errors.
+        logging.getLogger("httpx").setLevel(logging.WARNING)
         retry_s = FIRST_RETRY_S
         async with httpx.AsyncClient(timeout=TIMEOUT_S) as client:
             while True:
@@ -53,7 +55,6 @@ class Webhook:
                     pass
                 except Exception as error:
                     self.failures += 1
-                    # The URL often holds a secret, and httpx's messages quote it.
                     cause = (
                         error.response if isinstance(error, httpx.HTTPStatusError) else type(error).__name__
                     )
