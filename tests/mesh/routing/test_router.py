@@ -240,18 +240,18 @@ def test_improving_heals_a_repair_within_its_budget_and_then_rests(reference):
     assert worst_uc(router) < 1.1 * healthy_uc
 
 
-def test_rotation_lowers_the_worst_total_under_a_busy_trunk():
+def test_rotation_lowers_the_worst_total_of_a_day_under_a_busy_trunk():
     survey = meshes.bridge(2000, seed=7)
     router, spent = routed(survey), dict.fromkeys(survey.nodes[:-1].tolist(), 0.0)
     busy = steady_round(router, survey, 2, 3)
     router.account(*busy)
     router.improve(set(), 0)
     fixed_uc = worst_uc(router)
-    for _ in range(60):
+    for _ in range(180):
         for _ in range(16):
             router.account(*busy)
         router.improve(set(), 40)
         busy = steady_round(router, survey, 2, 3)
         for node in spent:
-            spent[node] += router.predicted_uc(node) / 60
+            spent[node] += router.predicted_uc(node) / 180
     assert max(spent.values()) < 0.85 * fixed_uc

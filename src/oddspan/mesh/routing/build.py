@@ -13,13 +13,13 @@ from oddspan.mesh.routing.graph import Floats, Ints, Mask, attempts, climb, scat
 from oddspan.mesh.routing.polish import Polisher
 from oddspan.mesh.routing.tree import GATEWAY_CHILDREN, LIMB_SLOTS, OUT, Tree
 
-CROWD = 120
+CROWD = 140
 """A trunk node with more sensors nearest to it than this draws another path of trunk."""
 SHIPPING_SENSORS = 1500
 """Up to this many sensors, a tree without a trunk is tried as well."""
 DEAR_HOPS = 6.0
 """How far a path goes round the dearest sensors."""
-FORK_HOPS = 3.0
+FORK_HOPS = 5.0
 CALM_HOPS = 0.5
 """Extra for a hop of trunk that relieves no crowd."""
 DEPTH_HOPS = 1.15
@@ -87,7 +87,7 @@ class _Layer:
     def _nearest(self, trunk: Mask) -> Ints:
         weights = self.etx + self.hop * (0.3 * self.noise + 2 * self.dear[self.graph.tails])
         sources = np.flatnonzero(trunk)
-        return self.graph.cheapest_paths(weights, sources, np.zeros(len(sources)))[1]
+        return self.graph.cheapest_paths(weights, sources, np.zeros(len(sources)))
 
     def _ways(self, trunk: Mask, stem: Ints, crowded: Mask) -> Ints:
         graph = self.graph
@@ -101,4 +101,4 @@ class _Layer:
         depth[graph.root] = -1
         forks = FORK_HOPS * limbs**2 * (1 + 2 * self.dear) + load * FORK_HOPS
         forks[graph.root] = max(0, LIMB_SLOTS * limbs[graph.root] - GATEWAY_CHILDREN) / 4
-        return graph.cheapest_paths(weights, sources, (DEPTH_HOPS * (depth + 1) + forks)[sources])[1]
+        return graph.cheapest_paths(weights, sources, (DEPTH_HOPS * (depth + 1) + forks)[sources])

@@ -7,7 +7,8 @@ link. A link's cost depends only on its role, the number of sensors below it and
 from dataclasses import dataclass
 
 from oddspan.mesh import radio
-from oddspan.mesh.route import RETRY_PERIODS
+from oddspan.mesh.cells import ATTENTIVE_SLOTS, BELL_STARTS
+from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS
 
 Cost = tuple[float, float, float]
 """A link's µC at the child, µC at the parent, and air bytes."""
@@ -16,21 +17,29 @@ FRAME_PAYLOAD = 108
 VALUE_BYTES = 1.15
 RELAY_VALUE_UC = VALUE_BYTES * (radio.SEND_BYTE_UC + radio.RECEIVE_BYTE_UC)
 REPORT_HEADER_BYTES = 0.5
-DOORBELL_LISTENS = 8
-OVERHEARD_BYTES = 30
+OVERHEARD_BYTES = 20
 """A typical first frame of a twig's parent."""
 RESCUE_BYTES = 600
 """Fetching a report that every poll missed."""
 TWIG_UC = (
-    (RETRY_PERIODS + DOORBELL_LISTENS) * radio.IDLE_LISTEN_UC
+    (RETRY_PERIODS + len(BELL_STARTS)) * radio.IDLE_LISTEN_UC
     + radio.RECEIVE_UC
     + OVERHEARD_BYTES * radio.RECEIVE_BYTE_UC
 )
+UNCONFIRMED_UC = ATTENTIVE_SLOTS / PERIOD_SLOTS * radio.IDLE_LISTEN_UC
+"""A twig that misses its parent's frame stays attentive."""
+
+# The trunk's figures are fitted to the simulator's meters.
 LIMB_UC = 72
 """A pass, at the child: hearing the receipt and the call."""
 STEM_UC = 66
 """A pass, at the parent: sending them."""
 LIMB_AIR_BYTES = 95
+QUERY_UC = 35
+QUERY_AIR_BYTES = 180
+"""More at either end, and on air, for each pass after the first, whose call carries queries."""
+LONG_REPLY_UC = 27
+"""More at either end for each further frame of a reply: polls, and waiting for a child that is late."""
 SUMMARY_BASE_BYTES = 25
 SUMMARY_ROOT_BYTES = 5
 """A steady summary of n sensors takes about the base plus this times the square root of n."""
@@ -44,7 +53,7 @@ def twig_link(size: float, loss: float) -> Cost:
     polls = frames * loss * sends * sends
     missed = loss * (1 - through * through) ** RETRY_PERIODS * sends
     return (
-        TWIG_UC + (frames * radio.SEND_UC + payload * radio.SEND_BYTE_UC) * sends + missed * LIMB_UC,
+        TWIG_UC + (frames * radio.SEND_UC + payload * radio.SEND_BYTE_UC) * sends + loss * UNCONFIRMED_UC,
         frames * radio.RECEIVE_UC
         + payload * radio.RECEIVE_BYTE_UC
         + polls * (radio.SEND_UC + radio.IDLE_LISTEN_UC)
@@ -71,10 +80,17 @@ class Traffic:
         frames = max(passes, payload / FRAME_PAYLOAD + passes / 2)
         sends = 1 / (1 - loss)
         etx = sends * sends
+        extra_uc = (passes - 1) * QUERY_UC + (frames - passes) * LONG_REPLY_UC * sends
         return (
-            (frames * radio.SEND_UC + payload * radio.SEND_BYTE_UC) * sends + passes * LIMB_UC * etx,
-            frames * radio.RECEIVE_UC * sends + payload * radio.RECEIVE_BYTE_UC + passes * STEM_UC * etx,
-            (frames * radio.FRAME_BYTES + payload) * sends + passes * LIMB_AIR_BYTES * etx,
+            (frames * radio.SEND_UC + payload * radio.SEND_BYTE_UC) * sends
+            + passes * LIMB_UC * etx
+            + extra_uc,
+            frames * radio.RECEIVE_UC * sends
+            + payload * radio.RECEIVE_BYTE_UC
+            + passes * STEM_UC * etx
+            + extra_uc,
+            (frames * radio.FRAME_BYTES + payload) * sends
+            + (passes * LIMB_AIR_BYTES + (passes - 1) * QUERY_AIR_BYTES) * etx,
         )
 
 

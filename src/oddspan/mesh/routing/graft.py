@@ -25,6 +25,9 @@ Orders = Callable[[int, int], int]
 
 LEVEL_BYTES = 60.0
 """What one more level of trunk above a limb costs, as it delays each pass."""
+MOST_LIMBS = 3
+FORK_BYTES = 1e5
+"""A sensor gets more limbs only as a last resort: each delays every pass."""
 UNPROVEN_HOPS = 3
 """Relying on a node that was itself cut off a moment ago is as bad as this many twigs to wake."""
 PATIENCE = 8
@@ -123,7 +126,7 @@ class Grafter:
         costs = np.array([tree.link_cost(True, size, loss) for loss in LOSS_GRID])
         own_uc, parent_uc, air = costs[np.rint(graph.losses / LOSS_GRID[1]).astype(np.intp)].T
         parent, trunk = np.array(tree.parent), np.array(tree.trunk)
-        uc = np.array(tree.uc) + np.array(tree.debt_uc) - np.array([link[0] for link in tree.link])
+        uc = np.array(tree.uc) + np.array(tree.past_uc) - np.array([link[0] for link in tree.link])
         loads = (uc[graph.heads] + own_uc + parent_uc * (graph.heads != top)) / tree.level_uc
         wakes = climb(np.where(trunk, OUT, parent))[0].astype(np.float64)
         wakes[list(self.unproven)] += UNPROVEN_HOPS
@@ -134,7 +137,10 @@ class Grafter:
         for depth, level in enumerate([[tree.root], *tree.trunk_levels(tree.root)]):
             for host in filter(self.is_live, level):
                 hosts.append(host)
-                offsets.append(depth * level_bytes + self.hosting(host, size, limb_uc - self._spare_uc(host)))
+                crowding = FORK_BYTES * (host != tree.root and len(tree.limbs(host)) >= MOST_LIMBS)
+                offsets.append(
+                    crowding + depth * level_bytes + self.hosting(host, size, limb_uc - self._spare_uc(host))
+                )
         tolls[(parent == OUT) & (np.array(tree.size) == 1)] = np.inf
         tolls[[*self.barred, *hosts]] = np.inf
         tolls[top] = 0
@@ -142,7 +148,7 @@ class Grafter:
         # The top's own strain can be so great that adding it would round the rest of the way's cost off.
         last = graph.heads == top
         weights[last] -= weights[last].min(initial=np.inf) - 1 if last.any() else 0
-        above = graph.cheapest_paths(weights, np.array(hosts), np.array(offsets))[1]
+        above = graph.cheapest_paths(weights, np.array(hosts), np.array(offsets))
         way: Way = []
         node = top
         while above[node] != OUT:
@@ -152,7 +158,7 @@ class Grafter:
 
 
 def trim(tree: Tree, node: int) -> float:
-    """Demote the end of a trunk that has lost its limb, as far up as that pays. Returns the change in cost."""
+    """Demote a trunk that has lost its limb, as far up as that pays. Returns the change in cost."""
     change = 0.0
     while tree.may_ship and node != tree.root and tree.parent[node] != OUT:
         if not tree.trunk[node] or tree.limbs(node):

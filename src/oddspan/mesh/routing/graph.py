@@ -27,12 +27,12 @@ def scatter(keys: Ints) -> Floats:
     """Repeatable numbers in [0, 1), to break ties without favouring the roster's order."""
     mixed = keys.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
     mixed = (mixed ^ (mixed >> np.uint64(31))) * np.uint64(0xBF58476D1CE4E5B9)
-    return (mixed >> np.uint64(11)).astype(np.float64) / 2.0**53
+    return np.asarray((mixed >> np.uint64(11)) / 2.0**53)
 
 
 def attempts(loss: Floats) -> Floats:
     """ETX: the expected tries until a frame and its answer both get through."""
-    return 1 / (1 - np.minimum(loss, WORST_LOSS)) ** 2
+    return np.asarray(1 / (1 - np.minimum(loss, WORST_LOSS)) ** 2)
 
 
 def climb(parent: Ints) -> tuple[Ints, Ints, Ints]:
@@ -63,10 +63,10 @@ class Graph:
         # A detour through foreign sensors must never shorten a home sensor's rank.
         weights = np.where(at_home | ~self.home[survey.peers], etx, np.inf)
         links = csr_array((weights, survey.peers, survey.starts), shape=(self.count, self.count))
-        rank, parents = dijkstra(links, indices=self.root, return_predecessors=True)
-        self.rank: Floats = rank
+        rank, parents = dijkstra(links, indices=[self.root], return_predecessors=True)
+        self.rank: Floats = rank[0]
         """The ETX of each node's cheapest surveyed path."""
-        self.hops = int(climb(np.maximum(parents, -1).astype(np.int64))[0][self.home].max())
+        self.hops = int(climb(np.maximum(parents[0], -1).astype(np.int64))[0][self.home].max())
         """The longest such path of a home sensor."""
         self.border: Mask = np.zeros(self.count, np.bool_)
         """Nodes within earshot of another gateway's sensors."""
@@ -140,10 +140,10 @@ class Graph:
             if arc < len(self._arc_keys) and self._arc_keys[arc] == key:
                 self.losses[arc] = loss
 
-    def cheapest_paths(self, weights: Floats, sources: Ints, offsets: Floats) -> tuple[Floats, Ints]:
+    def cheapest_paths(self, weights: Floats, sources: Ints, offsets: Floats) -> Ints:
         """Dijkstra. An arc's weight is the cost of hanging its head under its tail.
 
-        Returns each node's cost and parent; the parent is -1 for a source or an unreachable node.
+        Returns each node's parent, which is -1 for a source or an unreachable node.
         """
         size = self.count + 1
         arcs = csr_array(
@@ -154,7 +154,5 @@ class Graph:
             ),
             shape=(size, size),
         )
-        cost, parents = dijkstra(arcs, indices=self.count, return_predecessors=True)
-        return cost[:-1] - 1, np.where((parents == self.count) | (parents < 0), -1, parents)[:-1].astype(
-            np.int64
-        )
+        parents = dijkstra(arcs, indices=[self.count], return_predecessors=True)[1][0, :-1].astype(np.int64)
+        return np.where((parents == self.count) | (parents < 0), -1, parents)

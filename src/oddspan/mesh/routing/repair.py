@@ -40,7 +40,7 @@ class Repair:
                 trim(tree, stem)
 
     def retry(self, nodes: Set[int], absent: Set[int]) -> None:
-        """Hang each node under the best present neighbour not yet tried, or else the one tried longest ago."""
+        """Hang each node under the best untried present neighbour, or else the one tried longest ago."""
         with self._grafter(nodes | absent) as grafter:
             for node in sorted(nodes):
                 if links := self._live_links(grafter, node):

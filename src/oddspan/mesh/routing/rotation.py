@@ -1,9 +1,12 @@
 """Unhurried changes: resting the relays that have spent most, leaving bad links, and tidying after repairs.
 
-Sensors do not report their batteries. The gateway keeps a ledger of what its own model says that each has
-spent. The aim is the least worst total at a horizon some rounds ahead, so a sensor that has spent less than
-the worst-off one may run hotter by its saving spread over those rounds. The tree's cost takes that saving as
-a negative debt, and the local search that polished the first tree does the rest.
+Sensors do not report their batteries, so the gateway keeps a ledger of what its model says each has spent.
+The aim is the least worst *total* a short horizon ahead: each sensor's past, spread over the horizon, is
+added to its charge in the tree's cost, and the local search that polished the first tree does the rest.
+
+The horizon is short beside the past on purpose. With a long one the best answer is an even load, and every
+neighbour of the gateway works all the time. With a short one it pays to run a few rested relays hot and let
+the others sleep. That is cheaper in all, as a summary grows more slowly than the subtree that it counts.
 """
 
 from collections.abc import Iterator, Set
@@ -17,16 +20,16 @@ from oddspan.mesh.routing.graph import Floats
 from oddspan.mesh.routing.polish import Polisher
 from oddspan.mesh.routing.tree import Tree
 
-HORIZON_ROUNDS = (200, 20_000)
-"""The horizon is half the rounds so far, within these bounds. Nearer evens charge out better, for more orders."""
+HORIZON_ROUNDS = 60
+HORIZON_SHARE = 1 / 16
+"""The horizon is this share of the rounds so far, once that is more. A shorter one takes more orders."""
 PAYBACK_ROUNDS = 40
-"""A move must repay its orders within half the rounds so far, or this many."""
-CREDIT_SHARE = 0.6
-"""However much it has saved, no sensor is asked to run more than this share above the worst-off's mean."""
+PAYBACK_SHARE = 1 / 8
+"""Likewise, the time in which a move must repay its orders."""
 MEMORY_ROUNDS = 128
 """The trunk's traffic is forecast from about this many rounds."""
 ORDER_AIR_BYTES = 700
-ORDER_UC = 60
+ORDER_UC = 30
 """What one order costs each relay on its path."""
 HOT_NODES = 24
 REROUTES = 10
@@ -51,6 +54,7 @@ class Rotation:
         """Nodes that were placed in a hurry, or whose link has changed."""
         self._rounds = 0
         self._passes = self._bulk = 0.0
+        self._close_books()
 
     def account(self, passes: int, summary_bytes: dict[int, int]) -> None:
         steady = sum(steady_summary_bytes(self.tree.size[limb]) for limb in summary_bytes)
@@ -59,20 +63,17 @@ class Rotation:
         self._bulk += sum(summary_bytes.values()) / steady if steady else self.ledger.forecast.bulk
 
     def improvements(self, absent: Set[int]) -> tuple[Polisher, Iterator[float]]:
-        """The search, and its attempts in order of promise. Each makes at most one move, and yields its gain."""
+        """The search, and its attempts in order of promise. Each yields its gain, if it changed the tree."""
         tree, ledger = self.tree, self.ledger
         self._close_books()
         ledger.calls += 1
         order = tree.below(tree.root)
         relay_slope = sum(tree.slope(node) for node in order if tree.size[node] * 40 > len(order))
         order_bytes = ORDER_AIR_BYTES + ORDER_UC * relay_slope / max(1, len(tree.children[tree.root]))
-        payback = float(np.clip(ledger.rounds / 2, PAYBACK_ROUNDS, HORIZON_ROUNDS[1]))
+        payback = max(PAYBACK_ROUNDS, PAYBACK_SHARE * ledger.rounds)
         polisher = Polisher(tree, absent, order_bytes / payback, self.orders)
         polisher.reprice(order)
         return polisher, self._attempts(polisher, order[1:])
-
-    def _horizon(self) -> float:
-        return float(np.clip(self.ledger.rounds / 2, *HORIZON_ROUNDS))
 
     def _close_books(self) -> None:
         tree, ledger, rounds = self.tree, self.ledger, self._rounds
@@ -91,9 +92,9 @@ class Rotation:
             spent[tree.root] = 0
             ledger.spent_uc = spent.tobytes()
             self._rounds, self._passes, self._bulk = 0, 0.0, 0.0
-        worst_uc = spent.max() / max(1, ledger.rounds)
-        tree.debt_uc = np.maximum((spent - spent.max()) / self._horizon(), -CREDIT_SHARE * worst_uc).tolist()
-        tree.set_level()
+        horizon = max(HORIZON_ROUNDS, HORIZON_SHARE * ledger.rounds)
+        tree.past_uc = (spent / horizon).tolist()
+        tree.set_level(stretch=1 + ledger.rounds / horizon)
 
     def _attempts(self, polisher: Polisher, sensors: list[int]) -> Iterator[float]:
         tree, is_live, turn = self.tree, polisher.grafter.is_live, self.ledger.calls
@@ -110,6 +111,9 @@ class Rotation:
             return polisher.reroute(limb)
 
         levels = tree.trunk_levels(tree.root)
+        for level in reversed(levels):
+            for node in filter(is_live, level):
+                yield polisher.switch_role(node)
         if len(levels) > polisher.tallest:
             path = tree.path(levels[-1][0])[:-1]
             for limb in path[turn % 4 :: 4]:

@@ -47,7 +47,6 @@ class Router:
                 self._graph.set_loss(a, b, loss)
             self._tree.traffic = state.ledger.forecast
             self._tree.plant(state.parent, state.trunk, state.loss)
-        self._tree.set_level()
         self._schedule = Schedule(self._tree, settings.round_slots, state.plan if state else None)
         self._repair = Repair(self._tree, self._schedule.orders)
         self._rotation = Rotation(self._tree, self._schedule.orders, state.ledger if state else None)
@@ -76,7 +75,7 @@ class Router:
         return [self._numbers[peer] for _, peer in sorted(ways)[:NEARER]]
 
     def predicted_uc(self, node: int) -> float:
-        return self._tree.uc[self._positions[node]]
+        return float(self._tree.uc[self._positions[node]])
 
     def take_changes(self) -> set[int]:
         """The nodes whose Route differs from what it was when this was last called."""
@@ -161,7 +160,7 @@ class Router:
         return {self._positions[node] for node in nodes if node in self.parent}
 
     def _commit(self, hurried: bool = True) -> set[int]:
-        """Schedule and publish the tree's latest moves. Returns the positions whose routes may have changed."""
+        """Schedule and publish the latest moves. Returns the positions whose routes may have changed."""
         tree = self._tree
         touched = tree.touched()
         if hurried:

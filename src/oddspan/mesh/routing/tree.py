@@ -1,22 +1,26 @@
 """The tree, with each sensor's predicted charge kept current as subtrees move.
 
-One number, the *cost*, ranks trees. Its unit is air bytes a round. To the real air bytes it adds each sensor's
-*strain*, which is a high power of its charge over `level_uc`. So sensors well below the level trade freely for
-air bytes, and those near the top of the list are relieved at almost any price. Every move returns its exact
-change in cost and can be undone, and building, repair and rotation are all searches over such moves.
+One number, the *cost*, ranks trees. Its unit is air bytes a round. To the real air bytes it adds each
+sensor's *strain*, a high power of its charge over `level_uc`. So sensors well below the level trade freely
+for air bytes, and the worst-off are relieved at almost any price. Every move returns its exact change in cost
+and can be undone. Building, repair and rotation are all searches over such moves.
 """
 
 import math
+
+import numpy as np
 
 from oddspan.mesh.route import Settings
 from oddspan.mesh.routing.charge import FRAME_PAYLOAD, VALUE_BYTES, Cost, Traffic, idle_uc, twig_link
 from oddspan.mesh.routing.graph import Graph
 
 STEEPNESS = 30
-STRAIN_BYTES = 0.012
+STRAIN_BYTES = 0.015
 """The strain of a sensor at the level, for each sensor in the mesh."""
 HOT_RELAYS = 200
-"""The relays' summed strain, in sensors at the level: 1% of their charge is then worth 2% of the air bytes."""
+"""The relays' summed strain, in sensors at the level. 1% of their charge is then worth 3% of the air."""
+STRETCH_POWER = 0.4
+"""At 1, rotation would value charge as the first tree does, and leave twice the trunk to buy the last 3%."""
 KEPT_VALUES = 130
 """A trunk node that keeps more than this pays for the excess: its memory and a pull's size are limited."""
 EXCESS_BYTES = 0.2
@@ -45,14 +49,17 @@ class Tree:
         """The node's own value and its twigs'."""
         self.idle_uc: list[float] = (graph.survey.sample_uc + idle_uc(settings.round_slots)).tolist()
         self.uc = self.idle_uc.copy()
-        self.debt_uc = [0.0] * count
-        """Added to the charge of a sensor that has spent more than its share, and negative for the rest."""
+        self.past_uc = [0.0] * count
+        """What the sensor has spent so far, spread over rotation's horizon. It counts as charge."""
         self.link = [NO_LINK] * count
         own = graph.survey.own
-        self.floor_uc = max((self.idle_uc[node] for node in own.nonzero()[0]), default=0) + twig_link(1, 0)[0]
+        usual_loss = float(np.quantile(graph.losses, 0.25)) if len(graph.losses) else 0.0
+        self.floor_uc = (
+            max((self.idle_uc[node] for node in own.nonzero()[0]), default=0) + twig_link(1, usual_loss)[0]
+        )
         """What the dearest sensor needs as a leaf. No tree does better."""
         self.level_uc = self.floor_uc
-        self.strain_bytes = STRAIN_BYTES * max(int(own.sum()), 200)
+        self.strain_bytes = self._strain_bytes = STRAIN_BYTES * max(int(own.sum()), 200)
         self._root_limbs = 0
         self.log: list[tuple[int, int, bool, float]] = []
         """Each move's node, and the parent, role and loss that it had before."""
@@ -134,20 +141,25 @@ class Tree:
             levels.append(level)
         return levels[1:]
 
-    def set_level(self, ceiling_uc: float = math.inf) -> None:
-        """Put the level where the hottest relays together have a fixed weight against air bytes."""
-        relays = [self.uc[node] + self.debt_uc[node] for node in range(self.root) if self.children[node]]
-        top = max([*relays, self.floor_uc])
+    def set_level(self, ceiling_uc: float = math.inf, stretch: float = 1.0) -> None:
+        """Put the level where the hottest relays together have a fixed weight against air bytes.
+
+        `stretch` is how many times greater a steady sensor's charge looks with its past added.
+        """
+        relays = [self.uc[node] + self.past_uc[node] for node in range(self.root) if self.children[node]]
+        floor_uc = self.floor_uc * stretch
+        top = max([*relays, floor_uc])
         heat = sum((uc / top) ** STEEPNESS for uc in relays if uc > 0) / HOT_RELAYS
-        self.level_uc = max(self.floor_uc, min(ceiling_uc, top * heat ** (1 / STEEPNESS)))
+        self.level_uc = max(floor_uc, min(ceiling_uc, top * heat ** (1 / STEEPNESS)))
+        self.strain_bytes = self._strain_bytes * stretch**STRETCH_POWER
 
     def strain(self, node: int, more_uc: float = 0.0) -> float:
-        load = (self.uc[node] + self.debt_uc[node] + more_uc) / self.level_uc
+        load = (self.uc[node] + self.past_uc[node] + more_uc) / self.level_uc
         return self.strain_bytes * load**STEEPNESS if load > 0 and node != self.root else 0.0
 
     def slope(self, node: int) -> float:
         """What one more µC costs."""
-        return self.strain(node) * STEEPNESS / max(1.0, self.uc[node] + self.debt_uc[node])
+        return self.strain(node) * STEEPNESS / max(1.0, self.uc[node] + self.past_uc[node])
 
     def keeping_slope(self, node: int) -> float:
         """What keeping one more value costs."""
