@@ -75,6 +75,25 @@ class Chatter:
         return b""
 
 
+class Gossip:
+    """Listens for long stretches, seldom speaks unprompted, and passes on what it hears for some hops."""
+
+    time_sources = range(1 << 30)
+
+    def __init__(self, node, flash=b""):
+        self.node = node
+
+    def run(self, now):
+        while True:
+            rng = random.Random(repr((self.node, now)))
+            cells = range(0, 16 * rng.randrange(1, 2000), rng.choice([16, 32]))
+            frame = yield LISTEN, now, cells
+            now = 1 + (frame[0] if frame else now + (cells[-1] >> 4))
+            if hops_left := frame[3][0] if frame else 9:
+                yield SEND, now, 0, frame[1] if frame else BROADCAST, bytes([hops_left - 1]), True
+                now += 1
+
+
 def world_of(firmware, links, *, gateways=0, rounds=1, events=(), seed=0, burst_slots=0, **meters):
     """`firmware` is a list by node number, and `links` are (a, b, loss)."""
     a, b, loss = np.array(links, float).reshape(-1, 3).T

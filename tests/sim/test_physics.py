@@ -12,7 +12,7 @@ import pytest
 from benchmarks.alternatives.every_slot_medium import simulate
 from oddspan.sim.outputs import Part, RadioRow, start_part, write_outputs
 from oddspan.sim.world import build_world, settings_for
-from tests.sim.rigs import ROUND_SLOTS, Chatter, rows_of, run, run_hosts, split
+from tests.sim.rigs import ROUND_SLOTS, Chatter, Gossip, rows_of, run, run_hosts, split
 from tests.sites import random_site
 
 SENSORS, ROUNDS = 36, 20
@@ -54,12 +54,32 @@ def test_the_medium_agrees_with_one_that_visits_every_node_in_every_slot(tmp_pat
     assert min(Counter(row[-1] for row in rows)[ack] for ack in ("sent", "got", "missed")) > 20
 
 
-@pytest.mark.parametrize(("seed", "hosts", "pause_slots"), [(0, 2, 4), (1, 4, 4), (2, 7, 4), (3, 4, 60)])
+@pytest.mark.parametrize(
+    ("seed", "hosts", "pause_slots"), [(0, 2, 4), (1, 4, 4), (2, 7, 4), (3, 4, 60), (4, 3, 900), (5, 9, 1500)]
+)
 def test_any_number_of_hosts_in_any_order_gives_the_same_trace_and_meters(tmp_path, seed, hosts, pause_slots):
     site, build = chattering(tmp_path, seed, pause_slots)
     one, many = run(build()), run_hosts(*split(site, build, hosts), random.Random(seed))
     assert rows_of(many) == rows_of(one)
     assert (many.airtime, many.total_uc.tolist()) == (one.airtime, one.total_uc.tolist())
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_hosts_that_claim_to_be_quiet_miss_no_frame_that_another_host_sets_off(tmp_path, seed):
+    site = random_site(tmp_path, "chain", 14, rounds=20, degree=2 + seed // 2 * 2, round_seconds=2, loss=0.1)
+    rng = np.random.default_rng(seed)
+    owner = rng.integers(5, size=15) if seed % 2 else np.arange(15) // 3
+
+    def build(nodes):
+        return build_world(site, settings_for(site, "detector"), nodes, Gossip, {}, seed=seed)
+
+    worlds = [build(np.flatnonzero(owner == host)) for host in range(5)]
+    around = [{n: int(owner[n]) for n in world.links.peers if n not in world.nodes} for world in worlds]
+    rows = rows_of(run(build(np.arange(15))))
+    assert rows_of(run_hosts(worlds, around, random.Random(seed))) == rows
+    assert (
+        sum(row[2] == "listen" and row[4] is not None and owner[row[1]] != owner[row[4]] for row in rows) > 10
+    )
 
 
 def test_the_written_trace_obeys_the_physics_and_adds_up_to_the_written_figures(tmp_path):

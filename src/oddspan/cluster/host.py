@@ -17,11 +17,12 @@ from oddspan.errors import DecodeError, UserError
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
 from oddspan.sim.border import NEVER, Border, Crossing
+from oddspan.sim.installer import Installer
 from oddspan.sim.local import rare_collections
 from oddspan.sim.medium import Medium, Outage
 from oddspan.sim.meter import Airtime
 from oddspan.sim.outputs import Part, start_part
-from oddspan.sim.world import Installer, build_world, hosts_around, settings_for
+from oddspan.sim.world import build_world, hosts_around, settings_for
 from oddspan.site.model import Site
 from oddspan.station.health import Gauge, HostHealth, single_parents
 
@@ -147,7 +148,9 @@ class Host(ABC):
         closed, medium.told, medium.closed = medium.closed, [], []
         waiting = eager and (medium.waiting or medium.finished)
         held = medium.awaited or (medium.waiting and medium.grant <= medium.now)
-        moved = eager and held and medium.now >= last.slot + EXCHANGE_SLOTS
+        moved = (
+            eager and held and self._gateways and medium.now >= max(last.slot + EXCHANGE_SLOTS, medium.grant)
+        )
         if not (told or closed or moved or (waiting and not last.waiting)):
             return None, closed
         health = [self._health(airtime) for airtime in closed]
@@ -195,7 +198,7 @@ class LockstepHost(Host):
         Part.of(self._world, airtime, None).save(self._folder)
         # Closing a socket on which a peer still writes could lose what was last sent on it.
         while self._medium.grant <= self._end or any(
-            neighbour.promise < NEVER for neighbour in self._border.neighbours.values()
+            neighbour.said.promise < NEVER for neighbour in self._border.neighbours.values()
         ):
             await self._change()
 
@@ -215,7 +218,7 @@ class LockstepHost(Host):
 
     def _neighbour_down(self, name: str) -> None:
         neighbour = self._border.neighbours.get(host_index(name))
-        self._lose(name, neighbour is not None and neighbour.promise < NEVER)
+        self._lose(name, neighbour is not None and neighbour.said.promise < NEVER)
 
     def _lose(self, peer: str, needed: bool) -> None:
         if needed:

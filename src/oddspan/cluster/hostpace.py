@@ -45,7 +45,7 @@ class Pace:
 
     def hear_neighbour(self, neighbour: Neighbour) -> None:
         if neighbour.silent and self._waited_s.get(neighbour, 0) < self._patience_s:
-            neighbour.silent = neighbour.promise // 2 < self._medium.now - self._round_slots // 4
+            neighbour.silent = neighbour.horizon // 2 < self._medium.now - self._round_slots // 4
 
     def turn_round(self) -> None:
         self._waited_s.clear()

@@ -96,7 +96,7 @@ class PacedHost(Host):
             self._running = False
             old, self._border = self._border, Border(self._around, self._cross)
             for host, neighbour in self._border.neighbours.items():
-                neighbour.promise = old.neighbours[host].promise
+                neighbour.said = Crossing(old.neighbours[host].said.promise)
             slot = min(slot, world.rounds * world.round_slots)
             self._medium = await asyncio.to_thread(Medium, world, self._border, start=slot)
         else:
@@ -191,5 +191,5 @@ class PacedHost(Host):
 
     def _neighbour_down(self, name: str) -> None:
         if neighbour := self._border.neighbours.get(host_index(name)):
-            neighbour.silent, neighbour.promise = True, 0
+            neighbour.silent, neighbour.said = True, Crossing(0)
         self._wake.set()

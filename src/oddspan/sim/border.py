@@ -9,6 +9,11 @@ before slot 901, whatever happens around it.
 A host waits for a neighbour only in a slot in which one of its own border nodes listens, or awaits an
 acknowledgement from that neighbour. Each host promises past a half before it waits for that same half, so
 the host that is furthest behind can always go on. While the border sleeps, hosts run freely.
+
+That alone costs a message for each slot in which a border node listens, even if the whole mesh is idle. So a
+host also names the slot until which it is quiet: none of its nodes will send, unless the neighbour's own
+frames make them. This is the earliest of its nodes' next steps, and of what its other neighbours have left
+open. The claim lapses once the neighbour sends a frame that it did not take into account.
 """
 
 from collections import Counter
@@ -38,23 +43,36 @@ class Crossing(Struct, array_like=True, tag="x", gc=False):
     """What one host's border nodes did since its last such message."""
 
     promise: Slot
-    frames: list[Transmission]
-    acks: list[tuple[Slot, int]]
+    since: Slot = 0
+    """`quiet` takes the receiver's frames before this slot into account."""
+    quiet: Slot = 0
+    frames: list[Transmission] = []
+    acks: list[tuple[Slot, int]] = []
     """The slot and the sender of each frame whose acknowledgement got through."""
 
 
 class Neighbour:
     def __init__(self) -> None:
-        self.promise = 0
+        self.said = Crossing(0)
+        self.told = Crossing(0)
+        self.last_frame_from = self.last_frame_to = -1
         self.silent = False
         """It is not waited for. Whatever it still says in time is heard."""
         self.frames: list[Transmission] = []
         self.acks: list[tuple[int, int]] = []
-        self.told = -1
         self.halves: set[int] = set()
         self.heap: list[int] = [NEVER]
         self.cap = NEVER
         """No promise may pass this until the nodes that sent in this slot have chosen their next steps."""
+
+    @property
+    def horizon(self) -> int:
+        """The half before which it will do nothing that this host has not been told of."""
+        return _horizon(self.said, self.last_frame_to)
+
+
+def _horizon(crossing: Crossing, last_frame: int) -> int:
+    return max(crossing.promise, 2 * crossing.quiet) if last_frame < crossing.since else crossing.promise
 
 
 class Border:
@@ -77,8 +95,9 @@ class Border:
     def receive(self, host: int, crossing: Crossing, now: int) -> None:
         """Frames of slots before `now` are dropped: nobody was listening, or nobody waited."""
         neighbour = self.neighbours[host]
-        neighbour.promise = crossing.promise
+        neighbour.said = crossing
         for frame in crossing.frames:
+            neighbour.last_frame_from = frame[0]
             if frame[0] >= now and self.across.get(frame[2]) is neighbour:
                 self.frames.setdefault(frame[0], []).append(frame)
         self.acks.update(ack for ack in crossing.acks if ack[0] >= now)
@@ -99,21 +118,34 @@ class Border:
         """The neighbours whose frames of this slot may be heard here."""
         return [neighbour for neighbour in self.neighbours.values() if 2 * slot + 1 in neighbour.halves]
 
-    def publish(self, done: int, patient: bool = False) -> None:
-        """Tell the neighbours that every half before `done` is over.
+    def publish(self, done: int, idle_until: int, patient: bool = False) -> None:
+        """Tell the neighbours that every half before `done` is over, if that is news to them.
 
-        `patient` keeps back a promise that only reaches `done`, when a better one is about to follow.
+        No node here acts before slot `idle_until` unless it hears another host's frame. `patient` keeps
+        back a promise that only reaches `done`, when a better one is about to follow.
         """
+        now = done >> 1
         for host, neighbour in self.neighbours.items():
             heap = neighbour.heap
             while heap[0] < done:
                 neighbour.halves.remove(heappop(heap))
-            promise = min(heap[0], neighbour.cap)
-            news = promise != neighbour.told and not (patient and promise == done)
-            if news or neighbour.frames or neighbour.acks:
-                self._send(host, Crossing(promise, neighbour.frames, neighbour.acks))
-                neighbour.told, neighbour.frames, neighbour.acks = promise, [], []
+            quiet = idle_until
+            for other in self.neighbours.values() if quiet > now else ():
+                if other is not neighbour and not other.silent:
+                    quiet = min(quiet, now if other.last_frame_from >= now else other.horizon // 2 + 1)
+            crossing = Crossing(min(heap[0], neighbour.cap), now, quiet, neighbour.frames, neighbour.acks)
+            known = max(_horizon(neighbour.told, neighbour.last_frame_from), done if patient else 0)
+            if crossing.frames or crossing.acks or _horizon(crossing, neighbour.last_frame_from) > known:
+                self._send(host, crossing)
+                neighbour.told, neighbour.frames, neighbour.acks = crossing, [], []
+
+    def close(self) -> None:
+        for host, neighbour in self.neighbours.items():
+            neighbour.told = Crossing(NEVER)
+            self._send(host, neighbour.told)
 
     def repeat(self, host: int) -> None:
         """Make the last promise again, to a neighbour that may have missed it."""
-        self._send(host, Crossing(max(self.neighbours[host].told, 0), [], []))
+        neighbour = self.neighbours[host]
+        neighbour.told = Crossing(neighbour.told.promise)
+        self._send(host, neighbour.told)

@@ -13,11 +13,12 @@ import numpy as np
 from oddspan.mesh.radio import BATTERY_UC
 from oddspan.mesh.route import Protocol
 from oddspan.sim.border import Border, Crossing
+from oddspan.sim.installer import Installer
 from oddspan.sim.medium import Medium
 from oddspan.sim.outputs import Part, RadioRow, merge, radio_rows, write_outputs
 from oddspan.sim.trace import Rows, Trace
 from oddspan.sim.turns import Turns, conductor_for
-from oddspan.sim.world import Boot, Installer, build_world, hosts_around, settings_for
+from oddspan.sim.world import Boot, build_world, hosts_around, settings_for
 from oddspan.site.model import Event, Site
 from oddspan.station.decision import Decision
 

@@ -105,6 +105,8 @@ class Medium:
         self._empty = world.meters.empty()
         self._events = deque(world.events)
         self._limit = 0
+        self._idle = 0
+        """Nothing was due before this slot when the agenda was last searched. 0 once a node has acted."""
         self._started = self._wires_from = self.now
         self._power_up(installed=start is None)
         self._slots = self._run()
@@ -190,7 +192,7 @@ class Medium:
             stop = min(self._limit, self.grant) if self._waiting else self._limit
             if slot >= stop:
                 self.now = max(self.now, stop)
-                border.publish(2 * self.now)
+                self._publish(2 * self.now)
                 yield
                 continue
             self.now = slot
@@ -205,23 +207,23 @@ class Medium:
                 if wakes:
                     self._wake_up(slot, wakes)
                 elif self.grant <= slot:
-                    border.publish(2 * slot)
+                    self._publish(2 * slot)
                     yield
                 elif not self._give_up_waiting(slot):
                     break
             self._wires_from = slot + 1
             frames, owing = radios.transmit(slot, senders) if senders else ([], [])
             if border.neighbours:
-                border.publish(2 * slot + 1)
                 yield from self._await(border.hearing(slot), 2 * slot)
                 frames += border.frames.pop(slot, ())
-            acknowledged = radios.hear(slot, frames) if frames else set()
+            acknowledged: set[int] = set()
+            if frames:
+                acknowledged, self._idle = radios.hear(slot, frames), 0
             if ends:
                 radios.end_listens(slot, ends)
             if border.neighbours:
                 self._watch_restless(slot + 1)
                 if owing:
-                    border.publish(2 * slot + 2)
                     yield from self._await(owing, 2 * slot + 1)
             if senders:
                 radios.end_sends(slot, senders, acknowledged)
@@ -230,16 +232,33 @@ class Medium:
             if border.neighbours:
                 for neighbour in border.neighbours.values():
                     neighbour.cap = NEVER
-                border.publish(2 * slot + 2, patient=True)
+                self._publish(2 * slot + 2, patient=True)
         self._close_round(end)
-        border.publish(NEVER)
+        border.close()
         self.finished = True
 
     def _await(self, neighbours: Iterable[Neighbour], half: int) -> Iterator[None]:
-        while awaited := [n for n in neighbours if n.promise <= half and not n.silent]:
-            self.awaited = awaited
+        """Finish this half here, and wait for the neighbours to."""
+        while True:
+            self._publish(half + 1)
+            self.awaited = [each for each in neighbours if each.horizon <= half and not each.silent]
+            if not self.awaited:
+                return
             yield
-        self.awaited = []
+
+    def _publish(self, done: int, patient: bool = False) -> None:
+        if self.border.neighbours:
+            self.border.publish(done, self.now if self._waiting else self._idle_until(), patient)
+
+    def _idle_until(self) -> int:
+        """The first slot in which a step, an event or a round is due."""
+        agenda, slot = self._radios.agenda, max(self.now, self._idle)
+        stop = self.now + -self.now % self.world.round_slots
+        stop = min(stop, self._events[0].slot) if self._events else stop
+        while slot < stop and not (slot in agenda and any(agenda[slot])):
+            slot += 1
+        self._idle = slot
+        return slot
 
     def _watch_restless(self, slot: int) -> None:
         if sides := [neighbour for neighbour, count in self.border.restless.items() if count]:
@@ -338,6 +357,7 @@ class Medium:
 
     def _wake(self, node: Node, slot: int) -> None:
         self._stop_waiting(node)
+        self._idle = 0
         node.queue = self._radios.agenda[slot][WAKES]
         node.queue[node] = None
         Border.watch(node.sides, 2 * slot)

@@ -1,10 +1,10 @@
 """Radios: taking each step that firmware asks for, within the rules, and charging for it.
 
 Work follows frames, not slots. A listener leaves its number in each cell of the round that it will listen in,
-and a scanner on its frequency. A sender looks up its own cell, and asks those whom it finds there whether they
-are listening now. Numbers stay where they are for some rounds, so a node that listens in the same cells every
-round has nothing to enter. Cells in which nothing was heard are charged in one sum, when the step ends or the
-round does.
+and a scanner on its frequency. A sender looks up its own cell, and asks those whom it finds there whether
+they are listening now. Numbers stay where they are for some rounds, so a node that listens in the same cells
+every round has nothing to enter. Cells in which nothing was heard are charged in one sum, when the step ends
+or the round does.
 """
 
 from bisect import bisect_left
@@ -197,7 +197,7 @@ class Radios:
                 self._count(self._purpose(payload), FRAME_BYTES + size)
             for neighbour in node.sides:
                 neighbour.frames.append(frame)
-                neighbour.cap = 2 * slot + 2
+                neighbour.cap, neighbour.last_frame_to = 2 * slot + 2, slot
                 if ask_ack and self._border.across.get(to) is neighbour:
                     owing.append(neighbour)
         self.airtime.frames += len(frames)

@@ -1,12 +1,11 @@
 """Setting a site, or one host's share of it, up for the medium."""
 
 from collections.abc import Callable, Iterable, Mapping
-from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh import install, raw
+from oddspan.mesh import raw
 from oddspan.mesh.radio import BATTERY_UC, CLOCK_SLOTS, Firmware
 from oddspan.mesh.route import Protocol, Settings
 from oddspan.sim.links import Links
@@ -23,30 +22,6 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
     if protocol == "raw":
         round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
     return Settings(protocol, round_slots, len(site.channels), site.sensors)
-
-
-class Installer:
-    """Commissions and boots the real firmware of some of a site's nodes."""
-
-    def __init__(self, site: Site, settings: Settings, nodes: NDArray[np.int64]) -> None:
-        self._site = site
-        self._settings = settings
-        self._nodes = nodes
-        sensors = nodes[nodes < site.sensors]
-        self._channel = dict(zip(sensors.tolist(), site.channels_of(sensors).tolist(), strict=True))
-        self.survey = cache(site.survey)
-        self.homes: list[int] = [row for row in np.unique(site.home_of(nodes)).tolist() if row >= 0]
-
-    def commission(self) -> dict[int, bytes]:
-        flash: dict[int, bytes] = {}
-        for row in self.homes:
-            flash |= install.commission(self.survey(row), self._settings)
-        return {node: flash.get(node, b"") for node in self._nodes.tolist()}
-
-    def boot(self, node: int, flash: bytes) -> Firmware:
-        if node >= self._site.sensors:
-            return install.boot_gateway(self.survey(node - self._site.sensors), flash, self._settings)
-        return install.boot_sensor(node, self._channel[node], flash, self._settings)
 
 
 def build_world(
