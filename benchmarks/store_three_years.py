@@ -80,7 +80,7 @@ def catch_up(folder):
         start_s, rounds, term = time.monotonic(), stations.rounds, stations.statuses["a"].term
         took_s = up_s + stations.wait(lambda: stations.statuses["c"].serving)
         print(
-            f"an empty station caught up in {took_s:.0f} s. Meanwhile {stations.rounds - rounds:,} rounds were"
+            f"an empty station caught up in {took_s:.0f} s; meanwhile {stations.rounds - rounds:,} rounds"
             f" saved, at most {stations.longest_gap_s(start_s):.2f} s apart,"
             f" in terms {term} to {stations.statuses['a'].term}",
             flush=True,

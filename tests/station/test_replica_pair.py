@@ -8,9 +8,9 @@ import pytest
 
 from oddspan.errors import UserError
 from oddspan.station.decision import Decision, refused
-from oddspan.station.record import MAX_NOTE_BYTES, Identity
+from oddspan.station.record import MAX_NOTE_BYTES, Identity, Tip
 from oddspan.station.replica_keeper import NOBODY_DECIDED
-from oddspan.station.replica_messages import CHUNK_LINKS, MESSAGE_BYTES, Message
+from oddspan.station.replica_messages import CHUNK_LINKS, MESSAGE_BYTES, Chunk, Message
 from oddspan.station.store import StoreError
 from tests.harness.disk import Image
 from tests.harness.stations import Stations
@@ -429,3 +429,17 @@ def test_damaged_messages_that_still_decode_crash_nothing():
             msgspec.msgpack.encode(reply)
     assert taken > 1000
     assert keeper.reader.rounds(0, 4) == stations.rounds[:4]
+
+
+def test_a_chunk_that_took_longer_than_the_timeout_still_counts():
+    stations, _ = saving()
+    stations.restore("c")
+    stations.start("c")
+    assert stations.run_until(lambda: stations.status("c").identity, 1) is not None
+    stations.isolate("c")
+    stations.run(3)
+    assert stations.status("c").rounds == 0
+    chunk = Chunk(stations.identity.log, Tip.origin(stations.identity), tuple(stations.rounds))
+    stations.machines["c"].keeper.receive("b", chunk)
+    stations.step()
+    assert stations.status("c").rounds == 4

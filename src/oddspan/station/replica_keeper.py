@@ -93,6 +93,8 @@ class Keeper:
         if self._wrote_s is not None:
             self._lags_s.append(min(now_s - self._wrote_s, MAX_LAG_S))
             self._wrote_s = None
+        while self._submitted and self._submitted[0][2].done():
+            self._submitted.popleft()
         try:
             if not self._open:
                 if now_s < self._retry_s:
@@ -174,13 +176,13 @@ class Keeper:
             return Chunk(self._identity.log, message.after, self._transfer.chunk(message.after))
         elif isinstance(message, Mend):
             return Patch(self._identity.log, self._transfer.patch(message))
-        elif message.log != self._identity.log or peer not in self._election.beats:
+        elif message.log != self._identity.log:
             pass
         elif isinstance(message, Patch):
             self._mended += (link for link in message.links if link.intact and self._transfer.damaged)
         elif message.links and message.after == self._replica.state.saved:
             self._replica.learn(message.links)
-            if message.after == self._replica.state.saved:
+            if message.after == self._replica.state.saved and peer in self._election.beats:
                 self._forked.add((peer, self._election.beats[peer].report.start))
         return None
 
