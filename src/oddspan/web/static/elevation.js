@@ -159,6 +159,8 @@ export class Elevation {
   #paintMarks() {
     const { pen, width } = begin(byId("marks"));
     if (!width || !this.#structure) return;
+    // Names go under the marks, so that none can hide an alarm.
+    this.#paintNames(pen, width);
     this.#symbols = [];
     for (const [kind, ink] of Object.entries(LAYERS)) {
       const layer = this.#layer(this.#marks[kind] ?? []);
@@ -177,7 +179,6 @@ export class Elevation {
       pen.lineWidth = 1.75;
       pen.stroke();
     }
-    this.#paintNames(pen, width);
   }
 
   /** Name the selected sensor and a few new alarms, wherever a name would not cover another. */

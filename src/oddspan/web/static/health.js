@@ -57,7 +57,7 @@ function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median,
         worst.life_years < LEAST_LIFE_YEARS ? "warning" : "",
       ),
     busiest.length > 0 && figure("Busiest relay, radio a round", `${count(busiest[0].radio_uc)} µC`, ratio),
-    figure("Single-parent sensors", count(single_parent_count), "Only one neighbour nearer the gateway"),
+    figure("Single-parent sensors", count(single_parent_count), "One surveyed neighbour nearer the gateway"),
   ];
 }
 

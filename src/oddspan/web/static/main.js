@@ -86,13 +86,11 @@ function chosenRounds(round) {
   return { view, before, missing };
 }
 
-/** Until the operator chooses a sensor, the most pressing one is shown. It stays while it is flagged. */
+/** Until the operator chooses a sensor: the newest alarm or, without one, a flag for as long as it lasts. */
 function suggest() {
-  const pressingOnes = [...scene.marks.new, ...scene.marks.fresh, ...scene.flags.values()];
-  const outranked = scene.marks.new.length > 0 && scene.kinds.get(suggestion) !== "new";
-  if (outranked || !scene.flags.has(suggestion)) {
-    suggestion = (pressingOnes.find(({ name }) => scene.flags.has(name)) ?? pressingOnes[0])?.name;
-  }
+  const alarm = scene.marks.new.find(({ name }) => scene.flags.has(name)) ?? scene.marks.new[0];
+  if (alarm) suggestion = alarm.name;
+  else if (!scene.flags.has(suggestion)) [suggestion] = scene.flags.keys();
   return suggestion;
 }
 

@@ -25,7 +25,7 @@ function flagged(flag) {
       figure(
         "Distance",
         reading(distance, channel),
-        flag.rank ? `${ordinal(flag.rank)} greatest` : channel.unit,
+        flag.rank ? `rank ${flag.rank} in its channel` : channel.unit,
       ),
       against && figure(`Against d = ${reading(d, channel)}`, ...against),
     ),
@@ -44,7 +44,8 @@ function unflagged(scene, place, verdict) {
     return `Round ${round} is too large to show whole. This sensor’s history below is exact.`;
   }
   if (status === "incomplete") return `Not proved an outlier in round ${round}, which is incomplete.`;
-  return `Covered and not flagged in round ${round}. Only flagged readings are saved.`;
+  const waiting = scene.kinds.has(place.name) ? " Its alarm clears after enough such rounds in a row." : "";
+  return `Covered and not flagged in round ${round}, so its value was not saved.${waiting}`;
 }
 
 /** `place` has its `channel`. Without a place, `instead` says why there is none. */

@@ -1,0 +1,65 @@
+# The dashboard: drawing 60,000 sensors, and leaving a station
+
+Measured in Chromium 156 without a GPU, on a 32-core Xeon with a load average of 14 to 29.
+
+## Drawing
+
+The elevation has to stay smooth at 60,000 sensors, and a dead host can turn 30,000 of them blue in one round. Four
+ways to draw 60,000 dots are in `benchmarks/alternatives/dashboard_dots.py`. Each figure is a median of nine, until
+the second frame after the call, so 33 ms is the floor.
+
+| way | first run | second run |
+|---|---|---|
+| drawing nothing | 33 ms | 33 ms |
+| writing pixels into an `ImageData` | 33 ms | 33 ms |
+| `fillRect` for each | 51 ms | 50 ms |
+| `arc` for each | 117 ms | 100 ms |
+| an SVG circle for each | 718 ms | 621 ms |
+
+Pixels cost less than a frame, so the page uses them for the structure and for any kind of mark with over 400
+members. WebGL was not tried: there was nothing left for it to win. Nor is there a spatial index. A scan of two typed
+arrays at every pointer move holds 60 frames a second.
+
+On the whole page (`benchmarks/dashboard.py`, seeds 1 to 3, both pixel densities) an ordinary round gave 59 to 60
+frames a second, half the site unreached 51 to 60, and 1,000 alarms with 6,000 scattered absences 47 to 57. The worst
+frame of all was 150 ms.
+
+## A flood drawn in part points at the wrong place
+
+The first version (7c74c81) fetched 300 alarms and marked those. The benchmark's screenshot showed what no test had:
+1,000 outliers spread evenly over 20 km appeared as a mass of alarms on the first 9 km. Alarms raised in one round
+are listed by their ids, so the first 300 are neighbours. An engineer would have gone to the wrong end of the bridge.
+
+Raising the limit only moves the fault. The page now fetches 1,000, and marks a state's alarms only if it has them
+all. Otherwise it says so, and the outliers, which come with the round, show the spread. A test holds both sides.
+
+Two smaller faults were also found only by looking. A name's label could cover another alarm, so labels now go under
+the marks. And a grey band for a reading's distance looked like a pruned bucket, so it became a bracket.
+
+## What counts as new
+
+On the faults site after 41 rounds there were 53 outliers, of which 8 were new since the round before. Colouring all
+outliers would hide those, so only an unacknowledged alarm has colour. "New outlier" needs proof that the sensor was
+read a round ago and was none. Comparing the two lists would call every standing outlier new after an absence or a
+refused round.
+
+## Leaving a station
+
+`EventSource` was ruled out without a trial. It reconnects only to the same URL, cannot send a token in a header, and
+hides keep-alive comments from the page. A watchdog on the stream is not enough either: a station that is cut off
+from the others keeps sending keep-alives.
+
+So the page polls every station's status on its own clock, ranks them, and aborts all requests to one that it leaves.
+That costs each station one small request a second for each tab. On the real demo at 15 times real time, one trial
+each:
+
+| fault | the page |
+|---|---|
+| leader killed | moved after 0.4 s, and showed the next round after 1.6 s |
+| leader paused | moved after 3.1 s, and showed a new round after 3.5 s |
+| both other stations killed | said that rounds were not being saved after 2.6 s |
+| the host killed | said "Stale" after 10.2 s |
+
+One case was missed at first. Starting the demo again under an open tab makes a new log with lower round numbers, and
+a page that only accepts higher ones would keep showing the old log's round. It now compares its newest round's
+digest whenever it reconnects, and reloads if that differs or if a saving station stays behind it.
