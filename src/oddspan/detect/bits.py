@@ -4,6 +4,7 @@ Bits are held as text of '0' and '1': in CPython, joining, `find` and `int(..., 
 """
 
 from collections.abc import Iterable, Sequence
+from functools import cache
 from itertools import accumulate, pairwise
 from typing import Final
 
@@ -12,6 +13,7 @@ from oddspan.errors import DecodeError
 _ESCAPE: Final = 16
 """A Rice quotient this large is written as a plain number, so one wild value stays cheap."""
 _MAX_BITS: Final = 64
+_REMEMBERED: Final = 2048
 
 
 def zigzag(value: int) -> int:
@@ -25,6 +27,26 @@ def unzigzag(code: int) -> int:
 def _number(value: int, order: int) -> str:
     digits = bin(value + (1 << order))[2:]
     return "0" * (len(digits) - 1 - order) + digits
+
+
+class _RiceCodes(dict[int, str]):
+    """The codes under one parameter. Those of small numbers are made once, as looking up is far quicker."""
+
+    def __init__(self, shift: int) -> None:
+        self._shift = shift
+
+    def __missing__(self, value: int) -> str:
+        shift, top = self._shift, 1 << self._shift
+        if value >> shift < _ESCAPE:
+            code = "0" * (value >> shift) + bin(value & top - 1 | top)[2:]
+        else:
+            code = "0" * _ESCAPE + "1" + _number(value - (_ESCAPE << shift), shift + 4)
+        if value < _REMEMBERED:
+            self[value] = code
+        return code
+
+
+_rice_codes = cache(_RiceCodes)
 
 
 class Writer:
@@ -58,14 +80,7 @@ class Writer:
         usual = sorted(values)[: len(values) - len(values) // 8 - (len(values) > 2)]
         shift = max(0, int(1.42 * sum(usual) / len(usual) + 0.45).bit_length() - 1)
         self.number(shift, 2)
-        top, limit = 1 << shift, _ESCAPE << shift
-        mask, escape = top - 1, "0" * _ESCAPE + "1"
-        self._parts += [
-            "0" * (value >> shift) + bin(value & mask | top)[2:]
-            if value < limit
-            else escape + _number(value - limit, shift + 4)
-            for value in values
-        ]
+        self._parts += map(_rice_codes(shift).__getitem__, values)
 
     def numbers(self, values: Sequence[int]) -> None:
         """Like `rice`, for numbers of very different sizes."""

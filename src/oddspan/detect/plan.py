@@ -36,11 +36,11 @@ PAYBACK_ROUNDS: Final = 20
 """A new plan must repay its sending within this many rounds."""
 LEAD_ROUNDS: Final = 24
 """How far ahead a plan follows the drift. Further means fewer plans and more bytes in each round."""
-NAME_MARGIN: Final = 1.2
+NAME_MARGIN: Final = 0.9
 """In standard deviations of a count of k. More costs bytes in every round, and less costs second passes."""
 VALUE_MARGIN: Final = 2.4
 COUNT_MARGIN: Final = 2.0
-PAD: Final = 0.3
+PAD: Final = 0.2
 """A further margin, as a part of the deciding distance."""
 CLOSE_CALL: Final = 0.25
 """The chance of a second pass, if every recent round had less than CLOSE_MARGIN of the margins to spare."""
@@ -267,10 +267,6 @@ class Planner:
             self._review()
 
     def _review(self) -> None:
-        work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS
-        self._rest = min(
-            max(REVIEW_ROUNDS, work, len(self._tracks)), self._seen * (1 + work // REVIEW_ROUNDS)
-        )
         options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
         kept, kept_uc = cheapest([own[:1] for own in options], PASS_UC)
         chosen, chosen_uc = cheapest(options, PASS_UC)
@@ -281,3 +277,7 @@ class Planner:
         if (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC:
             self.plan, kept = fresh, chosen
         self._expects_pull = any(price.another == 1 for price in kept)
+        # A plan that expects a pull has no margins to wear away, so it needs looking at less often.
+        usual = max(REVIEW_ROUNDS * (4 if self._expects_pull else 1), len(self._tracks))
+        work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS
+        self._rest = min(max(usual, work), self._seen * (1 + work // REVIEW_ROUNDS))

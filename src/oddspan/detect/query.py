@@ -19,6 +19,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from itertools import accumulate
+from math import gcd, log2
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -205,10 +206,11 @@ def _write_zones(out: Writer, zones: Sequence[Zone]) -> None:
     for kind in (*KINDS, _SKIP):
         out.numbers([(n - 1) // unit for n, part in zip(lengths, bounded, strict=True) if part.kind == kind])
     if unit > 1:
-        for length in lengths:
-            out.flag(length % unit != 0)
-            if length % unit:
-                out.fixed(-length % unit, (unit - 1).bit_length())
+        odd = [row for row, length in enumerate(lengths) if length % unit]
+        out.number(len(odd))
+        for row in odd:
+            out.fixed(row, len(lengths).bit_length())
+            out.fixed(-lengths[row] % unit, unit.bit_length())
 
 
 def _read_zones(source: Reader) -> tuple[Zone, ...]:
@@ -233,10 +235,13 @@ def _read_zones(source: Reader) -> tuple[Zone, ...]:
         start, unit = source.signed(10), source.number(2) + 1
         bounded = kinds[from_lowest : count - to_highest]
         units = [iter(source.numbers(bounded.count(kind))) for kind in (*KINDS, _SKIP)]
+        short = {}
+        for _ in range(source.number() if unit > 1 else 0):
+            row = source.fixed(len(bounded).bit_length())
+            short[row] = source.fixed(unit.bit_length())
         edges = [start]
-        for kind in bounded:
-            short = source.fixed((unit - 1).bit_length()) if unit > 1 and source.flag() else 0
-            edges.append(edges[-1] + (next(units[kind]) + 1) * unit - short)
+        for row, kind in enumerate(bounded):
+            edges.append(edges[-1] + (next(units[kind]) + 1) * unit - short.get(row, 0))
     edges = [LOWEST] * from_lowest + edges + [HIGHEST + 1] * to_highest
     zones = [Zone(edges[i], edges[i + 1] - 1, kinds[i], widths[i]) for i in range(count)]
     if not all(LOWEST <= zone.low <= zone.high <= HIGHEST and zone.width <= 2**32 for zone in zones):
@@ -251,11 +256,12 @@ def _successors() -> dict[tuple[int, int], int]:
 
 
 def _unit(lengths: list[int]) -> int:
-    """The divisor that saves most bits, given that each length then needs a flag."""
-    common = [length for length, _ in Counter(lengths).most_common(4)]
-    options = {length // parts for length in common for parts in (1, 2, 3, 4) if length % parts == 0}
-    savings = {
-        unit: sum(length % unit == 0 for length in lengths) * (unit.bit_length() - 1) - len(lengths) - 8
-        for unit in sorted(options)
-    }
-    return max(savings, key=savings.__getitem__) if savings and max(savings.values()) > 0 else 1
+    """The divisor that saves most bits, given that each length which it does not divide must be listed."""
+    common = [length for length, _ in Counter(lengths).most_common(8)]
+    options = sorted({1} | {gcd(one, other) for one in common for other in common})
+
+    def saving(unit: int) -> float:
+        odd = sum(length % unit != 0 for length in lengths)
+        return (len(lengths) - 2) * log2(unit) - odd * (len(lengths).bit_length() + unit.bit_length())
+
+    return max(options, key=saving)

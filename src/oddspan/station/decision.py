@@ -97,7 +97,8 @@ class Decision(Struct, frozen=True):
         return out.to_bytes()
 
     @staticmethod
-    def decode(data: bytes) -> "Decision":
+    def decode(data: bytes, explained: bool = True) -> "Decision":
+        """The explanation takes most of the time, and is left empty unless `explained`."""
         source = Reader(data)
         if (version := source.fixed(8)) != _VERSION:
             raise DecodeError(f"a decision of version {version}; this program reads version {_VERSION}")
@@ -115,10 +116,7 @@ class Decision(Struct, frozen=True):
             _read_ranges(source),
             _read_ranges(source),
             [_read_channel(source) for _ in range(source.number())],
-            Explanation(
-                [_read_bands(source) for _ in range(source.number())],
-                [Pass(source.number(6), source.number(8)) for _ in range(source.number())],
-            ),
+            _read_explanation(source) if explained else Explanation(),
         )
 
 
@@ -189,6 +187,13 @@ def _read_channel(source: Reader) -> ChannelVerdict:
     entries = [Outlier(sensor, lowest + above, gap, source.flag()) for sensor, above, gap in columns]
     top = [entry._replace(certain=True) for entry in entries[:shared]] + entries[beyond:]
     return ChannelVerdict(too_few, entries[:beyond], top)
+
+
+def _read_explanation(source: Reader) -> Explanation:
+    return Explanation(
+        [_read_bands(source) for _ in range(source.number())],
+        [Pass(source.number(6), source.number(8)) for _ in range(source.number())],
+    )
 
 
 def _write_bands(out: Writer, bands: list[Band]) -> None:
