@@ -7,11 +7,12 @@ state to find it. How many of them it listens in depends on what it expects:
     every fourth   a trunk node whose call is overdue
     its bells      an idle twig, which nobody should need
 
-Each set contains the next, so a caller that knows nothing of a node's state can still use its bells.
+Tree bells mirror the twig's planned slot, so a child's come just after its parent's and one call can run down
+a whole path. Two door bells depend on its number alone, and are among the fourths, so they serve a caller
+that knows nothing of its state.
 Slots here count from the start of the round.
 """
 
-from functools import lru_cache
 from typing import Final
 
 from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS
@@ -19,9 +20,13 @@ from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS
 ATTENTIVE_SLOTS: Final = 16 * PERIOD_SLOTS
 """How long a node listens in every period. It must outlast a parent's patience."""
 SPARSE_PERIODS: Final = 4
-BELL_STARTS: Final = (576, 736, 896, 1056, 1216, 1408, 1696, 2112)
-"""In a 3,000-slot round; closest where repairs happen. Each costs every twig 22 µC a round."""
-BELL_SPREAD_SLOTS: Final = 160
+_TREE_BELLS: Final = 6
+"""Each bell costs every twig 22 µC a round. The slots below are those of a 3,000-slot round."""
+_BELL_START: Final = 592
+_BELL_GAP: Final = 192
+_DOOR_STARTS: Final = (1000, 1800)
+_DOOR_SPREAD: Final = 200
+BELLS: Final = _TREE_BELLS + len(_DOOR_STARTS)
 
 
 def _mix(node: int, time: int) -> int:
@@ -64,13 +69,26 @@ def first_retry_period(parent_cell: int) -> int:
     return max(0, ((parent_cell >> 4) - 2) // PERIOD_SLOTS - RETRY_PERIODS)
 
 
-@lru_cache(maxsize=8)
-def bell_starts(active_slots: int) -> tuple[int, ...]:
-    return tuple(start * active_slots // 3000 for start in BELL_STARTS)
+def _scaled(slot: int, active_slots: int) -> int:
+    return slot * active_slots // 3000
 
 
-def bells(node: int, active_slots: int) -> tuple[int, ...]:
-    spread = max(1, BELL_SPREAD_SLOTS * active_slots // 3000 - SPARSE_PERIODS * PERIOD_SLOTS)
-    offset = _mix(node, -1) % spread
-    cells = {next_sparse_cell(node, start + offset) for start in bell_starts(active_slots)}
-    return tuple(sorted(cell for cell in cells if cell >> 4 < active_slots))
+def bell_span(active_slots: int) -> tuple[int, int, int]:
+    """When the tree bells begin, how far apart a node's are, and when they end."""
+    start, gap = _scaled(_BELL_START, active_slots), max(PERIOD_SLOTS, _scaled(_BELL_GAP, active_slots))
+    return start, gap, start + _TREE_BELLS * gap
+
+
+def door_bells(node: int, active_slots: int) -> list[int]:
+    offset = _mix(node, -1) % _DOOR_SPREAD
+    return [next_sparse_cell(node, _scaled(start + offset, active_slots)) for start in _DOOR_STARTS]
+
+
+def bells(node: int, planned_slot: int | None, active_slots: int) -> tuple[int, ...]:
+    """All of a twig's bells; without its planned slot, only its door bells."""
+    found = set(door_bells(node, active_slots))
+    if planned_slot is not None:
+        start, gap, stop = bell_span(active_slots)
+        first = start + -planned_slot % gap + (_mix(node, -2) & 1) * PERIOD_SLOTS
+        found.update(own_cell(node, slot // PERIOD_SLOTS) for slot in range(first, first + stop - start, gap))
+    return tuple(sorted(cell for cell in found if cell >> 4 < active_slots))

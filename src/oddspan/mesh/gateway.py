@@ -30,8 +30,8 @@ _CLOSING_SLOTS: Final = 4 * EXCHANGE_SLOTS
 _LONGEST_LAG_SLOTS: Final = 300
 _SLOW_HOP_SLOTS: Final = 16
 """What a hop adds to a call that comes too late for the trunk's closely spaced cells."""
-_MAIL_SHARE: Final = 0.15
-"""Of the round: the time allowed for waking the twigs on an order's path; twice that in a large repair."""
+_LARGE_PART: Final = 50
+"""More than one sensor in this many is worth the round's last spare pass."""
 _NOBODY: Final = Coverage(frozenset(), frozenset(), {}, {})
 
 
@@ -125,8 +125,12 @@ class Gateway(Relay):
             spoilt = coverage is None or self._disown(coverage)
             mend = None
             if coverage is not None and (at_stake := self.upkeep.at_stake()):
-                mend = self._mending_until(large=at_stake * 50 > len(coverage.heard))
-            if not mend and self._best_file(queries)[2] == len(queries):
+                mend = self._mending_until(large=at_stake * _LARGE_PART > len(coverage.heard))
+            filed, _, answered = self._best_file(queries)
+            at_hand = len(self.router.parent) if coverage is None else len(coverage.heard)
+            gain = at_hand - len(filed.heard) - len(self.excluded) if spoilt else 0
+            again = gain > 0 and self._passes_left() > (gain * _LARGE_PART <= at_hand)
+            if answered == len(queries) and not (mend or again):
                 return self._answer(queries, last=self._passes_left() < 1)
             if self._passes_left() < 1:
                 return self._answer(queries, last=True)
@@ -169,11 +173,12 @@ class Gateway(Relay):
         """
         if self.number >= frames.LAST_PASS - 3:
             return None
+        first_bell, gap, last_bell = cells.bell_span(self.settings.active_slots)
         spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
-        until = min(spare, self.now + self.shape.down_slots + int(self.end * _MAIL_SHARE * (1 + large)))
-        soonest = max(self.now + self.shape.down_slots, cells.bell_starts(self.settings.active_slots)[0])
-        until = max(until, min(spare, soonest + int(self.end * _MAIL_SHARE)))
-        return until if until > soonest + self.end * _MAIL_SHARE / 2 else None
+        soonest = max(self.now + self.shape.down_slots // 2, first_bell)
+        wanted = soonest + self.shape.down_slots // 2 + self.router.twig_slots + gap * (3 if large else 1)
+        until = min(spare, wanted, last_bell + gap)
+        return until if min(until, last_bell) > soonest + gap else None
 
     def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
         call = self._begin_call(self.upkeep.mail(final=False) if mend else None, queries)
@@ -256,7 +261,8 @@ class Gateway(Relay):
         self.router.account(self.number, self.reply_bytes)
         self.upkeep.release(self.excluded)
         mail = None
-        if self.now < cells.bell_starts(self.settings.active_slots)[-3]:
+        _, gap, last_bell = cells.bell_span(self.settings.active_slots)
+        if self.now + self.shape.down_slots + 2 * gap < last_bell:
             self.upkeep.plan_ahead([] if finish is None else finish.adopt)
             mail = self.upkeep.mail(final=True)
         call = self._begin_call(mail, [])

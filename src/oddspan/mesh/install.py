@@ -1,6 +1,7 @@
 """Putting firmware on nodes: their first flash, and each boot from flash."""
 
 from collections.abc import Container
+from typing import Final
 
 import msgspec
 
@@ -10,6 +11,8 @@ from oddspan.mesh.radio import EXCHANGE_SLOTS, SAMPLE, Firmware, Steps
 from oddspan.mesh.route import Settings
 from oddspan.mesh.routing.router import Router
 from oddspan.site.survey import Survey
+
+_OTHER_DOORS: Final = 4
 
 
 def commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
@@ -26,7 +29,10 @@ def commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
     for node in router.parent:
         later, earlier = shape.offsets.get(node, (0, 0))
         nearer = tuple(router.nearer(node))
-        flash[node] = sensor.Flash(router.route(node), nearer, reply_slot - earlier, call_slot + later)
+        others = [peer for peer in survey.neighbours(node) if peer not in nearer and peer in router.own]
+        flash[node] = sensor.Flash(
+            router.route(node), nearer, tuple(others[:_OTHER_DOORS]), reply_slot - earlier, call_slot + later
+        )
     return {node: msgspec.msgpack.encode(content) for node, content in flash.items()}
 
 

@@ -72,6 +72,8 @@ class Mail(Struct):
     """The node is thought to be waiting for a call, so its caller need not wait for a bell."""
     absent: bool = False
     """The node is probably dead, so its caller gives up soon."""
+    planned_slot: int | None = None
+    """Of the route that the node is thought to have, which gives its bells."""
     below: dict[int, "Mail"] = {}
 
 
@@ -163,9 +165,7 @@ def encode_call(call: Call, callee: int) -> bytes:
     writer = Writer()
     writer.number(call.gateway)
     for slot in (call.reply_slot, call.next_call_slot, call.next_reply_slot):
-        writer.flag(slot is not None)
-        if slot is not None:
-            writer.number(slot, 9)
+        _write_slot(writer, slot, 9)
     for flag in (call.confirmed, call.same_readings, call.whole_rolls):
         writer.flag(flag)
     _write_blobs(writer, call.queries)
@@ -187,9 +187,7 @@ def encode_call(call: Call, callee: int) -> bytes:
 def decode_call(body: bytes, callee: int, caller: int) -> Call:
     reader = Reader(body)
     gateway = reader.number()
-    reply_slot, next_call_slot, next_reply_slot = (
-        reader.number(9) if reader.flag() else None for _ in range(3)
-    )
+    reply_slot, next_call_slot, next_reply_slot = (_read_slot(reader, 9) for _ in range(3))
     call = Call(gateway, reply_slot, next_call_slot or 0, next_reply_slot)
     call.confirmed, call.same_readings, call.whole_rolls = reader.flag(), reader.flag(), reader.flag()
     call.queries = _read_blobs(reader)
@@ -202,6 +200,16 @@ def decode_call(body: bytes, callee: int, caller: int) -> Call:
         call.last_try_slot = reader.number(10)
         call.mail = _read_mail(reader, callee, caller, _MAX_MAIL_DEPTH)
     return call
+
+
+def _write_slot(writer: Writer, slot: int | None, order: int) -> None:
+    writer.flag(slot is not None)
+    if slot is not None:
+        writer.number(slot, order)
+
+
+def _read_slot(reader: Reader, order: int) -> int | None:
+    return reader.number(order) if reader.flag() else None
 
 
 def _write_blobs(writer: Writer, blobs: list[bytes]) -> None:
@@ -219,6 +227,7 @@ def _write_mail(writer: Writer, mail: Mail, node: int) -> None:
     writer.flag(mail.wake)
     writer.flag(mail.waiting)
     writer.flag(mail.absent)
+    _write_slot(writer, mail.planned_slot, 7)
     writer.flag(mail.route is not None)
     if (route := mail.route) is not None:
         writer.flag(route.trunk)
@@ -241,6 +250,7 @@ def _read_mail(reader: Reader, node: int, parent: int, depth: int) -> Mail:
     if not depth:
         raise DecodeError("mail is nested too deeply")
     mail = Mail(wake=reader.flag(), waiting=reader.flag(), absent=reader.flag())
+    mail.planned_slot = _read_slot(reader, 7)
     if reader.flag():
         trunk, cell, parent_cell = reader.flag(), reader.number(11), reader.number(11)
         twigs = tuple((node + reader.signed(8), cell - reader.signed(11)) for _ in range(reader.number()))

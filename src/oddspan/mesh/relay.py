@@ -28,12 +28,12 @@ WAKE_FREQUENCY: Final = 15
 WAKE_SLOTS: Final = 200
 """A sensor without the clock scans one slot in this many, so a wake-up lasts this long."""
 
-_TICK_SLOTS: Final = 1500
+TICK_SLOTS: Final = 1500
 """After the active part of a long round, relays send a bare frame this often to keep the clock."""
 _FINAL_CALLS: Final = 5
 """A last call gets few tries: when only the acknowledgement was lost, the child is already asleep."""
 _BELL_CALLS: Final = 3
-"""Unanswered bells after which a node counts as silent. It gets two more unless it is already absent."""
+"""Unanswered bells after which a node counts as silent. It gets two more, or one fewer if already absent."""
 _RING_PERIODS: Final = 3
 _MAX_NOTES: Final = 24
 """Notes that can wait are dropped beyond this many; their senders repeat them."""
@@ -323,8 +323,7 @@ class Relay(LinkLayer):
         link = Link(child, call.reply_slot, PATIENCE if mail else self._patience(child))
         link.call = frames.split(frames.CALL, number, messages.encode_call(call, child))
         if mail is not None and not mail.waiting:
-            link.call_cell = _ringing(child, self.settings.active_slots, call.last_try_slot)
-            link.patience = _RING_PERIODS * (_BELL_CALLS + (-1 if mail.absent else 2))
+            self._ring(link, mail, call.last_try_slot)
         elif call_slot is None:
             link.call_cell = partial(cells.next_sparse_cell, child)
         else:
@@ -332,6 +331,20 @@ class Relay(LinkLayer):
         if call.final and call.reply_slot is None:
             link.patience = min(link.patience, _FINAL_CALLS)
         return link
+
+    def _ring(self, link: Link, mail: Mail, last_slot: int) -> None:
+        """Call at a twig's bells, and in a few cells after each, in case it did hear and is answering."""
+        active_slots = self.settings.active_slots
+        bells = cells.bells(link.child, mail.planned_slot, active_slots)
+        slots = [bell >> 4 for bell in bells if self.now <= bell >> 4 <= last_slot]
+        periods = {
+            slot // PERIOD_SLOTS + after
+            for slot in slots[: _BELL_CALLS - 1 if mail.absent else None]
+            for after in range(_RING_PERIODS)
+        }
+        rings = [cells.own_cell(link.child, period) for period in sorted(periods)]
+        link.call_cell = lambda slot: next((cell for cell in rings if cell >> 4 >= slot), None)
+        link.patience = _RING_PERIODS * (_BELL_CALLS + 2)
 
     def _patience(self, child: int) -> int:
         return RETRY_PERIODS + 1 if child in self.quiet else PATIENCE
@@ -372,8 +385,8 @@ class Relay(LinkLayer):
         steps = [(route.parent_cell, LISTEN)] if route.parent >= 0 else []
         if route.twigs or route.limbs:
             steps.append((route.cell, SEND))
-        for base in range(self.base + self.settings.active_slots, stop, _TICK_SLOTS):
-            for cell, action in sorted((cell % (_TICK_SLOTS << 4), action) for cell, action in steps):
+        for base in range(self.base + self.settings.active_slots, stop, TICK_SLOTS):
+            for cell, action in sorted((cell % (TICK_SLOTS << 4), action) for cell, action in steps):
                 slot = base + (cell >> 4)
                 if start <= slot < min(self.synced + CLOCK_SLOTS, stop):
                     start = slot + 1
@@ -401,15 +414,6 @@ def _keep_in(bodies: dict[int, bytes]) -> Callable[[int, bytes], bool]:
         return True
 
     return accept
-
-
-def _ringing(node: int, active_slots: int, last_slot: int) -> Callable[[int], int | None]:
-    """A twig's bells, each followed by a few cells in which to notice that it did hear, and is answering."""
-    periods = [
-        (bell >> 4) // PERIOD_SLOTS for bell in cells.bells(node, active_slots) if bell >> 4 <= last_slot
-    ]
-    rings = [cells.own_cell(node, period + after) for period in periods for after in range(_RING_PERIODS)]
-    return lambda slot: next((cell for cell in rings if cell >> 4 >= slot), None)
 
 
 def _loss_percent(polls: int) -> int:

@@ -21,7 +21,7 @@ from oddspan.mesh.clock import Anyone, find_clock
 from oddspan.mesh.link import BURST_FRAMES, QUIET_SLOTS
 from oddspan.mesh.messages import Call, News, Reply, Roll
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SAMPLE, SEND, Frame, Steps
-from oddspan.mesh.relay import Outcome, Relay
+from oddspan.mesh.relay import TICK_SLOTS, Outcome, Relay
 from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, Route, Settings
 from oddspan.mesh.values import NO_READING, Values, edit, encode_changes
 
@@ -37,6 +37,8 @@ class Flash(msgspec.Struct, array_like=True):
     route: Route
     nearer: tuple[int, ...]
     """Neighbours nearer to a gateway by the survey: where to get the clock without the parent."""
+    others: tuple[int, ...]
+    """A few more neighbours, on whose doors it can knock."""
     reply_slot: int = 0
     call_slot: int = 0
 
@@ -44,16 +46,14 @@ class Flash(msgspec.Struct, array_like=True):
 class Sensor(Relay):
     __slots__ = (
         "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "gateway",
-        "incoming", "key", "nearer", "offer", "parent_round", "reported", "sent_roll", "served",
+        "incoming", "key", "nearer", "offer", "others", "parent_round", "reported", "sent_roll", "served",
         "time_sources", "unsure", "watch",
     )  # fmt: skip
 
     def __init__(self, node: int, channel: int, flash: Flash, settings: Settings) -> None:
         super().__init__(node, flash.route, settings, flash.reply_slot, flash.call_slot)
         self.key = node * settings.channels + channel
-        self.nearer = flash.nearer
-        self.end = settings.active_slots
-        self.bells = cells.bells(node, self.end)
+        self.nearer, self.others = flash.nearer, flash.others
         self.parent_round = self.called_round = 0
         self.unsure = False
         """It has been away, and its parent may have stopped listening for it."""
@@ -71,7 +71,9 @@ class Sensor(Relay):
         self._follow_route()
 
     def flash(self) -> bytes:
-        return msgspec.msgpack.encode(Flash(self.route, self.nearer, self.reply_slot, self.first_call_slot))
+        return msgspec.msgpack.encode(
+            Flash(self.route, self.nearer, self.others, self.reply_slot, self.first_call_slot)
+        )
 
     def install(self, route: Route) -> None:
         if route.parent != self.route.parent:
@@ -84,43 +86,47 @@ class Sensor(Relay):
         first = cells.first_retry_period(self.route.parent_cell)
         retries = (cells.own_cell(self.node, first + period) for period in range(RETRY_PERIODS))
         last = self.route.parent_cell >> 4
+        self.bells = cells.bells(self.node, self.route.cell >> 4, self.settings.active_slots)
         self.watch = (*(cell for cell in retries if cell >> 4 < last), self.route.parent_cell)
 
     def run(self, slot: int | None) -> Steps[None]:
-        round_slots = self.settings.round_slots
+        round_slots, active_slots = self.settings.round_slots, self.settings.active_slots
         if slot is None:
             base = yield from self._rejoin(None)
         else:
             self.synced = base = slot
         while True:
-            if self.synced + CLOCK_SLOTS < base + self.end:
+            if self.synced + CLOCK_SLOTS < base + min(active_slots, self._opening_slots()):
                 base = yield from self._rejoin(base)
                 continue
             reading = yield SAMPLE, base
             self._open(base)
             self.own = [self.key], [NO_READING if reading is None else reading]
             yield from self._trunk_round() if self.route.trunk else self._twig_round()
-            if (
-                self.unsure
-                or self.synced + CLOCK_SLOTS < base + 2 * self.end
-                or self.round > self.parent_round + 2
+            if self.unsure or (
+                self.synced < base and (self._clock_is_short() or self.round > self.parent_round + 2)
             ):
                 yield from self._knock()
-            if self.route.trunk or self.attentive_until or not self.bells or self.now > self.bells[0] >> 4:
-                yield from self._attend(self.end)
+            idle = not (self.route.trunk or self.attentive_until) and self.end == active_slots
+            if not (idle and self.bells and self.now <= self.bells[0] >> 4):
+                yield from self._attend(self.settings.active_slots)
             elif (frame := (yield LISTEN, base, self.bells)) is not None:
                 yield from self._handle(frame, None)
-                yield from self._attend(self.end)
-            if round_slots > self.end:
-                yield from self.tick(base + self.end)
+                yield from self._attend(self.settings.active_slots)
+            if round_slots > active_slots:
+                yield from self.tick(base + active_slots)
             base += round_slots
 
     def _open(self, base: int) -> None:
         if base != self.base + self.settings.round_slots:
             self.reported = None
         self.open_round(base)
+        self._sync(self.synced)
         self.served = self.attentive_until = 0
         self.asleep, self.incoming, self.offer = False, None, []
+
+    def _sync(self, slot: int) -> None:
+        self.synced, self.end = slot, min(self.settings.active_slots, slot + CLOCK_SLOTS - self.base)
 
     def _twig_round(self) -> Steps[None]:
         route, base = self.route, self.base
@@ -139,7 +145,7 @@ class Sensor(Relay):
             self._offer(Reply(self.take_notes(), added, edits))
         else:
             self._offer(Reply(self.take_notes(), report))
-        short_of_time = base + slot + self.end * 3 // 2 > self.synced + CLOCK_SLOTS
+        short_of_time = base + slot + self.settings.active_slots * 3 // 2 > self.synced + CLOCK_SLOTS
         if not on_time:
             cell = cells.next_cell(self.node, max(self.now, (late_cell >> 4) - 1)) + 16
             yield from self._burst(range(len(self.offer))[:BURST_FRAMES], cell)
@@ -157,7 +163,8 @@ class Sensor(Relay):
             if frame is None:
                 self.now = parent_slot + 1
             elif frame[1] == route.parent and frame[0] == base + parent_slot:
-                self.now, self.synced, self.parent_round = parent_slot + 1, frame[0], self.round
+                self.now, self.parent_round = parent_slot + 1, self.round
+                self._sync(frame[0])
                 if frames.kind_and_pass(frame[3])[0] not in (frames.BUSY, frames.POLL):
                     self.attentive_until = 0
                     return
@@ -213,7 +220,8 @@ class Sensor(Relay):
 
     def _hear_parent(self, slot: int) -> None:
         """The parent has shown that it knows this child."""
-        self.synced, self.parent_round, self.unsure = slot, self.round, False
+        self.parent_round, self.unsure = self.round, False
+        self._sync(slot)
 
     def _wanted(self, frame: Frame) -> Sequence[int]:
         """The parts of the offer that this frame asks for."""
@@ -236,7 +244,7 @@ class Sensor(Relay):
 
     def _attend(self, until: int) -> Steps[None]:
         """Listen in whichever cells this node's state calls for, up to slot `until`."""
-        while not self.asleep and (watch := self._next_cells(until)):
+        while not self.asleep and (watch := self._next_cells(min(until, self.end))):
             frame = yield LISTEN, self.base, watch
             if frame is None:
                 self.now = (watch[-1] >> 4) + 1
@@ -340,23 +348,30 @@ class Sensor(Relay):
             if frame is not None:
                 yield from self._answer(self._wanted(frame), self.now << 4 | cell & 15)
 
+    def _clock_is_short(self) -> bool:
+        """Whether it would run out before the next chance to hear the parent."""
+        gap = min(self.settings.round_slots, self.settings.active_slots + TICK_SLOTS)
+        return self.synced + CLOCK_SLOTS < self.base + gap + self._opening_slots()
+
+    def _opening_slots(self) -> int:
+        """How much of a round the clock must last for the round to be worth playing."""
+        return (self.reply_slot if self.route.trunk else self.route.parent_cell >> 4) + cells.ATTENTIVE_SLOTS
+
     def _knock(self) -> Steps[None]:
-        """Ring nearer neighbours' bells until one acknowledges, which also keeps the clock."""
-        neighbours = list(dict.fromkeys([*self.nearer, self.route.parent]))
-        for turn in range(_KNOCKS):
-            neighbour = neighbours[(self.round + turn) % len(neighbours)]
-            bells = cells.bells(neighbour, self.end)
-            cell = next((cell for cell in bells if cell >> 4 >= self.now), None)
-            if cell is None:
-                return
+        """Ring neighbours' door bells until one acknowledges. A nearer one's answer also keeps the clock."""
+        doors = [node for node in (*self.nearer, self.route.parent) if node < self.settings.sensors]
+        if not doors or (self.round % 2 and not self._clock_is_short()):
+            doors += self.others
+        rings = {cell: node for node in doors for cell in cells.door_bells(node, self.settings.active_slots)}
+        ahead = [cell for cell in sorted(rings) if cell >> 4 >= self.now]
+        for cell in ahead[self.round % max(1, len(ahead) // 2) :][:_KNOCKS]:
             yield from self._attend(cell >> 4)
             if self.asleep or (not self.unsure and self.synced >= self.base):
                 return
-            if self.now <= cell >> 4 and (
-                yield from self.send(cell >> 4, cell & 15, neighbour, frames.KNOCK, True)
-            ):
+            slot, neighbour = cell >> 4, rings[cell]
+            if self.now <= slot and (yield from self.send(slot, cell & 15, neighbour, frames.KNOCK, True)):
                 if neighbour in self.time_sources:
-                    self.synced = self.base + (cell >> 4)
+                    self._sync(self.base + slot)
                 return
 
     def _rejoin(self, base: int | None) -> Steps[int]:
@@ -378,7 +393,7 @@ class Sensor(Relay):
         self.now, self.reported = done % round_slots, None
         self.parent_round = self.called_round = self.round - _FORSAKEN_ROUNDS - 1
         yield from self._knock()
-        yield from self._attend(self.end)
+        yield from self._attend(self.settings.active_slots)
         yield from self.tick(done)
         self.called_round = self.round
         return self.base + round_slots

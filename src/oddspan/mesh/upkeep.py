@@ -44,6 +44,9 @@ class Upkeep:
         self._waiting = {node for node in router.parent if router.route(node).trunk and node not in self.owed}
         self._told = {node: router.route(node) for node in router.parent if node not in self.owed}
         """The route that each node is known to have."""
+        self._planned_slots = {node: [route.cell >> 4] for node, route in self._told.items()}
+        """The planned slot that each node last confirmed, then the one in its latest unconfirmed order."""
+        self._guesses = 0
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
         self._missing: set[int] = set()
@@ -72,7 +75,7 @@ class Upkeep:
             if failed.isdisjoint(path):
                 self._delivered(node)
             else:
-                self._told.pop(node, None)
+                self._doubt(node)
         self._calling.difference_update(self._sent)
         self._sent = {}
         for node, note in notes:
@@ -82,9 +85,19 @@ class Upkeep:
                 router.observe(node, router.parent[node], (note - messages.LOSS_PERCENT) / 100)
         return {node for node, note in notes if note == messages.SILENT and node not in self._absent}
 
+    def _doubt(self, node: int) -> None:
+        """Its order probably did not arrive, so its old bells are rung three times in four."""
+        self._told.pop(node, None)
+        if node in self._planned_slots:
+            self._planned_slots[node] = [
+                *self._planned_slots[node][:1] * 3,
+                self.router.route(node).cell >> 4,
+            ]
+
     def _delivered(self, node: int) -> None:
         self.owed.pop(node, None)
         self._told[node] = self.router.route(node)
+        self._planned_slots[node] = [self._told[node].cell >> 4]
         (self._waiting.add if self.router.route(node).trunk else self._waiting.discard)(node)
         if node in self._absent:
             for returned in self._subtree(node):
@@ -104,10 +117,10 @@ class Upkeep:
         if self._round < self._blame_from or not missing:
             return
         tops = {node for node in missing if parent[node] not in missing}
-        suspects = {node for node in tops if node not in self.owed and parent[node] not in self.owed}
+        suspects = {node for node in tops if self._link_is_agreed(node)}
         suspects.update(silent & missing)
         ranked = sorted(suspects, key=lambda node: (-len(self._subtree(node)), node))
-        self._suspected |= suspects
+        self._suspected |= suspects | tops
         at_once = in_time and len(suspects) <= _STORM_SUSPECTS
         blamed = [node for node in ranked if at_once or node in self._suspected_before]
         del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
@@ -122,6 +135,18 @@ class Upkeep:
         self._retry([node for node in blamed if node in router.own], spared)
         self.release(guests)
         self._missing = missing - spared
+
+    def _link_is_agreed(self, node: int) -> bool:
+        """Whether both ends are known to use the link as planned, so that silence on it means something."""
+        route, told = self.router.route(node), self._told.get(node)
+        if told is None or (told.parent, told.trunk) != (route.parent, route.trunk):
+            return False
+        above = (
+            self._told.get(route.parent) if route.parent != self._gateway else self.router.route(route.parent)
+        )
+        return above is not None and (
+            node in above.limbs if route.trunk else (node, told.cell) in above.twigs
+        )
 
     def release(self, guests: Iterable[int]) -> None:
         self.router.release(guests)
@@ -159,9 +184,7 @@ class Upkeep:
         self._retry([node for node in chosen if node not in in_place], set())
 
     def _has_present_neighbour(self, node: int) -> bool:
-        survey, parent = self._survey, self.router.parent
-        position = survey.nodes.searchsorted(node)
-        peers = survey.nodes[survey.peers[survey.starts[position] : survey.starts[position + 1]]].tolist()
+        parent, peers = self.router.parent, self._survey.neighbours(node)
         return any(peer == self._gateway or (peer in parent and peer not in self._absent) for peer in peers)
 
     def _retry(self, nodes: list[int], shunned: set[int]) -> None:
@@ -179,6 +202,7 @@ class Upkeep:
                 self._calling.discard(node)
                 self._waiting.discard(node)
                 self._told.pop(node, None)
+                self._planned_slots.pop(node, None)
 
     def _subtree(self, node: int) -> list[int]:
         nodes = [node]
@@ -216,9 +240,16 @@ class Upkeep:
         helpful = self._missing and any(self._urgent(path[-1]) for path in paths)
         return len(self.router.parent) if self._overdue(paths) else len(self._missing) * bool(helpful)
 
+    def _envelope(self, node: int) -> Mail:
+        if node in self._waiting:
+            return Mail(waiting=True)
+        slots = self._planned_slots.get(node) or [self.router.route(node).cell >> 4]
+        return Mail(planned_slot=slots[self._guesses % len(slots)])
+
     def mail(self, final: bool) -> Mail | None:
         """The orders owed, nested along their paths. Before the verdict, only those that it needs."""
         root, self._sent, wakes = Mail(), {}, 0
+        self._guesses += 1
         paths = self._addressees()
         if final or self._overdue(paths):
             self._mailed_round = self._round
@@ -229,7 +260,7 @@ class Upkeep:
                 break
             mail = root
             for depth, node in enumerate(path, 1):
-                caller, mail = mail, mail.below.setdefault(node, Mail(waiting=node in self._waiting))
+                caller, mail = mail, mail.below.setdefault(node, self._envelope(node))
                 if node in self.owed or node in self._calling:
                     mail.route, mail.absent = self.router.route(node), node in self._absent
                     self._sent[node] = path[:depth]

@@ -22,3 +22,10 @@ class Survey:
     """Compressed rows: the links of position i are `starts[i]:starts[i + 1]`. Each link stands both ways."""
     peers: NDArray[np.int32]
     loss: NDArray[np.float64]
+
+    def neighbours(self, node: int) -> list[int]:
+        """In node numbers, over the best links first."""
+        position = self.nodes.searchsorted(node)
+        links = slice(self.starts[position], self.starts[position + 1])
+        found: list[int] = self.nodes[self.peers[links][self.loss[links].argsort(kind="stable")]].tolist()
+        return found

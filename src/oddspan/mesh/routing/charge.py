@@ -7,7 +7,7 @@ link. A link's cost depends only on its role, the number of sensors below it and
 from dataclasses import dataclass
 
 from oddspan.mesh import radio
-from oddspan.mesh.cells import ATTENTIVE_SLOTS, BELL_STARTS
+from oddspan.mesh.cells import ATTENTIVE_SLOTS, BELLS
 from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS
 
 Cost = tuple[float, float, float]
@@ -22,7 +22,7 @@ OVERHEARD_BYTES = 20
 RESCUE_BYTES = 600
 """Fetching a report that every poll missed."""
 TWIG_UC = (
-    (RETRY_PERIODS + len(BELL_STARTS)) * radio.IDLE_LISTEN_UC
+    (RETRY_PERIODS + BELLS) * radio.IDLE_LISTEN_UC
     + radio.RECEIVE_UC
     + OVERHEARD_BYTES * radio.RECEIVE_BYTE_UC
 )
