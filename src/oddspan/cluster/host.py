@@ -1,7 +1,6 @@
 """A host: one share of the mesh on its own medium, with sockets to its radio neighbours and the stations."""
 
 import asyncio
-import gc
 import logging
 import time
 from abc import ABC, abstractmethod
@@ -177,7 +176,6 @@ class LockstepHost(Host):
         self._medium = Medium(self._world, self._border, trace=start_part(folder, cluster.trace))
         self._end = self._world.rounds * self._world.round_slots
         self._lost: str | None = None
-        gc.freeze()
 
     async def _play(self) -> None:
         airtime = []

@@ -144,6 +144,8 @@ class PacedDesk(GatewayDesk):
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._term, self._next_round = term, next_round
+        # Hosts that lost their disks may have been started in the past by a station that lost its own.
+        self._latest = max(self._latest, (next_round - 1) * self._round_slots)
         self._conductor.lead(term, next_round)
         self._due.update(self._running, self._ready)
 
@@ -214,7 +216,9 @@ class PacedDesk(GatewayDesk):
             floor = self._next_round * self._round_slots
             self._grant = (max(*slots, floor, self._heard) + EXCHANGE_SLOTS, now_s)
         if self._running:
-            pulse = Pulse(self._term, [], self._grant[0], self._latest, self._pace_at(now_s))
+            pulse = Pulse(
+                self._term, [], self._grant[0], self._latest, max(self._latest, self._pace_at(now_s))
+            )
         else:
             pulse = Pulse(self._term, clock=self._start_slot(now_s))
         if self._term is None:

@@ -7,7 +7,6 @@ and drop its frames. One that is too far behind for that reboots at the cluster'
 """
 
 import asyncio
-import gc
 import logging
 import math
 import time
@@ -96,11 +95,9 @@ class PacedHost(Host):
             self._running = False
             old, self._border = self._border, Border(self._around, self._cross)
             for host, neighbour in self._border.neighbours.items():
-                neighbour.said = Crossing(old.neighbours[host].said.promise)
+                neighbour.said = old.neighbours[host].said
             slot = min(slot, world.rounds * world.round_slots)
             self._medium = await asyncio.to_thread(Medium, world, self._border, start=slot)
-        else:
-            gc.freeze()
         for host, neighbour in self._border.neighbours.items():
             neighbour.silent = not self._endpoint.is_up(host_name(host))
         slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
@@ -147,6 +144,8 @@ class PacedHost(Host):
         return 0 if self._pulses else None
 
     def _hear_station(self, station: str, pulse: Pulse) -> None:
+        if self._running and pulse.words:
+            self._step()  # The time that the station took has passed in the mesh too.
         self._pulses[station] = pulse
         if self._running:
             self._pace.hear(pulse.pace)

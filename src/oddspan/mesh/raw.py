@@ -31,8 +31,8 @@ STATION_SLOTS: Final = 300
 _SURE_TRIES: Final = 16
 """Times the mean number of tries: a live link fails that often in a row less than once in a million."""
 _MOST_TRIES: Final = 200
-_LINGER_SLOTS: Final = 2
-"""A parent that has everything waits for this many quiet slots, in case its last ack was lost."""
+_STRANDED: Final = 0.0005
+"""How often a child may be left retrying a frame that its parent has, and no longer listens for."""
 _LONGEST_PAUSE_ROUNDS: Final = 64
 _NO_READING: Final = -(1 << 23)
 
@@ -48,6 +48,8 @@ class Window(Struct, frozen=True, array_like=True):
     frames: int
     tries: int
     """Both ends give up after this many slots in a row without success."""
+    linger: int
+    """The quiet slots after which a parent that has everything stops: its last ack may have been lost."""
 
 
 class Flash(Struct, frozen=True, array_like=True):
@@ -114,6 +116,7 @@ def _plan(survey: Survey) -> dict[int, tuple[int, Window]]:
         success = max((1 - loss) ** 2, 0.01)
         tries = min(math.ceil(_SURE_TRIES / success), _MOST_TRIES)
         slots = math.ceil((frames + 6 * math.sqrt(frames * (1 - success))) / success) + tries
+        linger = next((quiet for quiet in range(1, tries) if loss ** (quiet + 1) < _STRANDED), tries)
         peers = survey.peers[survey.starts[node] : survey.starts[node + 1]]
         clear = np.maximum(noisy_until[parent], hearing_until[peers].max(axis=0))
         starts = np.maximum(clear, max(free[node], free[parent]))
@@ -121,7 +124,7 @@ def _plan(survey: Survey) -> dict[int, tuple[int, Window]]:
         start = int(starts[offset])
         free[parent] = hearing_until[parent, offset] = stop = start + slots
         noisy_until[peers, offset] = np.maximum(noisy_until[peers, offset], stop)
-        plan[node] = parent, Window(int(survey.nodes[node]), start, stop, offset, frames, tries)
+        plan[node] = parent, Window(int(survey.nodes[node]), start, stop, offset, frames, tries, linger)
     return plan
 
 
@@ -136,7 +139,7 @@ def commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
     children: dict[int, list[Window]] = {}
     for parent, window in plan.values():
         children.setdefault(parent, []).append(window)
-    plan[root] = root, Window(survey.gateway, 0, 1, row % FREQUENCIES, 1, 1)
+    plan[root] = root, Window(survey.gateway, 0, 1, row % FREQUENCIES, 1, 1, 1)
     flash = {}
     for node, (parent, own) in plan.items():
         above = plan[parent][1]
@@ -165,7 +168,7 @@ class _Node:
                 frame = yield LISTEN, base + slot, (flash.frequency(window, slot),)
                 if frame and frame[1:3] == (window.sender, flash.own.sender):
                     held[frame[3]], quiet = None, 0
-                elif (quiet := quiet + 1) >= (window.tries if len(held) < wanted else _LINGER_SLOTS):
+                elif (quiet := quiet + 1) >= (window.tries if len(held) < wanted else window.linger):
                     break
         return slot + 1
 

@@ -1,0 +1,114 @@
+"""A station's side of paced hosts, on a made-up clock."""
+
+import pytest
+
+from oddspan.cluster.config import Cluster, Hosts, Station
+from oddspan.cluster.hostdesk import GATHER_S, REGATHER_S, gateway_desk
+from oddspan.cluster.hostlink import Report
+from oddspan.errors import DecodeError
+from oddspan.mesh.wire import Answer
+from oddspan.sim.medium import Outage
+from tests.sites import random_site
+
+ROUND = 3000
+
+
+@pytest.fixture
+def desk(tmp_path):
+    site = random_site(tmp_path, "star", 8, gateways=2, rounds=100)
+    stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
+    desk = gateway_desk(Cluster("", stations, Hosts(("127.0.0.1:{3..4}",)), speed=10), site)
+    desk.lead(3, 0)
+    return desk
+
+
+def tell(desk, host, now_s, slot, **report):
+    desk.receive(host, Report(slot, **report), now_s)
+    pulses, decisions = desk.drain(now_s)
+    return dict(pulses), decisions
+
+
+def answer(gateway, round, slot=300):
+    return Answer(gateway, round, slot, [], [], [], [], [], 0, 0)
+
+
+def test_round_zero_starts_for_all_hosts_at_once(desk):
+    assert tell(desk, 0, 0, 0, running=False)[0][0].clock is None
+    pulses, _ = tell(desk, 1, GATHER_S - 1, 0, running=False)
+    assert [pulses[host].clock for host in (0, 1)] == [0, 0]
+
+
+@pytest.mark.parametrize(("slot", "patience_s"), [(0, GATHER_S), (ROUND, REGATHER_S)])
+def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot, patience_s):
+    tell(desk, 0, 0, slot, running=False)
+    assert tell(desk, 0, patience_s - 0.1, slot, running=False)[0][0].clock is None
+    assert tell(desk, 0, patience_s + 0.1, slot, running=False)[0][0].clock == slot
+
+
+def test_a_station_that_does_not_conduct_starts_nobody(desk):
+    desk.lead(None, 0)
+    tell(desk, 0, 0, 0, running=False)
+    assert tell(desk, 1, 0, 0, running=False)[0][1].clock is None
+
+
+@pytest.mark.parametrize(("logged", "checkpoint", "start"), [(0, 0, 8), (20, 0, 20), (0, 30 * ROUND + 1, 31)])
+def test_time_stands_still_without_hosts_and_goes_on_from_the_first_round_not_begun(
+    desk, logged, checkpoint, start
+):
+    tell(desk, 0, 0, 7 * ROUND + 5)
+    desk.host_down(0)
+    assert desk.drain(1e6)[1] == []
+    desk.lead(4, logged)
+    tell(desk, 0, 1e6, checkpoint, running=False)
+    assert tell(desk, 1, 1e6, 0, running=False)[0][0].clock == start * ROUND
+
+
+def test_a_returning_host_joins_the_running_ones_in_mid_round(desk):
+    tell(desk, 0, 0, 5 * ROUND + 70, pace=5 * ROUND + 80)
+    pulse = tell(desk, 1, 0.5, ROUND, running=False)[0][1]
+    assert (pulse.clock, pulse.pace) == (5 * ROUND + 70, 5 * ROUND + 80 + 500)
+
+
+def test_hosts_that_run_in_rounds_already_logged_are_told_the_logs_time(desk):
+    desk.lead(4, 60)
+    assert tell(desk, 0, 0, 10)[0][0].clock == 59 * ROUND
+
+
+def test_a_round_is_refused_only_once_a_gateway_has_passed_it(desk):
+    assert tell(desk, 0, 1e6, ROUND - 1, pace=9 * ROUND)[1] == []
+    assert [(each.round, each.status) for each in tell(desk, 0, 1e6, ROUND)[1]] == [(0, "refused")]
+
+
+def test_a_waiting_gateway_is_granted_time_as_the_awaited_one_moves_on(desk):
+    tell(desk, 1, 0, 100)
+    assert tell(desk, 0, 0, 300, told=[answer(0, 0)], waiting=True)[0][0].grant == 305
+    assert tell(desk, 1, 0, 700)[0][0].grant == 705
+
+
+@pytest.mark.parametrize("fault", ["lost", "dark", "far behind"])
+def test_nobody_waits_for_a_gateway_that_cannot_answer(desk, fault):
+    tell(desk, 1, 0, 2 * ROUND + 10 if fault != "far behind" else 10, dark=[1] * (fault == "dark"))
+    if fault == "lost":
+        desk.host_down(1)
+    pulses, _ = tell(desk, 0, 0, 2 * ROUND + 300, told=[answer(0, 2)])
+    assert [(gateway, word.round) for gateway, _, word in pulses[0].words] == [(0, 2)]
+
+
+def test_a_new_station_does_not_decide_on_the_first_host_to_connect(desk):
+    assert tell(desk, 0, 0, 2 * ROUND + 300, told=[answer(0, 2)])[0][0].words == []
+
+
+@pytest.mark.parametrize(
+    "report",
+    [
+        {"told": [answer(1, 0)]},
+        {"told": [answer(-1, 0)]},
+        {"told": [answer(0, 100)]},
+        {"told": [answer(0, 0, slot=-1)]},
+        {"told": [Outage(7, 0)]},
+        {"dark": [1]},
+    ],
+)
+def test_a_report_that_its_host_cannot_have_made_is_refused(desk, report):
+    with pytest.raises(DecodeError):
+        desk.receive(0, Report(0, **report), 0)
