@@ -16,7 +16,7 @@ from heapq import heappop, heappush
 import numpy as np
 
 from oddspan.mesh.routing.graph import WORST_LOSS, climb
-from oddspan.mesh.routing.tree import OUT, STEEPNESS, Tree
+from oddspan.mesh.routing.tree import OUT, STEEPNESS, TWIG_DEPTH, Tree
 
 Way = list[tuple[int, int, float]]
 """Moves from the host downward: a node, its new parent and the link's loss."""
@@ -25,6 +25,8 @@ Orders = Callable[[int, int], int]
 
 LEVEL_BYTES = 60.0
 """What one more level of trunk above a limb costs, as it delays each pass."""
+TALL_BYTES = 600.0
+"""Times the square of the levels by which the trunk is too high."""
 MOST_LIMBS = 3
 FORK_BYTES = 1e5
 """A sensor gets more limbs only as a last resort: each delays every pass."""
@@ -32,7 +34,12 @@ UNPROVEN_HOPS = 3
 """Relying on a node that was itself cut off a moment ago is as bad as this many twigs to wake."""
 PATIENCE = 8
 """Nodes that a local search still expands once it has found a way."""
+USUAL_WAY = 3
 LOSS_GRID = np.linspace(0, WORST_LOSS, 39)
+
+
+def tallness(tree: Tree, height: int) -> float:
+    return TALL_BYTES * max(0, height - tree.tallest) ** 2
 
 
 def unscheduled(twig: int, parent: int) -> int:
@@ -133,14 +140,14 @@ class Grafter:
         tolls = level_bytes + 2 * self.order_bytes + self.wake_bytes * (1 + wakes / 2)
 
         hosts, offsets = [], []
+        below = len(tree.trunk_levels(top)) + USUAL_WAY
         limb_uc = tree.link_cost(True, size, 0.05)[1]
         for depth, level in enumerate([[tree.root], *tree.trunk_levels(tree.root)]):
             for host in filter(self.is_live, level):
                 hosts.append(host)
-                crowding = FORK_BYTES * (host != tree.root and len(tree.limbs(host)) >= MOST_LIMBS)
-                offsets.append(
-                    crowding + depth * level_bytes + self.hosting(host, size, limb_uc - self._spare_uc(host))
-                )
+                cost = depth * level_bytes + tallness(tree, depth + below)
+                cost += FORK_BYTES * (host != tree.root and len(tree.limbs(host)) >= MOST_LIMBS)
+                offsets.append(cost + self.hosting(host, size, limb_uc - self._spare_uc(host)))
         tolls[(parent == OUT) & (np.array(tree.size) == 1)] = np.inf
         tolls[[*self.barred, *hosts]] = np.inf
         tolls[top] = 0
@@ -161,7 +168,7 @@ def trim(tree: Tree, node: int) -> float:
     """Demote a trunk that has lost its limb, as far up as that pays. Returns the change in cost."""
     change = 0.0
     while tree.may_ship and node != tree.root and tree.parent[node] != OUT:
-        if not tree.trunk[node] or tree.limbs(node):
+        if not tree.trunk[node] or tree.limbs(node) or tree.height(node) >= TWIG_DEPTH:
             break
         mark = len(tree.log)
         step = tree.move(node, tree.parent[node], False, tree.loss[node])

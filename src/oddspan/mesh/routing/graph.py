@@ -148,7 +148,7 @@ class Graph:
         size = self.count + 1
         arcs = csr_array(
             (
-                np.concatenate([weights, offsets + 1]),
+                np.concatenate([weights, offsets - offsets.min() + 1]),
                 np.concatenate([self.heads, sources]).astype(np.int32),
                 np.append(self.starts, len(weights) + len(sources)).astype(np.int32),
             ),

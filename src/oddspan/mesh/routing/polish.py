@@ -9,16 +9,12 @@ import math
 from collections.abc import Iterable, Set
 
 from oddspan.mesh.routing.charge import RELAY_VALUE_UC
-from oddspan.mesh.routing.graft import LEVEL_BYTES, Grafter, Orders, trim, unscheduled
-from oddspan.mesh.routing.tree import OUT, Tree
+from oddspan.mesh.routing.graft import LEVEL_BYTES, TALL_BYTES, Grafter, Orders, tallness, trim, unscheduled
+from oddspan.mesh.routing.tree import OUT, TWIG_DEPTH, Tree
 
 SWEEPS = 12
 SETTLED_BYTES = 0.1
 """A sweep that gains less than this for each sensor is the last."""
-TWIG_DEPTH = 6
-"""No move makes a trunk node's twigs deeper than this. Each level adds about 30 slots to every round."""
-TALL_BYTES = 1500.0
-"""The cost of each level by which a move takes the trunk beyond the mesh's own depth and some slack."""
 PROMOTABLE_SIZE = 16
 
 
@@ -44,8 +40,7 @@ class Polisher:
         self.refused: dict[int, tuple[int, ...]] = {}
         """The last few parents that looked good for a node and were not."""
         self.child_uc = tree.link_cost(not tree.may_ship, 1, 0.05)[1]
-        self.tallest = 2 + round(1.15 * tree.graph.hops)
-        self.deepest = TWIG_DEPTH if tree.limbs(tree.root) and tree.may_ship else self.tallest + 2
+        self.deepest = TWIG_DEPTH if tree.limbs(tree.root) and tree.may_ship else tree.tallest + 2
 
     def polish(self) -> None:
         tree = self.tree
@@ -114,13 +109,16 @@ class Polisher:
             self.refused[node] = (*refused[-2:], peer)
         return gain
 
-    def reroute(self, limb: int) -> float:
-        """Cut a limb off, give up the trunk that only it needed, and graft it afresh."""
+    def reroute(self, limb: int, trial: bool = False) -> float:
+        """Cut a limb off, give up the trunk that only it needed, and graft it afresh.
+
+        A trial only tells the gain for each route that would change.
+        """
         tree = self.tree
         mark, stem = len(tree.log), tree.parent[limb]
         before = self._reach(limb)
         change = tree.move(limb, OUT, True, 0.0) + trim(tree, stem)
-        grafted = self.grafter.graft(limb, TALL_BYTES if before >= self.tallest else LEVEL_BYTES)
+        grafted = self.grafter.graft(limb, TALL_BYTES if before >= tree.tallest else LEVEL_BYTES)
         if grafted is None:
             tree.undo(mark)
             return 0.0
@@ -128,9 +126,12 @@ class Polisher:
         # Re-rooting may have moved a part of the limb's subtree out from under it.
         after = max(self._reach(move[0]) for move in tree.log[mark:] if tree.trunk[move[0]])
         change += grafted + LEVEL_BYTES * (after - before)
-        change += TALL_BYTES * (max(after, self.tallest) - max(before, self.tallest))
+        change += tallness(tree, after) - tallness(tree, before)
         moved = tree.touched(mark)
         gain = self._keep(mark, change)
+        if trial:
+            tree.undo(mark)
+            gain /= len(moved)
         self.reprice({node for touched in moved for node in tree.path(touched)})
         return gain
 

@@ -16,6 +16,7 @@ WAKE_BYTES = 400.0
 LEVEL_BYTES = 300.0
 OVERLOAD = 1.2
 """A repair may load a relay this much above the usual level."""
+UPSET_ORDERS = 10
 ADOPTIONS = 256
 """The most guests taken in at once. Each needs an order by radio."""
 CHOICES = 24
@@ -97,12 +98,23 @@ class Repair:
             if tree.parent[orphan] == OUT:
                 if orphan in parents and tree.may_ship and not tree.limbs(orphan):
                     tree.move(orphan, OUT, False, 0.0)
-                grafter.graft(orphan, LEVEL_BYTES)
+                self._graft(grafter, orphan)
         stranded = [orphan for orphan in orphans if tree.parent[orphan] == OUT]
         for orphan in stranded:
             tree.move(orphan, *was[orphan])
         for limb in filter(tree.trunk.__getitem__, stranded):
             self._promote_path(limb)
+
+    def _graft(self, grafter: Grafter, orphan: int) -> None:
+        """A limb needs no place in the schedule, so a twig that would upset it becomes one."""
+        tree = self.tree
+        mark = len(tree.log)
+        if grafter.graft(orphan, LEVEL_BYTES) is None or tree.trunk[orphan] or not tree.limbs(tree.root):
+            return
+        if tree.size[orphan] > UPSET_ORDERS < self.orders(orphan, tree.parent[orphan]):
+            tree.undo(mark)
+            tree.move(orphan, OUT, True, 0.0)
+            grafter.graft(orphan, LEVEL_BYTES)
 
     def _live_links(self, grafter: Grafter, node: int) -> dict[int, float]:
         return {peer: loss for peer, loss in self.tree.graph.links(node).items() if grafter.is_live(peer)}

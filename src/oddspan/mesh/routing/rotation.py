@@ -10,6 +10,7 @@ the others sleep. That is cheaper in all, as a summary grows more slowly than th
 """
 
 from collections.abc import Iterator, Set
+from itertools import zip_longest
 
 import numpy as np
 from msgspec import Struct
@@ -32,7 +33,9 @@ ORDER_AIR_BYTES = 700
 ORDER_UC = 30
 """What one order costs each relay on its path."""
 HOT_NODES = 24
-REROUTES = 10
+LEAST_ORDERS = 8
+"""About what the smallest change to the trunk takes."""
+TRIALS = 12
 """Searches of the whole mesh in one call, which take most of its time."""
 REVIEWS = 300
 """Other sensors whose place is reviewed in one call, in turn."""
@@ -101,35 +104,41 @@ class Rotation:
         hot = sorted(filter(tree.children.__getitem__, sensors), key=tree.strain, reverse=True)[:HOT_NODES]
         start = turn * REVIEWS % max(1, len(sensors))
         reviewed = [*sorted(self.unsettled), *sensors[start : start + REVIEWS]]
-        reroutes = REROUTES if tree.may_ship else 0
-
-        def reroute(limb: int) -> float:
-            nonlocal reroutes
-            if not (reroutes and tree.trunk[limb] and is_live(limb)):
-                return 0.0
-            reroutes -= 1
-            return polisher.reroute(limb)
-
         levels = tree.trunk_levels(tree.root)
         for level in reversed(levels):
-            for node in filter(is_live, level):
-                yield polisher.switch_role(node)
-        if len(levels) > polisher.tallest:
-            path = tree.path(levels[-1][0])[:-1]
-            for limb in path[turn % 4 :: 4]:
-                yield reroute(limb)
+            yield from map(polisher.switch_role, filter(is_live, level))
+        if tree.may_ship:
+            tall = tree.path(levels[-1][0])[:-1] if len(levels) > tree.tallest else []
+            limbs = [limb for limb in self._cuts(hot, tall, reviewed, polisher.order_bytes) if is_live(limb)]
+            gains = {limb: polisher.reroute(limb, trial=True) for limb in limbs[:TRIALS]}
+            for limb in sorted(filter(gains.__getitem__, gains), key=gains.__getitem__, reverse=True):
+                yield polisher.reroute(limb) if tree.trunk[limb] else 0.0
         for node in hot:
-            for child in sorted(filter(is_live, tree.children[node]), key=tree.size.__getitem__):
-                yield polisher.rehang(child)
-            if tree.strain(node) > 8 * polisher.order_bytes:
-                for limb in tree.limbs(node):
-                    yield reroute(limb) or reroute(self._descend(limb, 1 + turn % 4))
-        for node in reviewed:
-            if is_live(node):
-                self.unsettled.discard(node)
-                lossy = tree.link[node][2] - tree.link_cost(tree.trunk[node], tree.size[node], 0.1)[2]
-                yield polisher.switch_role(node) or polisher.rehang(node)
-                yield reroute(node) if lossy > 8 * polisher.order_bytes else 0.0
+            children = sorted(filter(is_live, tree.children[node]), key=tree.size.__getitem__)
+            yield from map(polisher.rehang, children)
+        for node in filter(is_live, reviewed):
+            self.unsettled.discard(node)
+            yield polisher.switch_role(node) or polisher.rehang(node)
+
+    def _cuts(self, hot: list[int], tall: list[int], reviewed: list[int], order_bytes: float) -> list[int]:
+        """Limbs worth grafting afresh. Each reason gets its turn, so that none crowds the others out."""
+        tree, turn = self.tree, self.ledger.calls
+        worth = LEAST_ORDERS * order_bytes
+        above = [limb for node in hot if tree.strain(node) > worth for limb in tree.limbs(node)]
+        forks = [
+            min(limbs, key=lambda limb: abs(2 * tree.size[limb] - tree.size[node]))
+            for hot_limb in above
+            for node in [tree.parent[hot_limb], *(self._descend(hot_limb, steps) for steps in range(4))]
+            if len(limbs := tree.limbs(node)) > 1
+        ]
+        lossy = [
+            node
+            for node in reviewed
+            if tree.trunk[node] and tree.link[node][2] - tree.link_cost(True, tree.size[node], 0.1)[2] > worth
+        ]
+        longer = [self._descend(limb, 1 + turn % 4) for limb in above]
+        reasons = (dict.fromkeys(limbs) for limbs in (forks, above, longer, lossy, tall[turn % 4 :: 4]))
+        return list(dict.fromkeys(limb for row in zip_longest(*reasons) for limb in row if limb is not None))
 
     def _descend(self, limb: int, steps: int) -> int:
         """A limb further down the same trunk. Cutting there replaces a longer stretch."""

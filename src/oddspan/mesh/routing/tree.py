@@ -27,6 +27,9 @@ EXCESS_BYTES = 0.2
 GATEWAY_CHILDREN = 24
 """The gateway has one radio. More children than this delay the round, and crowd out each other's retries."""
 LIMB_SLOTS = 2
+"""A limb of the gateway counts as this many children."""
+TWIG_DEPTH = 6
+"""No move by choice makes a trunk node's twigs deeper. Each level adds about 30 slots to every round."""
 STEP_VALUES = FRAME_PAYLOAD / VALUE_BYTES
 OUT = -1
 NO_LINK: Cost = (0.0, 0.0, 0.0)
@@ -60,6 +63,8 @@ class Tree:
         """What the dearest sensor needs as a leaf. No tree does better."""
         self.level_uc = self.floor_uc
         self.strain_bytes = self._strain_bytes = STRAIN_BYTES * max(int(own.sum()), 200)
+        self.tallest = 2 + round(1.15 * graph.hops)
+        """The trunk may be this high for nothing."""
         self._root_limbs = 0
         self.log: list[tuple[int, int, bool, float]] = []
         """Each move's node, and the parent, role and loss that it had before."""
