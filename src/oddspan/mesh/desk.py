@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from oddspan.detect.query import Query
+from oddspan.errors import DecodeError
 from oddspan.mesh.radio import TELL, WAIT, Steps
 from oddspan.mesh.wire import Answer, Ask, Finish
 
@@ -25,10 +27,19 @@ def serve(
             now = slot - base
             if message is None:
                 break
-            if message.round == first.round:
+            if message.round == first.round and _legible(message):
                 chosen, limit = message, now
         if not isinstance(chosen, Ask):
             return now, chosen
         reply = yield from answer(chosen, now)
         now = reply.slot
         yield TELL, base + now, reply
+
+
+def _legible(message: Ask | Finish) -> bool:
+    try:
+        for query in message.queries if isinstance(message, Ask) else filter(None, [message.plan]):
+            Query.decode(query)
+    except DecodeError:
+        return False
+    return True

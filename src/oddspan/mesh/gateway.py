@@ -176,8 +176,7 @@ class Gateway(Relay):
         first_bell, gap, last_bell = cells.bell_span(self.settings.active_slots)
         spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
         soonest = max(self.now + self.shape.down_slots // 2, first_bell)
-        wanted = soonest + self.shape.down_slots // 2 + self.router.twig_slots + gap * (3 if large else 1)
-        until = min(spare, wanted, last_bell + gap)
+        until = min(spare, self.settings.active_slots * 2 // 3)
         return until if min(until, last_bell) > soonest + gap else None
 
     def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
@@ -215,7 +214,7 @@ class Gateway(Relay):
             encoded = (encode_summary(*pair, wired=True) for pair in zip(decoded, summaries, strict=False))
             self._folder(coverage).update(zip(queries, encoded, strict=False))
         if self.number == frames.STANDING_PASS:
-            self.upkeep.welcome(coverage.heard)
+            self.upkeep.welcome(coverage)
         if self.now < self.end - cells.ATTENTIVE_SLOTS:
             in_time = self._mending_until(large=True) is not None
             self.upkeep.review(coverage.heard.union(*self.forget.values()), silent, in_time)

@@ -21,19 +21,17 @@ from oddspan.mesh import cells, frames, messages, timing
 from oddspan.mesh.link import PATIENCE, Link, LinkLayer
 from oddspan.mesh.messages import Call, Mail, News, Note, Roll, Stamp
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SEND, Steps
-from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, Route, Settings
+from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, TICK_SLOTS, Route, Settings
 from oddspan.mesh.values import NO_READING, Values, apply, decode_changes
 
 WAKE_FREQUENCY: Final = 15
 WAKE_SLOTS: Final = 200
 """A sensor without the clock scans one slot in this many, so a wake-up lasts this long."""
 
-TICK_SLOTS: Final = 1500
-"""After the active part of a long round, relays send a bare frame this often to keep the clock."""
 _FINAL_CALLS: Final = 5
 """A last call gets few tries: when only the acknowledgement was lost, the child is already asleep."""
 _BELL_CALLS: Final = 3
-"""Unanswered bells after which a node counts as silent. It gets two more, or one fewer if already absent."""
+"""Unanswered bells after which a node counts as silent. It gets two more unless it is already absent."""
 _RING_PERIODS: Final = 3
 _MAX_NOTES: Final = 24
 """Notes that can wait are dropped beyond this many; their senders repeat them."""
@@ -323,7 +321,7 @@ class Relay(LinkLayer):
         link = Link(child, call.reply_slot, PATIENCE if mail else self._patience(child))
         link.call = frames.split(frames.CALL, number, messages.encode_call(call, child))
         if mail is not None and not mail.waiting:
-            self._ring(link, mail, call.last_try_slot)
+            self._ring(link, mail, call)
         elif call_slot is None:
             link.call_cell = partial(cells.next_sparse_cell, child)
         else:
@@ -332,16 +330,15 @@ class Relay(LinkLayer):
             link.patience = min(link.patience, _FINAL_CALLS)
         return link
 
-    def _ring(self, link: Link, mail: Mail, last_slot: int) -> None:
+    def _ring(self, link: Link, mail: Mail, call: Call) -> None:
         """Call at a twig's bells, and in a few cells after each, in case it did hear and is answering."""
         active_slots = self.settings.active_slots
         bells = cells.bells(link.child, mail.planned_slot, active_slots)
-        slots = [bell >> 4 for bell in bells if self.now <= bell >> 4 <= last_slot]
-        periods = {
-            slot // PERIOD_SLOTS + after
-            for slot in slots[: _BELL_CALLS - 1 if mail.absent else None]
-            for after in range(_RING_PERIODS)
-        }
+        slots = [bell >> 4 for bell in bells if self.now <= bell >> 4 <= call.last_try_slot]
+        if mail.absent:
+            doors = (bell >> 4 for bell in cells.door_bells(link.child, active_slots))
+            slots = slots[: _BELL_CALLS - 1] + [slot for slot in doors if slot in slots][: call.final]
+        periods = {slot // PERIOD_SLOTS + after for slot in slots for after in range(_RING_PERIODS)}
         rings = [cells.own_cell(link.child, period) for period in sorted(periods)]
         link.call_cell = lambda slot: next((cell for cell in rings if cell >> 4 >= slot), None)
         link.patience = _RING_PERIODS * (_BELL_CALLS + 2)

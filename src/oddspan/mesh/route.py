@@ -12,6 +12,8 @@ RETRY_PERIODS: Final = 2
 """A twig listens for its parent's poll this many times after reporting. Each costs 22 µC a round."""
 PLANNED_FREQUENCIES: Final = 8
 """Planned cells use the frequencies below this, and the nodes' own cells the rest."""
+TICK_SLOTS: Final = 1500
+"""After the active part of a long round, relays send a bare frame this often to keep the clock."""
 
 
 class Route(Struct, frozen=True, array_like=True):
@@ -40,5 +42,5 @@ class Settings(Struct, frozen=True):
 
     @property
     def active_slots(self) -> int:
-        """A round longer than a minute does its work in the first, and after it only keeps the clock."""
-        return min(self.round_slots, 6000)
+        """A round's work is done in these. The rest of a long round only keeps the clock."""
+        return min(self.round_slots, max(3000, self.round_slots - TICK_SLOTS), 6000)

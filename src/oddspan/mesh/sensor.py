@@ -21,7 +21,7 @@ from oddspan.mesh.clock import Anyone, find_clock
 from oddspan.mesh.link import BURST_FRAMES, QUIET_SLOTS
 from oddspan.mesh.messages import Call, News, Reply, Roll
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SAMPLE, SEND, Frame, Steps
-from oddspan.mesh.relay import TICK_SLOTS, Outcome, Relay
+from oddspan.mesh.relay import Outcome, Relay
 from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, Route, Settings
 from oddspan.mesh.values import NO_READING, Values, edit, encode_changes
 
@@ -30,7 +30,7 @@ _CELLS_AT_ONCE: Final = 4
 _BEACONS: Final = 5
 """Sent on regaining the clock, for children that rebooted at the same time and are scanning."""
 _FORSAKEN_ROUNDS: Final = 3
-"""A trunk node that has had no call for this long stops waiting for one, and keeps only its bells."""
+"""A trunk node that has had no call for this long waits for one only briefly, then keeps just its bells."""
 
 
 class Flash(msgspec.Struct, array_like=True):
@@ -252,8 +252,8 @@ class Sensor(Relay):
                 yield from self._handle(frame, watch)
 
     def _next_cells(self, until: int) -> tuple[int, ...]:
-        waiting = self.route.trunk and self.round <= self.called_round + _FORSAKEN_ROUNDS
-        slot = self.now
+        slot, forsaken = self.now, self.round > self.called_round + _FORSAKEN_ROUNDS
+        waiting = self.route.trunk and not (forsaken and slot >= self.call_slot + cells.ATTENTIVE_SLOTS)
         watch: list[int] = []
         if not waiting and slot >= self.attentive_until:
             return tuple(cell for cell in self.bells if slot <= cell >> 4 < until)
@@ -262,6 +262,8 @@ class Sensor(Relay):
             if waiting:
                 call_cell = cells.next_call_cell(self.node, self.base, slot, self.call_slot)
                 cell = call_cell if call_cell >> 4 <= cell >> 4 else cell
+            bell = next((bell for bell in self.bells if bell >> 4 >= slot), cell)
+            cell = bell if bell >> 4 < cell >> 4 else cell
             if cell >> 4 >= until:
                 break
             watch.append(cell)
@@ -350,8 +352,7 @@ class Sensor(Relay):
 
     def _clock_is_short(self) -> bool:
         """Whether it would run out before the next chance to hear the parent."""
-        gap = min(self.settings.round_slots, self.settings.active_slots + TICK_SLOTS)
-        return self.synced + CLOCK_SLOTS < self.base + gap + self._opening_slots()
+        return self.synced + CLOCK_SLOTS < self.base + self.settings.active_slots + self._opening_slots()
 
     def _opening_slots(self) -> int:
         """How much of a round the clock must last for the round to be worth playing."""
@@ -383,9 +384,8 @@ class Sensor(Relay):
         self._open(slot)
         self.now = 1
         if route.twigs or route.limbs:
-            start = 1 + self.node % (2 * PERIOD_SLOTS)
-            for offset in range(start, start + _BEACONS * 3, 3):
-                yield from self.send(offset, route.cell & 15, BROADCAST, b"")
+            for period in range(1, 1 + _BEACONS):
+                yield from self.send(cells.own_cell(self.node, period) >> 4, route.cell & 15, BROADCAST, b"")
             if payload == frames.WAKE:
                 yield from self.wake_neighbours()
         done = slot + self.now

@@ -7,9 +7,11 @@ called through one neighbour after another, ever more rarely, or at once when it
 """
 
 from collections.abc import Iterable
+from itertools import islice
 from typing import Final
 
 from oddspan.mesh import messages
+from oddspan.mesh.census import Coverage
 from oddspan.mesh.messages import Mail, Note
 from oddspan.mesh.route import Route
 from oddspan.mesh.routing.router import Router
@@ -25,6 +27,8 @@ _LONGEST_RETRY_ROUNDS: Final = 64
 _WAKE_FROM_TRY: Final = 3
 """By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
 _MAX_WAKES: Final = 4
+_OFFER_ROUNDS: Final = 4
+"""How long it keeps trying for the sensors that a station has offered."""
 _OVERDUE_ROUNDS: Final = 3
 _GRACE_ROUNDS: Final = 3
 """After the gateway's own reboot, sensors that rebooted with it get this long to find the clock."""
@@ -44,9 +48,10 @@ class Upkeep:
         self._waiting = {node for node in router.parent if router.route(node).trunk and node not in self.owed}
         self._told = {node: router.route(node) for node in router.parent if node not in self.owed}
         """The route that each node is known to have."""
-        self._planned_slots = {node: [route.cell >> 4] for node, route in self._told.items()}
+        self._planned_slots = {node: [router.route(node).cell >> 4] for node in router.parent}
         """The planned slot that each node last confirmed, then the one in its latest unconfirmed order."""
         self._guesses = 0
+        self._offered: dict[int, int] = {}
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
         self._missing: set[int] = set()
@@ -61,8 +66,10 @@ class Upkeep:
         self._round, self._blamed = round_, 0
         self._missing, self._suspected, self._suspected_before = set(), set(), self._suspected
 
-    def welcome(self, heard: frozenset[int]) -> None:
-        """Sensors that reported unasked are alive."""
+    def welcome(self, coverage: Coverage) -> None:
+        """Sensors that reported unasked are alive, and those that sent summaries are waiting for a call."""
+        heard = coverage.heard
+        self._waiting = (self._waiting - heard) | coverage.keepers.keys()
         for node in [node for node in self._absent if node in heard]:
             del self._absent[node]
             self._calling.discard(node)
@@ -74,7 +81,7 @@ class Upkeep:
         for node, path in self._sent.items():
             if failed.isdisjoint(path):
                 self._delivered(node)
-            else:
+            elif failed.isdisjoint(path[:-1]):
                 self._doubt(node)
         self._calling.difference_update(self._sent)
         self._sent = {}
@@ -96,6 +103,7 @@ class Upkeep:
 
     def _delivered(self, node: int) -> None:
         self.owed.pop(node, None)
+        self._offered.pop(node, None)
         self._told[node] = self.router.route(node)
         self._planned_slots[node] = [self._told[node].cell >> 4]
         (self._waiting.add if self.router.route(node).trunk else self._waiting.discard)(node)
@@ -160,21 +168,30 @@ class Upkeep:
         if due:
             self._retry_due(due)
         if adopt:
-            before = set(router.parent)
-            router.adopt(adopt, absent.keys())
-            for guest in router.parent.keys() - before:
-                absent[guest] = round_ + 1, _WAKE_FROM_TRY
-                self._calling.add(guest)
+            self._offered = dict.fromkeys(self._survey.known(adopt), round_ + _OFFER_ROUNDS)
+        if self._offered:
+            self._adopt()
         if round_ % _IMPROVE_ROUNDS == _IMPROVE_ROUNDS - 1 and self.owed.keys() <= absent.keys():
             router.improve(absent.keys() | self._missing, _IMPROVE_ORDERS)
         self._take_changes()
+
+    def _adopt(self) -> None:
+        """One hop a round: a stranger can be rung only at its door bells."""
+        router, absent = self.router, self._absent
+        self._offered = {node: until for node, until in self._offered.items() if until >= self._round}
+        strangers = (node for node in self._offered if node not in router.parent)
+        guests = list(islice(filter(self._has_present_neighbour, strangers), _MAX_RETRIES))
+        router.adopt(guests, absent.keys() | set(guests))
+        for guest in router.parent.keys() & guests:
+            absent[guest] = self._round + 1, _WAKE_FROM_TRY
+            self._calling.add(guest)
 
     def _retry_due(self, due: list[int]) -> None:
         absent, parent = self._absent, self.router.parent
         self.release([node for node in due if node not in self.router.own and absent[node][1] > 1])
         due = sorted((node for node in due if node in absent), key=lambda node: (absent[node], node))
         reachable = (node for node in due if self._has_present_neighbour(node))
-        chosen = [node for node, _ in zip(reachable, range(_MAX_RETRIES), strict=False)]
+        chosen = list(islice(reachable, _MAX_RETRIES))
         for node in chosen if len(chosen) == _MAX_RETRIES else due:
             wait = min(1 << absent[node][1] - 1, _LONGEST_RETRY_ROUNDS)
             # Retries fall in rounds that are multiples of their wait, so that many share one call.
@@ -243,8 +260,8 @@ class Upkeep:
     def _envelope(self, node: int) -> Mail:
         if node in self._waiting:
             return Mail(waiting=True)
-        slots = self._planned_slots.get(node) or [self.router.route(node).cell >> 4]
-        return Mail(planned_slot=slots[self._guesses % len(slots)])
+        slots = self._planned_slots.get(node)
+        return Mail(planned_slot=slots[self._guesses % len(slots)] if slots else None)
 
     def mail(self, final: bool) -> Mail | None:
         """The orders owed, nested along their paths. Before the verdict, only those that it needs."""

@@ -29,3 +29,8 @@ class Survey:
         links = slice(self.starts[position], self.starts[position + 1])
         found: list[int] = self.nodes[self.peers[links][self.loss[links].argsort(kind="stable")]].tolist()
         return found
+
+    def known(self, nodes: list[int]) -> list[int]:
+        """Those of `nodes` that are sensors in this survey."""
+        found: list[int] = np.intersect1d(self.nodes[:-1], nodes).tolist()
+        return found

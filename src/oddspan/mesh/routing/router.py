@@ -195,7 +195,7 @@ class Router:
             parent=-1 if parent == OUT else numbers[parent],
             trunk=tree.trunk[position],
             cell=cell[position],
-            parent_cell=0 if tree.trunk[position] else cell[parent],
+            parent_cell=0 if parent == OUT else cell[parent],
             twigs=tuple(
                 (numbers[twig], cell[twig]) for twig in sorted(tree.twigs(position), key=cell.__getitem__)
             ),

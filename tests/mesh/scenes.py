@@ -1,0 +1,62 @@
+"""Playing a small site with the real firmware, and holding every round against a centralized computation."""
+
+import numpy as np
+
+from oddspan.detect.exact import verdict
+from oddspan.detect.query import ChannelQuery
+from oddspan.mesh.routing.router import Router
+from oddspan.sim.local import play
+from oddspan.sim.world import settings_for
+from oddspan.site.model import Event
+from oddspan.station.decision import members
+
+
+def router_of(site, protocol="detector", gateway=0):
+    """The tree that the site is commissioned with."""
+    return Router(site.survey(gateway), settings_for(site, protocol))
+
+
+def subtree(router, node):
+    route = router.route(node)
+    children = [*route.limbs, *(twig for twig, _ in route.twigs)]
+    return {node}.union(*(subtree(router, child) for child in children))
+
+
+def event(site, number, second, action, a=-1, b=-1, value=0.0):
+    return Event(number * site.round_slots + round(second * 100), action, a, b, value)
+
+
+def unreached(decision):
+    return set(members(decision.unreached))
+
+
+def check(site, decision):
+    if decision.status == "refused":
+        assert not decision.covered
+        return
+    sensors = np.arange(site.sensors)
+    steps = site.readings(sensors)(decision.round)
+    blank = set(members(decision.no_reading))
+    assert np.isnan(steps[sorted(blank)]).all()
+    covered = ~np.isin(sensors, [*unreached(decision), *blank])
+    assert covered.sum() == decision.covered
+    for index, (channel, said) in enumerate(zip(site.channels, decision.channels, strict=True)):
+        chosen = sensors[covered & (site.channel_of == index)]
+        query = ChannelQuery(channel.k, channel.threshold_steps, channel.top)
+        truth = verdict(steps[chosen].astype(np.int64), query, chosen)
+        got, wanted = (
+            [[entry[:3] for entry in part] for part in (v.threshold, v.top)] for v in (said, truth)
+        )
+        if decision.status == "incomplete":
+            assert set(got[0]) <= set(wanted[0])
+            assert got[1] == wanted[1][: len(got[1])]
+        else:
+            assert got == wanted, f"round {decision.round}, {channel.name}"
+
+
+def played(site, *events, protocol="detector", **options):
+    result = play(site, protocol, events=events, **options)
+    assert [decision.round for decision in result.decisions] == list(range(len(result.decisions)))
+    for decision in result.decisions:
+        check(site, decision)
+    return result

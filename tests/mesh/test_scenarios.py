@@ -1,0 +1,159 @@
+"""One scenario for each fault of the mesh. `played` checks every verdict; the tests check what it cost."""
+
+import numpy as np
+import pytest
+
+from oddspan.mesh.radio import SCAN_UC
+from tests.mesh.scenes import event, played, router_of, subtree, unreached
+from tests.sites import random_readings, random_site
+
+SENSORS = 700
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    return random_site(tmp_path_factory.mktemp("site"), "strip", SENSORS, rounds=60, degree=14, seed=1)
+
+
+@pytest.fixture(scope="module")
+def router(site):
+    router = router_of(site)
+    assert router.trunk_height >= 3
+    return router
+
+
+@pytest.fixture(scope="module")
+def relays(router):
+    def largest(nodes):
+        return max(nodes, key=lambda node: (len(subtree(router, node)), node))
+
+    first = largest(router.route(SENSORS).limbs)
+    trunk = [node for node in router.parent if router.route(node).trunk]
+    return {
+        "gateway's neighbour": first,
+        "second hop": largest(router.route(first).limbs),
+        "end of the trunk": largest(node for node in trunk if not router.route(node).limbs),
+        "twig": largest(router.parent.keys() - trunk),
+    }
+
+
+def missing(result):
+    return [SENSORS if d.status in ("incomplete", "refused") else len(unreached(d)) for d in result.decisions]
+
+
+@pytest.mark.parametrize("protocol", ["detector", "packed", "classic"])
+def test_a_healthy_mesh_is_covered_whole(site, protocol):
+    assert missing(played(site, protocol=protocol, rounds=6)) == [0] * 6
+
+
+@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "end of the trunk", "twig"])
+@pytest.mark.parametrize("second", [0, 1.0, 3.0])
+def test_a_dead_relay_costs_only_its_own_reading(site, relays, which, second):
+    result = played(site, event(site, 3, second, "sensor_off", relays[which]), rounds=7)
+    assert unreached(result.decisions[3]) <= {relays[which]}
+    assert [unreached(decision) for decision in result.decisions[4:]] == [{relays[which]}] * 3
+    assert max(missing(result)) == 1
+
+
+@pytest.mark.parametrize("second", [4, 5, 6, 7, 8, 10, 12])
+def test_a_relay_that_dies_between_passes_is_taken_out_of_every_count(site, relays, second):
+    """Round 0 has no plan, so it takes several passes."""
+    result = played(site, event(site, 0, second, "sensor_off", relays["second hop"]), rounds=3)
+    assert result.decisions[0].status != "refused"
+    assert missing(result)[1:] == [1, 1]
+
+
+@pytest.mark.parametrize("which", ["gateway's neighbour", "twig"])
+def test_a_broken_link_costs_nothing(site, router, relays, which):
+    node = relays[which]
+    result = played(site, event(site, 3, 0, "link_loss", node, router.parent[node], 1.0), rounds=7)
+    assert missing(result) == [0] * 7
+
+
+@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "twig"])
+@pytest.mark.parametrize("away", [0.01, 1, 6, 20])
+def test_a_rebooted_relay_rejoins(site, relays, which, away):
+    events = (
+        event(site, 3, 1, "sensor_off", relays[which]),
+        event(site, 3, 1 + 30 * away, "sensor_on", relays[which]),
+    )
+    counts = missing(played(site, *events, rounds=int(away) + 11))
+    assert max(counts) == 1
+    assert counts[-2:] == [0, 0]
+
+
+def test_a_sensor_that_was_cut_off_until_it_lost_the_clock_rejoins(site, relays):
+    node = relays["twig"]
+    events = event(site, 2, 0, "link_loss", node, -1, 1.0), event(site, 12, 0, "link_loss", node, -1, 0.05)
+    counts = missing(played(site, *events, rounds=26))
+    assert counts[2:12] == [1] * 10
+    assert counts[-2:] == [0, 0]
+
+
+def test_thirty_percent_loss_costs_little_coverage(site):
+    counts = missing(played(site, event(site, 3, 2, "link_loss", -1, -1, 0.3), rounds=16))
+    assert sum(counts) <= 0.005 * 16 * SENSORS
+
+
+@pytest.mark.parametrize("loss", [0.7, 1.0])
+def test_the_mesh_recovers_from_a_storm(site, loss):
+    events = event(site, 3, 1, "link_loss", -1, -1, loss), event(site, 5, 1, "link_loss", -1, -1, 0.05)
+    assert missing(played(site, *events, rounds=20))[-3:] == [0, 0, 0]
+
+
+def test_losses_in_bursts_cost_little_coverage(tmp_path):
+    site = random_site(tmp_path, "strip", SENSORS, rounds=20, degree=14, burst_slots=20)
+    assert sum(missing(played(site))) <= 0.001 * 20 * SENSORS
+
+
+@pytest.mark.parametrize("away", [1, 8, 30])
+def test_the_mesh_recovers_when_its_gateway_returns(site, away):
+    events = event(site, 3, 5, "gateway_off", SENSORS), event(site, 3 + away, 9, "gateway_on", SENSORS)
+    assert missing(played(site, *events, rounds=away + 16))[-3:] == [0, 0, 0]
+
+
+def test_everything_reboots_at_once(site):
+    events = [
+        event(site, 3, second, f"{'sensor' if node < SENSORS else 'gateway'}_{state}", node)
+        for second, state in ((2, "off"), (7, "on"))
+        for node in range(SENSORS + 1)
+    ]
+    assert missing(played(site, *events, rounds=10))[-3:] == [0, 0, 0]
+
+
+def test_a_long_outage_does_not_drain_the_sensors(tmp_path):
+    site = random_site(tmp_path, "disc", 30, rounds=1100)
+    result = played(site, event(site, 1, 0, "gateway_off", 30), warmup=76)
+    three_years_uc = 2283
+    assert (result.meters.total_uc / result.meters.rounds).max() < three_years_uc < 100 * SCAN_UC
+
+
+def test_sensors_move_to_another_gateway_and_back(tmp_path):
+    site = random_site(tmp_path, "strip", 300, gateways=2, rounds=70, degree=14)
+    result = played(site, event(site, 3, 0, "gateway_off", 301), event(site, 40, 0, "gateway_on", 301))
+    counts = [len(unreached(decision)) for decision in result.decisions]
+    assert counts[3] > 100
+    assert counts[37:40] == [0, 0, 0]
+    assert counts[-3:] == [0, 0, 0]
+
+
+def test_sensors_without_a_reading_are_listed_apart(tmp_path):
+    readings = random_readings(SENSORS, 6)
+    readings[np.random.default_rng(0).random(readings.shape) < 0.1] = np.nan
+    site = random_site(tmp_path, "strip", SENSORS, degree=14, readings=readings)
+    for decision, row in zip(played(site).decisions, readings, strict=True):
+        assert (decision.status, decision.covered) == ("complete", np.isfinite(row).sum())
+
+
+@pytest.mark.parametrize("round_seconds", [15, 35, 45, 60, 90, 120])
+def test_sensors_keep_the_clock_in_rounds_of_any_length(tmp_path, round_seconds):
+    site = random_site(tmp_path, "strip", 300, rounds=8, degree=14, round_seconds=round_seconds)
+    assert [decision.status for decision in played(site).decisions] == ["complete"] * 8
+
+
+@pytest.mark.parametrize(
+    ("shape", "sensors", "degree"), [("star", 300, 0), ("chain", 60, 2), ("disc", 900, 8), ("disc", 1, 1)]
+)
+def test_any_shape_of_mesh_is_covered(tmp_path, shape, sensors, degree):
+    site = random_site(tmp_path, shape, sensors, rounds=6, degree=degree)
+    assert [decision.status for decision in played(site).decisions] == ["complete"] * 6
