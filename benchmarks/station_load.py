@@ -1,6 +1,6 @@
 """What a real station costs when idle, and how it bears 1,000 hosts and 1,000 streaming clients.
 
-    python -m benchmarks.station_load [--hosts 1000] [--clients 1000] [--busy] [--switch-ms 0.2]
+    python -m benchmarks.station_load [--hosts 1000] [--clients 1000] [--busy] [--switch-ms 0.05]
 
 A few hosts play a tiny site, a round every 2 s. The rest hold no sensors, and report once a second as a real
 host does. With --busy a thread of the leading station computes without a break, as its desk does in a hard
@@ -104,7 +104,7 @@ def main():
     parser.add_argument("--hosts", type=int, default=1000)
     parser.add_argument("--clients", type=int, default=1000)
     parser.add_argument("--busy", action="store_true")
-    parser.add_argument("--switch-ms", type=float, default=0.2)
+    parser.add_argument("--switch-ms", type=float, default=0.05)
     options = parser.parse_args()
     raise_open_file_limit()
     with tempfile.TemporaryDirectory() as scratch, Ports() as ports, Processes(scratch) as processes:

@@ -52,6 +52,11 @@ def test_http_is_on_loopback_unless_told_otherwise(tmp_path):
     ]
 
 
+def test_a_process_listens_everywhere_only_if_its_address_is_a_name_beyond_loopback():
+    machines = ["127.0.0.1", "localhost", "::1", "192.0.2.1", "station-a"]
+    assert [Address(machine, 1).interface for machine in machines] == [*machines[:-1], None]
+
+
 def test_the_example_for_deployment_loads():
     cluster = load_cluster(Path(__file__).parents[2] / "deploy" / "cluster.toml")
     assert (cluster.station_names, len(cluster.host_addresses)) == (["a", "b", "c"], 32)

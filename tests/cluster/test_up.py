@@ -4,10 +4,13 @@ import signal
 import socket
 import ssl
 from contextlib import suppress
+from pathlib import Path
 
+import httpx
 import pytest
 
 from oddspan.cluster.config import Address
+from oddspan.cluster.keys import make_keys, tls_context
 from tests.cluster.processes import assert_exact, assert_refused, gone, kill, oddspan, until
 from tests.sites import random_site
 
@@ -65,6 +68,20 @@ def test_without_a_spare_rounds_wait_as_pending_and_are_saved_when_the_partner_r
     rounds = processes.rounds(cluster["a"]["url"], at_least=pending[-1]["round"] + 1)
     assert rounds[: len(saved)] == saved
     assert rounds[pending[-1]["round"]]["channels"] == pending[-1]["channels"]
+    assert_exact(site, rounds)
+
+
+def test_a_paused_leader_is_replaced_and_catches_up_when_it_wakes(site, tmp_path, processes):
+    _, cluster = processes.up(site, tmp_path / "data", *FAST)
+    leader = cluster[until(lambda: processes.status(cluster["a"]["url"])["leader"])]
+    other = next(process["url"] for process in cluster.values() if process is not leader)
+    paused_at = len(processes.rounds(other, at_least=2))
+    os.kill(leader["pid"], signal.SIGSTOP)
+    until(lambda: f"{leader['name']} is silent" in Path(cluster["host-0"]["log"]).read_text())
+    meanwhile = processes.rounds(other, at_least=paused_at + 6)
+    os.kill(leader["pid"], signal.SIGCONT)
+    rounds = processes.rounds(leader["url"], at_least=len(meanwhile) + 2)
+    assert rounds[: len(meanwhile)] == meanwhile
     assert_exact(site, rounds)
 
 
@@ -128,3 +145,13 @@ def test_a_port_that_is_taken_is_refused_before_anything_is_made(site, tmp_path)
         done = oddspan("up", site.folder, "--data", tmp_path / "data", "--port", port)
     assert_refused(done, f"cannot listen on 127.0.0.1:{port}")
     assert os.listdir(tmp_path / "data") == []
+
+
+def test_https_is_served_with_the_certificate_that_is_given(site, tmp_path, processes):
+    make_keys(tmp_path / "https", ["localhost"])
+    pem = tmp_path / "https" / "localhost" / "identity.pem"
+    options = ("--no-spare", "--certificate", pem, "--private-key", pem, *FAST)
+    _, cluster = processes.up(site, tmp_path / "data", *options)
+    trust = tls_context(tmp_path / "https", "localhost", server=False)
+    assert cluster["a"]["url"].startswith("https://127.0.0.1:")
+    assert httpx.get(f"{cluster['a']['url']}/api/status", verify=trust, trust_env=False).json()["saving"]

@@ -1,5 +1,6 @@
 """The `oddspan` command. Each command imports what it needs only when it runs."""
 
+import errno
 import io
 import os
 import sys
@@ -55,9 +56,11 @@ def main() -> None:
     except UserError as error:
         _refuse(str(error))
     except OSError as error:
-        if error.filename is None:
-            raise
-        _refuse(f"{error.filename}: {error.strerror}")
+        if error.filename is not None:
+            _refuse(f"{error.filename}: {error.strerror}")
+        if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            _refuse(f"cannot write: {error.strerror}")
+        raise
 
 
 def _refuse(message: str) -> None:

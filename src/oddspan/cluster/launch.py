@@ -32,7 +32,7 @@ from oddspan.web.models import Status
 
 LOOPBACK: Final = "127.0.0.1"
 STATIONS: Final = ("a", "b", "c")
-POLL_S: Final = 0.1
+POLL_S: Final = 0.25
 
 
 @dataclass(frozen=True)
@@ -120,7 +120,7 @@ def launched(folder: Path, site: Site, cluster: Cluster, start_time: datetime) -
 
 
 def polling() -> Iterator[float]:
-    """Yields the seconds that have passed, ten times a second."""
+    """Yields the seconds that have passed, a few times a second."""
     began = time.monotonic()
     while True:
         yield time.monotonic() - began

@@ -22,8 +22,11 @@ from oddspan.cluster.station_pair import PairThread
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.site.load import load_site
 
-SWITCH_S: Final = 0.0002
-"""After each socket call, the event loop waits this long to get the interpreter back from a busy thread."""
+SWITCH_S: Final = 0.00005
+"""After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
+
+At Python's own 5 ms, a station with 1,000 hosts stops answering for as long as its desk computes.
+"""
 
 
 def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
