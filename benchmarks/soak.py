@@ -1,0 +1,91 @@
+"""Throws seeded mesh and cluster faults at a whole cluster in one process, and requires it to recover.
+
+python -m benchmarks.soak --rounds 100000 [--first-seed 0] [--jobs 4]
+python -m benchmarks.soak --seed 17      replays one seed, and tells what happens
+"""
+
+import argparse
+import os
+import sys
+import time
+import traceback
+from collections import Counter, deque
+from concurrent.futures import ProcessPoolExecutor
+from itertools import count
+from multiprocessing import get_context
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+for threads in "POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS":
+    os.environ.setdefault(threads, "1")
+
+from tests.soak.scenario import Scenario  # noqa: E402
+from tests.soak.simulation import simulate  # noqa: E402
+
+
+def attempt(seed):
+    """A Result, or what went wrong and where."""
+    try:
+        return simulate(seed)
+    except Exception as error:
+        place = traceback.extract_tb(error.__traceback__)[-1]
+        return f"{type(error).__name__} in {Path(place.filename).name}:{place.lineno}: {error}"
+
+
+def results(pool, jobs, first_seed):
+    """In the order of the seeds, so that a run covers the same ones whatever the number of jobs."""
+    running = deque()
+    for seed in count(first_seed):
+        running.append((seed, pool.submit(attempt, seed)))
+        if len(running) > 8 * jobs:
+            oldest, future = running.popleft()
+            yield oldest, future.result()
+
+
+def soak(rounds, first_seed, jobs):
+    started_s, passed, failed, played = time.monotonic(), [], [], 0
+    with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
+        for seed, result in results(pool, jobs, first_seed):
+            if isinstance(result, str):
+                failed.append(seed)
+                played += Scenario(seed).stormy_rounds
+                print(f"FAILED {Scenario(seed)}\n    {result[:500]}", flush=True)
+            else:
+                passed.append(result)
+                played += result.statuses.total()
+            if played >= rounds:
+                break
+        pool.shutdown(cancel_futures=True)
+    print(
+        f"seeds {first_seed} to {seed} in {time.monotonic() - started_s:.0f} s; {len(failed)} failed: {failed}"
+    )
+    if passed:
+        describe(passed)
+    return bool(failed)
+
+
+def describe(passed):
+    def listed(counts):
+        return ", ".join(f"{name} {number:,}" for name, number in counts.most_common())
+
+    statuses = sum((result.statuses for result in passed), Counter())
+    faults = sum((result.faults for result in passed), Counter())
+    recoveries = sorted(result.recovery_rounds for result in passed)
+    median, p90, p99 = (recoveries[int(share * len(passed))] for share in (0.5, 0.9, 0.99))
+    print(f"{len(passed):,} seeds passed, with {statuses.total():,} saved rounds: {listed(statuses)}")
+    print(f"rounds with more than one query: {sum(result.refined_rounds for result in passed):,}")
+    print(f"seeds with a trunk of 3 levels or more: {sum(result.trunk_height >= 3 for result in passed):,}")
+    print(f"rounds to recover: median {median}, p90 {p90}, p99 {p99}, most {recoveries[-1]}")
+    print(f"faults and mendings: {listed(faults)}")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--rounds", type=int, default=100_000)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--seed", type=int)
+    options = parser.parse_args()
+    if options.seed is None:
+        sys.exit(soak(options.rounds, options.first_seed, options.jobs))
+    describe([simulate(options.seed, tell=print)])

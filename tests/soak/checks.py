@@ -1,0 +1,82 @@
+"""The promises about one round, checked by brute force with none of the product's arithmetic."""
+
+import numpy as np
+
+from tests.harness.stations import BrokenPromise
+
+
+def require(condition, complaint):
+    if not condition:
+        raise BrokenPromise(complaint)
+
+
+def check_round(scenario, decision):
+    try:
+        _check_round(scenario, decision)
+    except BrokenPromise as error:
+        raise BrokenPromise(f"round {decision.round}, {decision.status}: {error}") from None
+
+
+def _check_round(scenario, decision):
+    unreached, blank = (_mask(scenario, listed) for listed in (decision.unreached, decision.no_reading))
+    covered = ~(unreached | blank)
+    require(not (unreached & blank).any(), "a sensor is both unreached and without a reading")
+    require(covered.sum() == decision.covered, "the lists of sensors do not add up to the roster")
+    require((decision.reason is None) == (decision.status in ("complete", "partial")), "a misplaced reason")
+    if decision.status == "refused":
+        require(unreached.all(), "a refusal covers sensors")
+        require(not any(said.threshold or said.top for said in decision.channels), "a refusal has outliers")
+        return
+    if decision.status != "incomplete":
+        require((decision.status == "partial") == unreached.any(), "the status does not fit the coverage")
+    require(0 <= decision.decided_slot <= 100 * scenario.round_seconds, "decided after the deadline")
+    readings, dark = scenario.readings[decision.round], ~scenario.faults.powered(decision.round)
+    require(not (dark & ~unreached).any(), "a sensor was heard that had no power at second 0")
+    require((np.isnan(readings) & ~unreached == blank).all(), "the sensors without a reading are others")
+    channel_of = np.arange(scenario.sensors) % len(scenario.channels)
+    parts = zip(scenario.channels.values(), decision.channels, decision.explanation.histograms, strict=True)
+    for channel, (query, said, bands) in enumerate(parts):
+        sensors = np.flatnonzero(covered & (channel_of == channel))
+        values, absent = readings[sensors].astype(np.int64), int((unreached & (channel_of == channel)).sum())
+        _check_verdict(query, said, sensors, values, absent, whole=decision.status != "incomplete")
+        _check_histogram(bands, values)
+
+
+def _mask(scenario, listed):
+    mask, last = np.zeros(scenario.sensors, bool), 0
+    for start, stop in listed:
+        require(last <= start < stop <= scenario.sensors, "a list of sensors is out of order")
+        mask[start:stop], last = True, stop
+    return mask
+
+
+def _check_verdict(query, said, sensors, values, absent, whole):
+    k, threshold = query["k"], query["threshold"]
+    require(said.too_few == (len(values) <= k), "too_few is wrong")
+    gaps = np.sort(abs(values[:, None] - values), axis=1)  # Column 0 is each reading's gap to itself.
+    ranked = (
+        [] if said.too_few else list(zip(sensors.tolist(), values.tolist(), gaps[:, k].tolist(), strict=True))
+    )
+    ranked.sort(key=lambda entry: (-entry[2], entry[0]))
+    beyond = [entry for entry in ranked if threshold is not None and entry[2] >= threshold]
+    top = ranked[: query["top"] or 0]
+    said_beyond, said_top = ([entry[:3] for entry in part] for part in (said.threshold, said.top))
+    if not whole:
+        beyond, top = [entry for entry in beyond if entry in said_beyond], top[: len(said_top)]
+    require(said_beyond == beyond, f"the threshold outliers are wrong: {said_beyond} for {beyond}")
+    require(said_top == top, f"the top is wrong: {said_top} for {top}")
+    for entry in said.threshold:
+        # At worst, every unreached sensor read the very same value.
+        least = gaps[sensors.searchsorted(entry.sensor), max(0, k - absent)]
+        require(least >= threshold or not entry.certain, f"an outlier is not as certain as claimed: {entry}")
+        require(entry.certain or absent, f"an outlier is in doubt with nobody unreached: {entry}")
+
+
+def _check_histogram(bands, values):
+    """This sees a reading that was counted twice, or not at all, even where no verdict turns on it."""
+    counts = [int(((band.low <= values) & (values <= band.high)).sum()) for band in bands]
+    require(sum(counts) == len(values), "covered readings lie outside the histogram")
+    for band, count in zip(bands, counts, strict=True):
+        require(
+            count == band.count or (band.at_least and count > band.count), f"miscounted: {count} in {band}"
+        )

@@ -1,0 +1,115 @@
+"""The product's own paced hosts and station desks, with time, threads, sockets and files taken out."""
+
+import types
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import patch
+
+from oddspan.cluster import host, hostpaced, station_desk
+from oddspan.cluster.config import host_name
+from oddspan.cluster.hostlink import Pulse
+from oddspan.cluster.transport import Handler
+from oddspan.sim.border import Crossing
+
+
+class Shelf:
+    """Stands in for a host's checkpoint file, and remembers all that it ever held."""
+
+    def __init__(self):
+        self.history = [None]
+
+    def load(self):
+        return self.history[-1]
+
+    def save(self, checkpoint):
+        self.history.append(checkpoint)
+
+
+class _Inline:
+    """Work for a thread, done at once. It serves as the future too."""
+
+    def __init__(self, function, *arguments, **options):
+        self._result = function(*arguments, **options)
+
+    def __await__(self):
+        yield from ()
+        return self._result
+
+    def done(self):
+        return True
+
+
+@contextmanager
+def simulated_time(clock):
+    """For as long as this lasts, hosts and desks read `clock` and start no threads."""
+    time = SimpleNamespace(monotonic=clock)
+    asyncio = SimpleNamespace(to_thread=_Inline, ensure_future=lambda done: done, wait=lambda done: done[0])
+    with ExitStack() as patches:
+        for module in host, hostpaced, station_desk:
+            patches.enter_context(patch.object(module, "time", time))
+        patches.enter_context(patch.object(hostpaced, "asyncio", asyncio))
+        yield
+
+
+class SimulatedHost(hostpaced.PacedHost):
+    """Its real main loop runs as a coroutine that `turn` resumes."""
+
+    def __init__(self, cluster, site, index, shelf, network):
+        with patch.object(hostpaced, "Checkpoints", lambda folder, identity: shelf):
+            super().__init__(cluster, site, index, Path())
+        stations = Handler(Pulse, self._pulse, self._station_up, self._station_down)
+        neighbours = Handler(Crossing, self._crossing, self._neighbour_up, self._neighbour_down)
+        self._endpoint = network.attach(host_name(index), {"station": stations, "host": neighbours})
+        for peer in (*self._stations, *(host_name(each) for each in self._border.neighbours if each > index)):
+            self._endpoint.dial(peer)
+        self._loop = self._play()
+        self._due_s = 0.0
+
+    @property
+    def slot(self):
+        return self._medium.now if self._running else 0
+
+    @types.coroutine
+    def _change(self, within_s):
+        yield within_s
+
+    def turn(self, now_s):
+        """Returns whether there was anything to do."""
+        if self._endpoint.paused or not (self._wake.is_set() or self._due_s <= now_s):
+            return False
+        self._wake.clear()
+        within_s = self._loop.send(None)
+        self._due_s = now_s + (within_s and max(within_s, 1e-3))
+        return True
+
+    def end(self):
+        """As by SIGKILL: no last checkpoint is written."""
+        self._checkpoints = Shelf()
+        self._loop.close()
+
+
+class SimulatedDesk(station_desk.DeskThread):
+    """Lives as long as one start of a station's keeper. `decide` gets every Decision."""
+
+    def __init__(self, cluster, site, keeper, decide, network):
+        self.keeper = keeper
+        self._front = SimpleNamespace(status=keeper.status, gateways=0, decide=decide)
+        super().__init__(
+            cluster, site, SimpleNamespace(keeper=self._front, subscribers=[], wake=lambda: None)
+        )
+        self._endpoint = network.attach(keeper.status.name, {"host": self.handler})
+        self._due_s = 0.0
+
+    def wake(self):
+        self._due_s = 0.0
+
+    def turn(self, now_s):
+        unchanged = self._front.status.duty == self.keeper.status.duty
+        if self._endpoint.paused or (unchanged and self._due_s > now_s):
+            return False
+        self._front.status, self._due_s = self.keeper.status, now_s + station_desk.TICK_S
+        if rest := self._step():
+            rest(self._endpoint)
+        self.keeper.gateways = self._front.gateways
+        return True

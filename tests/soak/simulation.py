@@ -1,0 +1,247 @@
+"""A whole cluster in one process: faults from a seed, then none, and then it must recover.
+
+The real firmware runs on the real medium, inside the real paced hosts. Each station is a real desk and
+conductor in front of a real keeper. Only time, the network and the disks are simulated. Every Decision is
+checked as it is made, saved or not. The harness holds every station to one gapless log of those Decisions.
+"""
+
+import logging
+import tempfile
+from collections import Counter
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+from unittest.mock import patch
+
+import msgspec
+
+from oddspan.cluster.config import Cluster, Hosts, Station, host_index, host_name
+from oddspan.mesh.routing.router import Router
+from oddspan.sim.local import rare_collections
+from oddspan.sim.world import settings_for
+from oddspan.station.decision import Decision
+from oddspan.station.evidence import Court, Report
+from oddspan.station.replica_keeper import Keeper
+from tests.harness.faults import RECOVERY_S, Faults
+from tests.harness.stations import BrokenPromise, Stations
+from tests.soak.checks import check_round, require
+from tests.soak.faults import HostFaults
+from tests.soak.network import Network
+from tests.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulated_time
+from tests.soak.scenario import RECOVERY_ROUNDS, Scenario
+
+TICK_S = 0.1
+COMPLETE_ROUNDS = 5
+"""This many complete rounds in a row are a recovery."""
+STALL_ROUNDS = 3
+"""Without faults, saving may pause for this many rounds' time, plus the stations' own time to recover."""
+_MOST_TURNS = 100_000
+
+
+@dataclass
+class Result:
+    statuses: Counter
+    faults: Counter
+    recovery_rounds: int
+    trunk_height: int
+    refined_rounds: int
+    """Those that took more than the standing query."""
+    digest: bytes
+
+
+class World:
+    def __init__(self, scenario, site, keeper=Keeper, tell=lambda line: None):
+        self.scenario, self.site = scenario, site
+        self.stations = Stations(
+            scenario.seed,
+            scenario.stations,
+            sensors=site.sensors,
+            channels=len(site.channels),
+            keeper=keeper,
+            tick_s=TICK_S,
+        )
+        self.network = Network(self.now_s, self.stations.random)
+        self.round_s = scenario.round_seconds / scenario.speed
+        self.shelves = {host_name(index): Shelf() for index in range(scenario.hosts)}
+        self.saved = []
+        self._cluster = Cluster(
+            site="",
+            stations=tuple(Station(name, f"{name}:1") for name in scenario.stations),
+            hosts=Hosts(tuple(f"{name}:1" for name in self.shelves), cut_across=scenario.seed % 3 == 0),
+            seed=scenario.seed,
+            protocol=scenario.protocol,
+            speed=scenario.speed,
+        )
+        self._processes = {}
+        self._tell = lambda line: tell(f"{self.now_s():8.1f} s  {line}")
+        self._faults = []
+
+    def now_s(self):
+        return self.stations.now_s
+
+    @property
+    def round(self):
+        """That of the host which is furthest on."""
+        hosts = [self._processes[name] for name in self.shelves if name in self._processes]
+        return max((host.slot for host in hosts), default=0) // self.site.round_slots
+
+    def start_host(self, name):
+        if name not in self._processes:
+            parts = self._cluster, self.site, host_index(name), self.shelves[name], self.network
+            self._processes[name] = SimulatedHost(*parts)
+
+    def kill_host(self, name, quietly):
+        if host := self._processes.pop(name, None):
+            host.end()
+            self.network.detach(name, quietly)
+
+    def heal_hosts(self):
+        self.network.cuts, self.network.delay_s = set(), 0.0
+        for name in self.shelves:
+            self.start_host(name)
+            self.network.endpoints[name].paused = False
+
+    def heal(self):
+        self.heal_hosts()
+        self.stations.heal()
+
+    def close(self):
+        for name in self.shelves:
+            self.kill_host(name, quietly=True)
+
+    def step(self):
+        self.stations.step()
+        self._follow_keepers()
+        self.network.upkeep()
+        now_s = self.now_s()
+        for _ in range(_MOST_TURNS):
+            if not self.network.deliver() + sum([each.turn(now_s) for each in self._processes.values()]):
+                break
+        else:
+            raise BrokenPromise("the processes keep each other busy while no time passes")
+        for entry in self.stations.rounds[len(self.saved) :]:
+            self.saved.append(decision := Decision.decode(entry.body))
+            check_round(self.scenario, decision)
+            self._tell(f"saved {_gist(decision)}")
+
+    def storm(self):
+        """Returns how many faults of each kind there were."""
+        scenario, faults = self.scenario, []
+        if scenario.cluster_faults:
+            gap_s = self.round_s / scenario.cluster_faults
+            faults = [Faults(self.stations, gap_s), HostFaults(self, gap_s)]
+        self.heal_hosts()
+        # Time stands still while all hosts are down, and then the mesh's faults outlast the cluster's.
+        while (
+            self.round < scenario.stormy_rounds and self.now_s() < 2 * scenario.stormy_rounds * self.round_s
+        ):
+            for each in faults:
+                before = dict(each.counts)
+                each()
+                if before != each.counts:
+                    self._tell(f"fault {next(iter(each.counts - Counter(before)))}")
+            self.step()
+        self.heal()
+        self._tell("no more cluster faults")
+        return sum((each.counts for each in faults), Counter(scenario.faults.kinds))
+
+    def recover(self):
+        """Returns how many rounds after the last fault the complete ones began."""
+        calm, saved, saved_s = self.scenario.stormy_rounds, 0, self.now_s()
+        while not (self._complete_since(calm) and self.stations.settled()):
+            self.step()
+            if len(self.saved) > saved:
+                saved, saved_s = len(self.saved), self.now_s()
+            if saved >= self.scenario.rounds and not self._complete_since(calm):
+                gists = "; ".join(map(_gist, self.saved[-COMPLETE_ROUNDS:]))
+                raise BrokenPromise(
+                    f"rounds are not complete {RECOVERY_ROUNDS} after the last fault: {gists}"
+                )
+            if self.now_s() - saved_s > RECOVERY_S + STALL_ROUNDS * max(self.round_s, 5):
+                statuses = [self.stations.status(name) for name in self.stations.names]
+                raise BrokenPromise(f"saving does not resume: hosts in round {self.round}, {statuses}")
+        return max(calm, *(d.round + 1 for d in self.saved if d.status != "complete"), 0) - calm
+
+    def _complete_since(self, first):
+        last = self.saved[max(first, len(self.saved) - COMPLETE_ROUNDS) :]
+        return [decision.status for decision in last] == ["complete"] * COMPLETE_ROUNDS
+
+    def _follow_keepers(self):
+        """A station's desk and connections live, pause and die with its keeper."""
+        for name, machine in self.stations.machines.items():
+            desk = self._processes.get(name)
+            if desk and desk.keeper is not machine.keeper:
+                desk = None
+                del self._processes[name]
+                self.network.detach(name, quietly=self.stations.random.random() < 0.5)
+            if machine.keeper and not desk:
+                parts = self._cluster, self.site, machine.keeper, partial(self._decide, name), self.network
+                self._processes[name] = SimulatedDesk(*parts)
+            if machine.keeper:
+                self.network.endpoints[name].paused = machine.paused
+
+    def _decide(self, name, decision):
+        self._tell(f"{name} decides {_gist(decision)}")
+        check_round(self.scenario, decision)
+        self.stations.decide(name, decision)
+
+
+def _gist(decision):
+    unreached = " ".join(
+        f"{start}-{stop - 1}" if stop > start + 1 else str(start) for start, stop in decision.unreached
+    )
+    return f"{decision.round} {decision.status} at slot {decision.decided_slot}, unreached [{unreached}] {decision.reason or ''}"
+
+
+@contextmanager
+def honest_gateways():
+    """A station sets aside Answers that are damaged or do not add up. No gateway here has cause to send one."""
+    make, init = Court._make, Report.__init__
+
+    def checked_make(court, *arguments):
+        case = make(court, *arguments)
+        answers = [msgspec.structs.replace(a, queries=[], summaries=[]) for a in case.answers.values()]
+        require(case.consistent, f"the counts do not match the sensors listed: {answers}")
+        return case
+
+    def checked_init(report, answer, channels, roster, before):
+        init(report, answer, channels, roster, before)
+        require(roster.plausible(answer), f"a gateway's lists of sensors make no sense: {answer}")
+
+    with patch.object(Court, "_make", checked_make), patch.object(Report, "__init__", checked_init):
+        yield
+
+
+def simulate(seed, stormy_rounds=None, keeper=Keeper, tell=lambda line: None):
+    """Raises BrokenPromise, or whatever the product raised. `tell` gets a line for each thing that happens."""
+    scenario = Scenario(seed, stormy_rounds)
+    tell(str(scenario))
+    with tempfile.TemporaryDirectory() as folder, scenario.dear_values(), honest_gateways(), _quiet():
+        site = scenario.write(folder)
+        world = World(scenario, site, keeper, tell)
+        with simulated_time(world.now_s), rare_collections():
+            try:
+                faults = world.storm()
+                recovery_rounds = world.recover()
+            finally:
+                world.close()
+        routers = [
+            Router(site.survey(row), settings_for(site, scenario.protocol)) for row in range(site.gateways)
+        ]
+    return Result(
+        Counter(decision.status for decision in world.saved),
+        faults,
+        recovery_rounds,
+        max(router.trunk_height for router in routers),
+        sum(len(decision.explanation.passes) > 1 for decision in world.saved),
+        world.stations.rounds[-1].digest,
+    )
+
+
+@contextmanager
+def _quiet():
+    logging.disable()
+    try:
+        yield
+    finally:
+        logging.disable(logging.NOTSET)
