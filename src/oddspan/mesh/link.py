@@ -99,7 +99,7 @@ class LinkLayer:
             if busy is not None and busy[1] >> 4 < min(slot + 1, self.end):
                 cell = busy[1] if busy[1] >> 4 >= self.now else cells.next_cell(self.node, self.now) + 16
                 # A turn that was missed is made up only once the parent has begun to lose patience.
-                if cell >> 4 <= slot or self.now > (busy[1] >> 4) + 2 * PERIOD_SLOTS:
+                if cell >> 4 < slot + (not link.call) or self.now > (busy[1] >> 4) + 2 * PERIOD_SLOTS:
                     busy = busy[0], (yield from self._say_busy(busy[0], cell, links))
                     continue
             done = False

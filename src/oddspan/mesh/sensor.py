@@ -47,7 +47,7 @@ class Sensor(Relay):
     __slots__ = (
         "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "gateway",
         "incoming", "key", "nearer", "offer", "others", "parent_round", "reported", "sent_roll", "served",
-        "time_sources", "unsure", "watch",
+        "time_sources", "unsure", "wake_due", "watch",
     )  # fmt: skip
 
     def __init__(self, node: int, channel: int, flash: Flash, settings: Settings) -> None:
@@ -62,7 +62,7 @@ class Sensor(Relay):
         self.offer: list[bytes] = []
         """The frames of its reply in pass `served`."""
         self.served = self.attentive_until = 0
-        self.asleep = False
+        self.asleep = self.wake_due = False
         self.incoming: frames.Assembly | None = None
         self.caller = -1, 0
         self.gateway: int | None = None
@@ -113,6 +113,9 @@ class Sensor(Relay):
             elif (frame := (yield LISTEN, base, self.bells)) is not None:
                 yield from self._handle(frame, None)
                 yield from self._attend(self.settings.active_slots)
+            if self.wake_due:
+                self.wake_due = False
+                yield from self.wake_neighbours()
             if round_slots > active_slots:
                 yield from self.tick(base + active_slots)
             base += round_slots
@@ -338,8 +341,7 @@ class Sensor(Relay):
             yield from self._reply(call.reply_slot)
             if call.final:
                 yield from self._see_off()
-        if call.mail is not None and call.mail.wake:
-            yield from self.wake_neighbours()
+        self.wake_due |= call.mail is not None and call.mail.wake
         self.asleep = call.final and self.route.trunk
 
     def _see_off(self) -> Steps[None]:

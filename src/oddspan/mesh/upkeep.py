@@ -26,7 +26,9 @@ _MAX_RETRIES: Final = 48
 _LONGEST_RETRY_ROUNDS: Final = 64
 _WAKE_FROM_TRY: Final = 3
 """By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
-_MAX_WAKES: Final = 4
+_MAX_WAKES: Final = 32
+_RESTART_ROUNDS: Final = 16
+"""For this long after the gateway's own outage, any absent sensor may have lost the clock."""
 _OFFER_ROUNDS: Final = 4
 """How long it keeps trying for the sensors that a station has offered."""
 _OVERDUE_ROUNDS: Final = 3
@@ -50,13 +52,14 @@ class Upkeep:
         """The route that each node is known to have."""
         self._planned_slots = {node: [router.route(node).cell >> 4] for node in router.parent}
         """The planned slot that each node last confirmed, then the one in its latest unconfirmed order."""
-        self._guesses = 0
+        self._guesses, self._improve_round = 0, _IMPROVE_ROUNDS - 1
         self._offered: dict[int, int] = {}
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
         self._missing: set[int] = set()
         self._suspected: set[int] = set()
-        self._suspected_before: set[int] = set()
+        self._streaks: dict[int, int] = {}
+        """For how many rounds in a row, before this one, a node has been the highest one missing."""
         self._round = self._blame_from = self._blamed = self._planned_round = self._mailed_round = 0
 
     def rebooted(self, round_: int) -> None:
@@ -64,7 +67,8 @@ class Upkeep:
 
     def open_round(self, round_: int) -> None:
         self._round, self._blamed = round_, 0
-        self._missing, self._suspected, self._suspected_before = set(), set(), self._suspected
+        self._streaks = {node: self._streaks.get(node, 0) + 1 for node in self._suspected}
+        self._missing, self._suspected = set(), set()
 
     def welcome(self, coverage: Coverage) -> None:
         """Sensors that reported unasked are alive, and those that sent summaries are waiting for a call."""
@@ -125,16 +129,18 @@ class Upkeep:
         if self._round < self._blame_from or not missing:
             return
         tops = {node for node in missing if parent[node] not in missing}
-        suspects = {node for node in tops if self._link_is_agreed(node)}
+        suspects = {node for node in tops if self._link_is_agreed(node) or self._streaks.get(node, 0) > 1}
         suspects.update(silent & missing)
         ranked = sorted(suspects, key=lambda node: (-len(self._subtree(node)), node))
         self._suspected |= suspects | tops
         at_once = in_time and len(suspects) <= _STORM_SUSPECTS
-        blamed = [node for node in ranked if at_once or node in self._suspected_before]
+        blamed = [node for node in ranked if at_once or node in self._streaks]
         del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
         self._blamed += len(blamed)
         spared = {below for node in suspects.difference(blamed) for below in self._subtree(node)}
         guests = [node for node in blamed if node not in router.own]
+        if any(router.route(node).trunk for node in blamed):
+            self._improve_round = min(self._improve_round, self._round + _IMPROVE_ROUNDS // 2)
         router.bypass(blamed, absent.keys() | spared)
         for node in blamed:
             for stranded in self._subtree(node):
@@ -171,7 +177,8 @@ class Upkeep:
             self._offered = dict.fromkeys(self._survey.known(adopt), round_ + _OFFER_ROUNDS)
         if self._offered:
             self._adopt()
-        if round_ % _IMPROVE_ROUNDS == _IMPROVE_ROUNDS - 1 and self.owed.keys() <= absent.keys():
+        if round_ >= self._improve_round and self.owed.keys() <= absent.keys():
+            self._improve_round = round_ + _IMPROVE_ROUNDS
             router.improve(absent.keys() | self._missing, _IMPROVE_ORDERS)
         self._take_changes()
 
@@ -257,6 +264,10 @@ class Upkeep:
         helpful = self._missing and any(self._urgent(path[-1]) for path in paths)
         return len(self.router.parent) if self._overdue(paths) else len(self._missing) * bool(helpful)
 
+    def _may_be_scanning(self, node: int) -> bool:
+        restarted = 0 < self._blame_from > self._round - _RESTART_ROUNDS
+        return restarted or self._absent[node][1] >= _WAKE_FROM_TRY
+
     def _envelope(self, node: int) -> Mail:
         if node in self._waiting:
             return Mail(waiting=True)
@@ -281,7 +292,7 @@ class Upkeep:
                 if node in self.owed or node in self._calling:
                     mail.route, mail.absent = self.router.route(node), node in self._absent
                     self._sent[node] = path[:depth]
-            if mail.absent and self._absent[node][1] >= _WAKE_FROM_TRY and wakes < _MAX_WAKES:
+            if mail.absent and self._may_be_scanning(node) and wakes < _MAX_WAKES:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None
 

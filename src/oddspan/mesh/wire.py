@@ -31,6 +31,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """How long it expects one more Ask to take."""
     last: bool = False
     """It will answer no further Ask that needs the radio in this round; `queries` may be an older list."""
+    mending: bool = False
+    """It is repairing its mesh, and will follow this with another Answer before the round ends."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
