@@ -53,10 +53,18 @@ histories and encoding the snapshot; that for arrays (`benchmarks/alternatives/w
 | 600 scattered | 1.6 ms, 24 KB | 103 ms, 54 MB |
 | 60,000 scattered | 596 ms, 2.3 MB | 128 ms, 54 MB |
 
-Arrays win once about 1 sensor in 400 is missing with no two adjacent. Ranges were chosen because their state is small
+Arrays win when tens of thousands of sensors are missing with no two adjacent. Ranges were chosen because their state is small
 enough to store with every round, which is what makes a restart instant, and their worst case is 2% of a round.
 
 ## A sensor's history
 A row for each sensor in each run of absence would be 6,000,000 rows for one refused round. A row for each range
 cannot be found by sensor without a scan. So a range is filed under the aligned power-of-two blocks that tile it: at
 most 46 rows on the largest site, and a lookup is 23 index seeks.
+
+With 3,200,000 rounds (60 real rounds of the built-in bridge, repeated), a page of history takes 2.4 ms, and the file
+holds 96 bytes a round. Alarms are served 0.04 s after the server starts. Without the snapshot, every start would be a
+rebuild: 479 s.
+
+The first rebuild ran at about 1,700 rounds a second. The timers and SQLite's inserts took only 93 µs a round. Most of
+the time went on decoding each round's histograms, which alarms never read.
+Skipping them gave 6,700 rounds a second.

@@ -31,6 +31,11 @@ A refused round on a site of 6,000,000 sensors names them all: 113 MB, and 6.2 s
 - Events are written in pieces of 64 KiB, or the server would copy the whole round for each stalled client.
 - The dashboard reads a *view*, which has ranges in place of names: 842 bytes for that round.
 
+## The size of a page
+A round costs about 0.13 ms to read and render, so a page of 100 takes 16 ms and one of 1,000 takes 131 ms. A cap of
+about 300 would keep every page under 50 ms. The cap stays at 1,000 and the default at 100: a client that takes a short
+page for the last one loses rounds silently, which is worse than a slow answer that it asked for.
+
 ## A station that is up, but cut off
 Its stream is alive and its keep-alives arrive, so a client that fails over only on silence would wait there for ever.
 Probing the other stations from the client would stall it on each dead one. The keep-alive therefore says whether the

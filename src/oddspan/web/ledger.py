@@ -149,7 +149,7 @@ class Ledger:
                     self._take_note(note)
                     progress.notes, progress.note_digest = note.number + 1, note.digest
                 if entry:
-                    self._take_round(Decision.decode(entry.body))
+                    self._take_round(Decision.decode(entry.body, explained=False))
                     progress.round_digest = entry.digest
             snapshot = (self._basis, msgspec.msgpack.encode(progress))
             self._db.execute("REPLACE INTO progress VALUES (?, ?)", snapshot)

@@ -40,13 +40,13 @@ class Views:
     def round(self, entry: Entry) -> bytes:
         """The JSON of a `models.Round`."""
         chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}
-        return msgspec.json.encode(self._record(Decision.decode(entry.body)) | chain)
+        return msgspec.json.encode(self._record(Decision.decode(entry.body, explained=False)) | chain)
 
     def pending(self, decision: Decision) -> bytes:
         return msgspec.json.encode(self._record(decision))
 
     def tally(self, entry: Entry) -> bytes:
-        decision = Decision.decode(entry.body)
+        decision = Decision.decode(entry.body, explained=False)
         outliers = sum(len(channel.threshold) for channel in decision.channels)
         unreached = _count(self._unreached(decision))
         return msgspec.json.encode(
