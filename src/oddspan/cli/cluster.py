@@ -1,5 +1,6 @@
 """Commands that start processes: a whole cluster on this machine, or one station of a larger one."""
 
+import ipaddress
 import signal
 import sys
 from collections.abc import Callable, Iterator
@@ -32,6 +33,13 @@ def _speed(value: float) -> float:
     if not 0 < value <= 10_000:
         raise typer.BadParameter("it must be above 0, and at most 10,000")
     return value
+
+
+def _ip_address(value: str) -> str:
+    try:
+        return str(ipaddress.ip_address(value))
+    except ValueError:
+        raise typer.BadParameter("it must be an IP address, such as 127.0.0.1, or 0.0.0.0 for all") from None
 
 
 _hosts = typer.Option(min=1, max=256, help="How many processes simulate the mesh.")
@@ -124,7 +132,8 @@ def up(
     no_spare: Annotated[bool, typer.Option("--no-spare", help="Two stations, as a fixed pair.")] = False,
     seed: Annotated[int | None, _seed] = None,
     listen: Annotated[
-        str, typer.Option(help="The IP address for HTTP. Beyond loopback, operators need the token.")
+        str,
+        typer.Option(callback=_ip_address, help="The IP address for HTTP. Beyond loopback it needs a token."),
     ] = "127.0.0.1",
     certificate: Annotated[Path | None, typer.Option(help="A PEM file that turns HTTP into HTTPS.")] = None,
     private_key: Annotated[Path | None, typer.Option(help="The certificate's key, as a PEM file.")] = None,
@@ -162,7 +171,8 @@ def init(
     from oddspan.station.store import initialise
 
     cluster = load_cluster(cluster_file, site=site)
-    folder = data or cluster.folder(cluster.station(name).name)
+    station = cluster.station(name)
+    folder = data or cluster.folder(station.name)
     fingerprint = _checked_site(Path(cluster.site)).fingerprint
     with exclusive(folder):
         initialise(folder, Identity.new(fingerprint, cluster.station_names, datetime.now(UTC)))
