@@ -1,0 +1,84 @@
+# A log that does not trust its own disk
+
+## The problem
+
+A station may come back with an empty disk or an old one, and an old one looks healthy. Raft and Paxos assume
+that a member remembers what it synced. The explorer shows the cost of that assumption in eight events: a and b
+save a round, b is rolled back, and if b votes at once, the round is on one disk while every station claims to
+be sound.
+
+## What was chosen
+
+**Every start is a recovery.** A station hears from all the others before it votes. It works because each fact
+that matters was synced at two stations, by a leader before it proposed or by a candidate before it asked. The
+price is availability: with one station down, restarting a second stops saving until the first is back.
+
+**One message, which is the sender's whole state.** There are no requests, replies or retransmissions in the
+rules. A beat that carries a higher term is a request for a vote, and the beat that comes back is the promise.
+The rules are about 210 lines with no timer, so the explorer runs the real class, not a model of it. Timing
+lives in another class that can only call `campaign` and `resign`. The price is that an unsaved proposal is
+sent again with every beat.
+
+**One proposal at a time, of many rounds.** The `rounds` table then holds only saved rounds and is never
+truncated. With one round a proposal, the rules would need no trimming of half-learnt proposals, so both were
+timed, on a week's backlog of 20,000 rounds (`benchmarks/replica_processes.py --backlog 20000 --batch N`):
+
+| rounds in a proposal | time |
+|---|---|
+| 1 | 97.6 s |
+| 128 | 2.1 s |
+
+**Notes share the proposals but not the chain.** Two independent logs would need two of everything, and would
+leave a note's place among the rounds open. One chain would make a round's digest depend on when somebody
+acknowledged an alarm.
+
+## Shortcuts that are wrong
+
+Each is in `tests/harness/planted.py`. The simulation's column is from seeds 20000 to 20199
+(`benchmarks/replica_faults.py --planted`).
+
+| planted bug | explorer | simulation, of 200 seeds |
+|---|---|---|
+| a follower skips the sync of a proposal | outside its model | 200 |
+| a healthy-looking disk votes at once | found | 33 |
+| catching up from one station is enough | found | 13 |
+| catching up ignores unsaved proposals | found | 6 |
+| a new leader ignores its voter's proposal | found | 1 |
+| an answer from before the start counts | found | 0 |
+| a follower saves what the leader proposes, as two of three now hold it | found | 0 |
+| a proposal is dropped once its beginning is saved | found | 0 |
+
+The last but one is the tempting one, as it would save a sync and a message. It fails when the leader proposes,
+is wiped and catches up while its proposal is still on the wire.
+
+The table is also the case for owning an explorer. It found each of its seven in under 2 s. Random faults missed
+three altogether, though their checker counts copies on disks and does not wait for a round to change.
+
+## What the checks do not reach
+
+- A promise must echo the campaign as well as the start. The counterexample needs two wiped disks in turn and
+  two held messages, and one of each is already 6.1 million states. It was found on paper, and only
+  `test_a_promise_made_to_an_earlier_start_elects_nobody` holds it.
+- Two losses at once break the promise, as the explorer confirms. Stations stop by themselves only if both
+  losses are visible, which is why a backup is marked as old when it is made.
+
+## The timeout
+
+On 2 cores beside 8 busy processes, killing the leader 20 times (`--busy 8 --silence S`):
+
+| silence | median | worst | needless elections in 60 quiet spells of 1 to 2 s |
+|---|---|---|---|
+| 0.3 s | 0.30 s | 0.42 s | 0 |
+| 0.5 s | 0.49 s | 0.60 s | 0 |
+| 1.5 s | 1.48 s | 2.28 s | 0 |
+
+The guess was that the short ones would flap under load. They did not, so these numbers do not justify 1.5 s.
+It stays because the benchmark has no mesh, no HTTP clients and no lost TCP segments, and because a second is
+worth little in a round of 30 s. A fixed timeout of any length fails on a disk whose sync outlasts it, as each
+vote then looks like a death. So a beat says how long its sender's writes take, and peers wait three times that.
+
+## A mistake
+
+A chunk was at first taken only from a peer that had been heard lately. On a slow link the beats queue behind
+the chunk, so the peer is given up just before the chunk arrives, every time. The fake network has no bandwidth
+and could not show this. It was found by reading, and has a test.
