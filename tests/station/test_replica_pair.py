@@ -443,3 +443,12 @@ def test_a_chunk_that_took_longer_than_the_timeout_still_counts():
     stations.machines["c"].keeper.receive("b", chunk)
     stations.step()
     assert stations.status("c").rounds == 4
+
+
+def test_a_round_costs_each_station_two_syncs_and_an_idle_minute_none():
+    stations = idle()
+    stations.run(1)
+    before = [machine.disk.syncs for machine in stations.machines.values()]
+    stations.decide("a", exact(0))
+    stations.run(60)
+    assert [machine.disk.syncs - 2 for machine in stations.machines.values()] == before

@@ -229,7 +229,8 @@ class Keeper:
                         saved.set_result(None)
 
     def _write(self, write: Write, now_s: float) -> bool:
-        if write == self._synced:
+        unchanged = (write.identity, write.state) == (self._synced.identity, self._synced.state)
+        if unchanged and not (write.links or write.drafts or write.mended):
             return True
         try:
             self._store.write(write)
