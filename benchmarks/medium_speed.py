@@ -87,7 +87,7 @@ def main():
         )
 
     def replay(label, patch, collections=rare_collections):
-        with patch, collections():
+        with patch, collections(site.sensors):
             medium, stamps = Medium(world(args.rounds)), []
             for round in range(args.rounds):
                 medium.advance((round + 1) * settings.round_slots)

@@ -1,32 +1,26 @@
 """Radios without an index of cells: a LISTEN leaves nothing behind, and each sender asks all its neighbours.
 
-For timing only (journal/simulator-speed.md): it checks no LISTEN and serves one host.
+For timing only (journal/simulator-speed.md): it does not check the order of a LISTEN's cells.
 """
+
+from collections import defaultdict
 
 from oddspan.mesh.radio import LISTEN
 from oddspan.sim import radios
-from oddspan.sim.node import ENDS
 
 
 class Radios(radios.Radios):
-    def _tune(self, node, earliest):
+    def _tune(self, node):
         _, base, cells = node.step
         node.tuned = len(cells)
-        node.queue = queue = self.agenda[base + (cells[-1] >> 4)][ENDS]
-        queue[node] = None
-
-    def cancel(self, node, slot):
-        if node.step[0] != LISTEN:
-            return super().cancel(node, slot)
-        del node.queue[node]
-        self.settle(node, slot)
+        return base + (cells[-1] >> 4)
 
     def hear(self, slot, frames):
-        nodes, self._listeners = self._nodes, {}
+        nodes, self._listeners = self._nodes, defaultdict(set)
         for _, frequency, sender, *_ in frames:
             cell = slot << 4 | frequency
             for peer in self._links.peers[sender]:
                 step = nodes[peer].step
                 if step[0] == LISTEN and cell - (step[1] << 4) in step[2]:
-                    self._listeners.setdefault(cell, set()).add(peer)
+                    self._listeners[cell % self._round_cells].add(peer)
         return super().hear(slot, frames)

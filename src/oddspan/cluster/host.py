@@ -84,7 +84,7 @@ class Host(ABC):
             for host in self._border.neighbours:
                 if host > self._index:
                     self._endpoint.dial(host_name(host))
-            with rare_collections():
+            with rare_collections(len(self._world.nodes)):
                 await self._play()
         finally:
             await self._endpoint.close()

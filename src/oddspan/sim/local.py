@@ -89,7 +89,7 @@ def play(
 
     turns = Turns(conductor_for(site, settings, lockstep=True), site.gateways, settings.round_slots)
     decisions = []
-    with rare_collections():
+    with rare_collections(site.sensors):
         for decision in _run(media, turns):
             decisions.append(decision)
             on_decision(decision)
@@ -119,10 +119,13 @@ def _run(media: list[Medium], turns: Turns) -> Iterator[Decision]:
 
 
 @contextmanager
-def rare_collections() -> Iterator[None]:
-    """Thousands of pending steps would set the cycle collector off many times a round, for nothing."""
+def rare_collections(sensors: int) -> Iterator[None]:
+    """Each round makes a few objects for each sensor and frees them again, with no cycles among them.
+
+    The collector is left to run only when more have piled up than that can explain.
+    """
     thresholds = gc.get_threshold()
-    gc.set_threshold(200_000, 20, 20)
+    gc.set_threshold(100_000 + 50 * sensors)
     try:
         yield
     finally:
