@@ -20,6 +20,9 @@ from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS
 ATTENTIVE_SLOTS: Final = 16 * PERIOD_SLOTS
 """How long a node listens in every period. It must outlast a parent's patience."""
 SPARSE_PERIODS: Final = 4
+WAKE_FREQUENCY: Final = 15
+WAKE_SLOTS: Final = 200
+"""A sensor without the clock scans one slot in this many, so a wake-up lasts this long."""
 _TREE_BELLS: Final = 6
 """Each bell costs every twig 22 µC a round. The slots below are those of a 3,000-slot round."""
 _BELL_START: Final = 592
@@ -62,6 +65,12 @@ def next_call_cell(node: int, base: int, slot: int, call_slot: int) -> int:
         return appointed_cell(node, base, call_slot)
     cell = next_cell(node, slot)
     return cell if cell >> 4 < call_slot + ATTENTIVE_SLOTS else next_sparse_cell(node, slot)
+
+
+def tick_cell(node: int, base: int, span_slots: int) -> int:
+    """Where a relay gives the clock in the `span_slots` from `base`, after the work of a long round."""
+    mixed = _mix(node, base)
+    return (mixed >> 3) % span_slots << 4 | mixed & 7
 
 
 def first_retry_period(parent_cell: int) -> int:

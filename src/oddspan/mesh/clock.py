@@ -10,13 +10,11 @@ from collections.abc import Container
 from typing import Final
 
 from oddspan.mesh import frames
+from oddspan.mesh.cells import WAKE_FREQUENCY, WAKE_SLOTS
 from oddspan.mesh.radio import SAMPLE, SCAN, Frame, Steps
-from oddspan.mesh.relay import WAKE_FREQUENCY, WAKE_SLOTS
 from oddspan.mesh.route import PLANNED_FREQUENCIES
 
 _LONGEST_WAIT_ROUNDS: Final = 256
-_LONGEST_SCAN_SLOTS: Final = 6100
-"""Relays speak at least this often, however long a round is."""
 _DRIFT_SLOTS: Final = 100
 _TRUSTING_ROUNDS: Final = 3
 """Just after a reboot a sensor has no place in the tree, so any neighbour with the clock is nearer to a
@@ -31,10 +29,10 @@ class Anyone:
 
 
 def find_clock(sources: Container[int], parent_cell: int, round_slots: int, base: int | None) -> Steps[Frame]:
-    """Returns the frame that gave the clock. `base` starts a round by the sensor's timer; None if rebooted."""
+    """Returns the frame that gave the clock. `base` starts a round by its own timer; None if rebooted."""
     waited = scans = 0
     while True:
-        span = min(round_slots, _LONGEST_SCAN_SLOTS)
+        span = round_slots
         if base is not None:
             yield SAMPLE, base + waited * round_slots
         if waited & (waited - 1) == 0 or waited % _LONGEST_WAIT_ROUNDS == 0:

@@ -89,7 +89,8 @@ class Gateway(Relay):
             base += round_slots
 
     def _open(self, base: int) -> None:
-        self.open_round(base)
+        self.forget_values(base)
+        self.forget_passes()
         self.upkeep.open_round(self.round)
         self.number, self.coverage, self.spoken_to = frames.STANDING_PASS, None, None
         self.files, self.forget, self.excluded = [], {}, frozenset()
@@ -108,7 +109,7 @@ class Gateway(Relay):
         if self.spoken_to is not None:
             self.lags.append(min(self.spoken_to - first.slot, _LONGEST_LAG_SLOTS))
         yield from self._close(finish)
-        yield from self.tick(self.base + self.settings.active_slots)
+        yield from self.tick(self.base + self.active_slots)
 
     def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
         self.now = now
@@ -173,10 +174,10 @@ class Gateway(Relay):
         """
         if self.number >= frames.LAST_PASS - 3:
             return None
-        first_bell, gap, last_bell = cells.bell_span(self.settings.active_slots)
+        first_bell, gap, last_bell = cells.bell_span(self.active_slots)
         spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
         soonest = max(self.now + self.shape.down_slots // 2, first_bell)
-        until = min(spare, self.settings.active_slots * 2 // 3)
+        until = min(spare, self.active_slots * 2 // 3)
         return until if min(until, last_bell) > soonest + gap else None
 
     def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
@@ -260,7 +261,7 @@ class Gateway(Relay):
         self.router.account(self.number, self.reply_bytes)
         self.upkeep.release(self.excluded)
         mail = None
-        _, gap, last_bell = cells.bell_span(self.settings.active_slots)
+        _, gap, last_bell = cells.bell_span(self.active_slots)
         if self.now + self.shape.down_slots + 2 * gap < last_bell:
             self.upkeep.plan_ahead([] if finish is None else finish.adopt)
             mail = self.upkeep.mail(final=True)

@@ -1,8 +1,8 @@
-"""What sensors and gateways both do for the nodes below them.
+"""What sensors and gateways both do in the passes after the twigs have reported.
 
-A round opens with the twig pass, in which values climb to the nearest trunk node and stay there. Then comes
-the standing pass: each trunk node, unasked, sends up a summary of those values and its limbs' summaries.
-Any further pass begins with a call from the gateway, and ends with replies in the same way.
+First comes the standing pass: each trunk node, unasked, sends up a summary of the values that it keeps and of
+its limbs' summaries. Any further pass begins with a call from the gateway, and ends with replies in the same
+way. A call also carries orders to twigs, which then reply with their values.
 
 A summary is always made afresh from the parts that this node holds for its present children, and its roll
 says which those were. The gateway adds up the rolls, so it never has to assume what the tree looks like.
@@ -18,26 +18,18 @@ from oddspan.detect.query import Query
 from oddspan.detect.summary import Summary, decode_summary, may_hold, merge, summarize
 from oddspan.errors import DecodeError
 from oddspan.mesh import cells, frames, messages, timing
-from oddspan.mesh.link import PATIENCE, Link, LinkLayer
+from oddspan.mesh.link import PATIENCE, Link
 from oddspan.mesh.messages import Call, Mail, News, Note, Roll, Stamp
-from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SEND, Steps
-from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, TICK_SLOTS, Route, Settings
-from oddspan.mesh.values import NO_READING, Values, apply, decode_changes
-
-WAKE_FREQUENCY: Final = 15
-WAKE_SLOTS: Final = 200
-"""A sensor without the clock scans one slot in this many, so a wake-up lasts this long."""
+from oddspan.mesh.parent import Parent
+from oddspan.mesh.radio import Steps
+from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, Route, Settings
+from oddspan.mesh.values import NO_READING
 
 _FINAL_CALLS: Final = 5
 """A last call gets few tries: when only the acknowledgement was lost, the child is already asleep."""
 _BELL_CALLS: Final = 3
 """Unanswered bells after which a node counts as silent. It gets two more unless it is already absent."""
 _RING_PERIODS: Final = 3
-_MAX_NOTES: Final = 24
-"""Notes that can wait are dropped beyond this many; their senders repeat them."""
-_STRAIN_ROUNDS: Final = 16
-_STRAIN_POLLS: Final = 10
-"""A link is reported when it needs this many polls in _STRAIN_ROUNDS rounds, as 30% loss does."""
 
 
 class Outcome:
@@ -52,156 +44,32 @@ class Outcome:
         """For each query, the limbs' summaries. None if one of them had another plan."""
 
 
-class Relay(LinkLayer):
+class Relay(Parent):
     __slots__ = (
-        "before", "call_slot", "first_call_slot", "forgotten", "gathered", "limbs", "notes", "own", "parts", "plan", "quiet",
-        "reply_bytes", "reply_slot", "settings", "stamps", "strain", "synced",
+        "call_slot", "first_call_slot", "forgotten", "limbs", "plan", "reply_bytes", "reply_slot", "stamps",
     )  # fmt: skip
 
     def __init__(self, node: int, route: Route, settings: Settings, reply_slot: int, call_slot: int) -> None:
-        super().__init__(node, route)
-        self.settings = settings
+        super().__init__(node, route, settings)
         self.reply_slot, self.first_call_slot = reply_slot, call_slot
         """When the standing summary is due, and a round's first call."""
         self.call_slot = call_slot
         """When the next call is due."""
         self.plan: tuple[int, int, bytes] | None = None
         """Its gateway's row, the round of its issue, and the query."""
-        self.own: Values = [], []
-        self.gathered: dict[int, Values] = {}
-        """The twigs' reports of this round's twig pass, and `before` those of the round before."""
-        self.before: dict[int, Values] = {}
-        self.parts: dict[int, Values] = {}
-        """The twigs' latest reports."""
         self.limbs: dict[int, list[tuple[Query, Summary]]] = {}
         """The limbs in the last reply, and what they have answered about their present readings."""
         self.stamps: dict[int, Stamp | None] = {}
         self.reply_bytes: dict[int, int] = {}
-        self.synced = 1 << 62
-        """The slot, from round 0, in which it last heard a time source. A gateway needs none."""
         self.forgotten: frozenset[int] = frozenset()
-        self.notes: list[Note] = []
-        self.quiet: frozenset[int] = frozenset()
-        """Children that were silent when last expected. They get few polls, and hold nobody up."""
-        self.strain: dict[int, list[int]] = {}
-        """For a child that needed polls: the round of the first, how many, and how many to report."""
-
-    @property
-    def round(self) -> int:
-        return self.base // self.settings.round_slots
 
     @property
     def stamp(self) -> Stamp | None:
         return None if self.plan is None else (self.plan[0], self.round - self.plan[1])
 
-    def open_round(self, base: int) -> None:
-        self.before = self.gathered if base == self.base + self.settings.round_slots else {}
-        self.gathered = self.parts = {}
-        self.own = [], []
-        self.base, self.now, self.call_slot = base, 0, self.first_call_slot
-        if self.limbs or self.stamps or self.forgotten:
-            self.limbs, self.stamps, self.reply_bytes, self.forgotten = {}, {}, {}, frozenset()
-
-    def install(self, route: Route) -> None:
-        self.route = route
-        self.parts = {child: self.parts[child] for child, _ in route.twigs if child in self.parts}
-        self.quiet = self.quiet.intersection([*route.limbs, *(child for child, _ in route.twigs)])
-
-    def gather(self, busy: tuple[int, int] | None) -> Steps[bool]:
-        """The twig pass. Returns whether it ended in time for this node's own cell."""
-        route, base, links = self.route, self.base, []
-        for child, cell in route.twigs:
-            slot, frame = cell >> 4, None
-            if self.now <= slot < self.end:
-                frame = yield LISTEN, base, (cell,)
-                self.now = slot + 1
-                if frame is not None and (frame[1] != child or frame[2] != self.node):
-                    frame = None
-                if frame and frame[3] and frame[3][0] < 0x80 and self._take_values(child, frame[3]):
-                    continue
-            link = yield from self._follow_up(child, cell, None if frame is None else frame[3])
-            if link is not None:
-                links.append(link)
-        slot, on_time = route.cell >> 4, True
-        if links:
-            chased = links.copy()
-            yield from self.exchange(links, frames.TWIG_PASS, self._take_values, until=slot)
-            if links:
-                on_time = False
-                if self.now <= slot:
-                    yield from self.send(slot, route.cell & 15, route.parent, bytes([frames.BUSY]))
-                yield from self.exchange(links, frames.TWIG_PASS, self._take_values, busy=busy)
-            self._judge(chased, self.gathered)
-        elif self.quiet:
-            self.quiet = self.quiet.difference(self.gathered)
-        return on_time and self.now <= slot
-
-    def _follow_up(self, child: int, cell: int, payload: bytes | None) -> Steps[Link | None]:
-        """See out a planned report that was not one good frame. Returns its link if polls are needed."""
-        link = Link(child, -1, RETRY_PERIODS if child in self.quiet else PATIENCE)
-        link.poll = True
-        if payload is not None:
-            self.take(link, frames.TWIG_PASS, payload)
-        several = link.assembly.missing() if payload is not None else child in self.burst_sizes
-        if several and self.now == (cell >> 4) + 1:
-            yield from self.hear_burst(link, frames.TWIG_PASS, self.now, cell & 15, 1 << 12)
-        if self.settle(link, self._take_values):
-            return None
-        link.cell = cells.own_cell(child, cells.first_retry_period(self.route.cell))
-        return link
-
-    def _take_values(self, child: int, body: bytes) -> bool:
-        try:
-            if body and body[0] < 0x80:
-                if child not in self.before:
-                    return False
-                keys, values = self.before[child]
-                self.gathered[child] = keys, decode_changes(body, values)
-                return True
-            reply = messages.decode_reply(body, child, self.settings.channels)
-            if reply.values is not None and reply.edits is not None:
-                if child not in self.before:
-                    return False
-                reply.values = apply(reply.edits, reply.values, self.before[child])
-        except DecodeError:
-            return False
-        if reply.values is not None:
-            self.gathered[child] = reply.values
-            self.notes += reply.notes[:_MAX_NOTES]
-        return True
-
-    def _judge(self, links: list[Link], replied: "dict[int, Values] | dict[int, bytes]") -> None:
-        """Remember who was silent, and report links that keep needing polls."""
-        silent = {link.child for link in links if not link.heard}
-        if silent or self.quiet:
-            self.quiet = self.quiet.difference(replied).union(silent)
-        for link in links:
-            if link.child in replied and link.polls >= len(link.assembly):
-                tally = self.strain.setdefault(link.child, [self.round, 0, _STRAIN_POLLS])
-                if self.round - tally[0] >= _STRAIN_ROUNDS:
-                    tally[:2] = self.round, 0
-                tally[1] += min(link.polls // len(link.assembly), _STRAIN_POLLS // 3)
-                if tally[1] >= tally[2]:
-                    self.notes.append((link.child, messages.LOSS_PERCENT + _loss_percent(tally[1])))
-                    tally[1:] = 0, tally[2] * 2
-
-    def say_all_in(self, on_time: bool) -> Steps[None]:
-        route = self.route
-        if on_time and (route.twigs or self.quiet or route.parent < 0):
-            yield from self.send(route.cell >> 4, route.cell & 15, BROADCAST, b"")
-
-    def take_notes(self) -> list[Note]:
-        notes, self.notes = self.notes[:_MAX_NOTES], []
-        return notes
-
-    def values(self) -> Values:
-        """This node's value and its twigs', always in the same order."""
-        keys, values = self.own[0].copy(), self.own[1].copy()
-        for child, _ in self.route.twigs:
-            if (part := self.parts.get(child)) is not None:
-                keys += part[0]
-                values += part[1]
-        return keys, values
+    def forget_passes(self) -> None:
+        self.limbs, self.stamps, self.reply_bytes, self.forgotten = {}, {}, {}, frozenset()
+        self.call_slot = self.first_call_slot
 
     def summarize(self, queries: list[Query], outcome: Outcome) -> tuple[list[Summary], Roll]:
         channels = self.settings.channels
@@ -227,7 +95,7 @@ class Relay(LinkLayer):
             links.append(link := Link(limb, slot, self._patience(limb)))
             link.cell = cells.appointed_cell(limb, self.base, slot)
         bodies = yield from self._collect_all(links, frames.STANDING_PASS, busy)
-        self._judge(links, bodies)
+        self.judge(links, bodies)
         outcome = Outcome(len(queries))
         for limb, body in bodies.items():
             self._take_reply(limb, body, queries, outcome)
@@ -332,7 +200,7 @@ class Relay(LinkLayer):
 
     def _ring(self, link: Link, mail: Mail, call: Call) -> None:
         """Call at a twig's bells, and in a few cells after each, in case it did hear and is answering."""
-        active_slots = self.settings.active_slots
+        active_slots = self.active_slots
         bells = cells.bells(link.child, mail.planned_slot, active_slots)
         slots = [bell >> 4 for bell in bells if self.now <= bell >> 4 <= call.last_try_slot]
         if mail.absent:
@@ -376,26 +244,6 @@ class Relay(LinkLayer):
                 for below, summary in zip(outcome.summaries, summaries, strict=True):
                     below.append(summary)
 
-    def tick(self, start: int) -> Steps[None]:
-        """Keep the clock, and the children's, from slot `start` of the whole log to the end of a long round."""
-        route, stop = self.route, self.base + self.settings.round_slots
-        steps = [(route.parent_cell, LISTEN)] if route.parent >= 0 else []
-        if route.twigs or route.limbs:
-            steps.append((route.cell, SEND))
-        for base in range(self.base + self.settings.active_slots, stop, TICK_SLOTS):
-            for cell, action in sorted((cell % (TICK_SLOTS << 4), action) for cell, action in steps):
-                slot = base + (cell >> 4)
-                if start <= slot < min(self.synced + CLOCK_SLOTS, stop):
-                    start = slot + 1
-                    if action == SEND:
-                        yield SEND, slot, cell & 15, BROADCAST, b"", False
-                    elif (frame := (yield LISTEN, base, (cell,))) is not None and frame[1] == route.parent:
-                        self.synced = slot
-
-    def wake_neighbours(self) -> Steps[None]:
-        for slot in range(self.now, self.now + WAKE_SLOTS):
-            yield from self.send(slot, WAKE_FREQUENCY, BROADCAST, frames.WAKE)
-
 
 def _decode_summaries(queries: list[Query], summaries: list[bytes]) -> list[Summary] | None:
     """None if they answer other queries, as from a limb with an old plan; its rolls still count."""
@@ -411,8 +259,3 @@ def _keep_in(bodies: dict[int, bytes]) -> Callable[[int, bytes], bool]:
         return True
 
     return accept
-
-
-def _loss_percent(polls: int) -> int:
-    """The loss p at which a report needs this many polls: p / (1 - p)² a round."""
-    return next(p for p in range(100) if p / (100 - p) ** 2 * 100 * _STRAIN_ROUNDS >= polls or p == 99)

@@ -53,6 +53,8 @@ class Upkeep:
         self._planned_slots = {node: [router.route(node).cell >> 4] for node in router.parent}
         """The planned slot that each node last confirmed, then the one in its latest unconfirmed order."""
         self._guesses, self._improve_round = 0, _IMPROVE_ROUNDS - 1
+        self._doubted: set[int] = set()
+        """Nodes that may or may not have got their last order."""
         self._offered: dict[int, int] = {}
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
@@ -98,7 +100,7 @@ class Upkeep:
 
     def _doubt(self, node: int) -> None:
         """Its order probably did not arrive, so its old bells are rung three times in four."""
-        self._told.pop(node, None)
+        self._doubted.add(node)
         if node in self._planned_slots:
             self._planned_slots[node] = [
                 *self._planned_slots[node][:1] * 3,
@@ -108,6 +110,7 @@ class Upkeep:
     def _delivered(self, node: int) -> None:
         self.owed.pop(node, None)
         self._offered.pop(node, None)
+        self._doubted.discard(node)
         self._told[node] = self.router.route(node)
         self._planned_slots[node] = [self._told[node].cell >> 4]
         (self._waiting.add if self.router.route(node).trunk else self._waiting.discard)(node)
@@ -123,9 +126,9 @@ class Upkeep:
         """
         router, absent = self.router, self._absent
         parent = router.parent
-        self._missing = missing = parent.keys() - heard - absent.keys()
         if self._planned_round + _OVERDUE_ROUNDS < self._round:
             self.plan_ahead([])
+        self._missing = missing = parent.keys() - heard - absent.keys()
         if self._round < self._blame_from or not missing:
             return
         tops = {node for node in missing if parent[node] not in missing}
@@ -252,7 +255,7 @@ class Upkeep:
         """Whether this round's coverage may need its order. One that only moves cells can wait."""
         route, told = self.router.route(node), self._told.get(node)
         topmost = node in self._missing and route.parent not in self._missing
-        return topmost or told is None or _shape(told) != _shape(route)
+        return topmost or told is None or node in self._doubted or _shape(told) != _shape(route)
 
     def _overdue(self, paths: list[list[int]]) -> bool:
         """Whether rounds keep ending too late for their last call to carry the mail."""

@@ -5,6 +5,7 @@ reference is always the report of the round just before on the same link. The sl
 round that is, so there is no version number to wrap, and a parent that lacks the reference knows it.
 """
 
+from operator import add, sub
 from typing import Final
 
 from msgspec import Struct
@@ -37,18 +38,17 @@ def encode_changes(values: list[int], before: list[int]) -> bytes:
         return code.to_bytes(code.bit_length() // 8 + 1)
     writer = Writer()
     writer.flag(False)
-    writer.rice([zigzag(value - old) for value, old in zip(values, before, strict=True)])
+    writer.rice(list(map(zigzag, map(sub, values, before))))
     return writer.to_bytes()
 
 
 def decode_changes(body: bytes, before: list[int]) -> list[int]:
     if len(before) == 1:
-        values = [before[0] + unzigzag(int.from_bytes(body))]
-    else:
-        reader = Reader(body)
-        reader.flag()
-        values = [old + unzigzag(code) for old, code in zip(before, reader.rice(len(before)), strict=True)]
-    return checked(values)
+        value = before[0] + unzigzag(int.from_bytes(body))
+        return [value] if -NO_READING <= value <= NO_READING else checked([value])
+    reader = Reader(body)
+    reader.flag()
+    return checked(list(map(add, before, map(unzigzag, reader.rice(len(before))))))
 
 
 def checked(values: list[int]) -> list[int]:
