@@ -2,6 +2,7 @@
 
 python -m benchmarks.soak --rounds 100000 [--first-seed 0] [--jobs 4]
 python -m benchmarks.soak --seed 17      replays one seed, and tells what happens
+python -m benchmarks.soak --planted 40   counts the seeds, of 40, on which each planted bug shows
 """
 
 import argparse
@@ -11,6 +12,8 @@ import time
 import traceback
 from collections import Counter, deque
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from functools import partial
 from itertools import count
 from multiprocessing import get_context
 from pathlib import Path
@@ -19,6 +22,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 for threads in "POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS":
     os.environ.setdefault(threads, "1")
 
+from tests.soak.planted import BUGS  # noqa: E402
 from tests.soak.scenario import Scenario  # noqa: E402
 from tests.soak.simulation import simulate  # noqa: E402
 
@@ -57,11 +61,24 @@ def soak(rounds, first_seed, jobs):
                 break
         pool.shutdown(cancel_futures=True)
     print(
-        f"seeds {first_seed} to {seed} in {time.monotonic() - started_s:.0f} s; {len(failed)} failed: {failed}"
+        f"seeds {first_seed} to {seed}, {time.monotonic() - started_s:.0f} s; {len(failed)} failed: {failed}"
     )
     if passed:
         describe(passed)
     return bool(failed)
+
+
+def attempt_with(bug, seed):
+    with bug():
+        return attempt(seed)
+
+
+def planted(seeds, jobs):
+    with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
+        for bug in nullcontext, *BUGS:
+            found = [each for each in pool.map(partial(attempt_with, bug), seeds) if isinstance(each, str)]
+            name = "no bug" if bug is nullcontext else bug.__name__
+            print(f"{name}: {len(found)} of {len(seeds)} seeds fail. {''.join(found[:1]):.160}", flush=True)
 
 
 def describe(passed):
@@ -85,7 +102,11 @@ if __name__ == "__main__":
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seed", type=int)
+    parser.add_argument("--planted", type=int, metavar="SEEDS")
     options = parser.parse_args()
-    if options.seed is None:
+    if options.seed is not None:
+        describe([simulate(options.seed, tell=print)])
+    elif options.planted:
+        planted(range(options.first_seed, options.first_seed + options.planted), options.jobs)
+    else:
         sys.exit(soak(options.rounds, options.first_seed, options.jobs))
-    describe([simulate(options.seed, tell=print)])

@@ -1,4 +1,4 @@
-"""What a seed decides before anything runs: the site, its readings, the mesh's faults, the cluster's shape."""
+"""What a seed decides beforehand: the site, its readings, the mesh's faults and the cluster's shape."""
 
 import random
 from contextlib import ExitStack, contextmanager
@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import numpy as np
 
+from oddspan.detect import cost, plan, refine
 from oddspan.mesh.routing import build, charge, router
 from tests.sites import random_mesh, write_site
 
@@ -18,7 +19,8 @@ _MOST_HOPS = 14
 class Scenario:
     """Faults fall in the first `stormy_rounds`. At their end every node has power and every link is whole."""
 
-    def __init__(self, seed, stormy_rounds=None):
+    def __init__(self, seed, **fixed):
+        """`fixed` overrules what the seed draws."""
         rng = random.Random(f"scenario {seed}")
         self.seed = seed
         self.shape = rng.choice(["strip"] * 4 + ["disc"] * 3 + ["chain"] * 2 + ["star"])
@@ -26,6 +28,7 @@ class Scenario:
         self.gateways = min(self.sensors, rng.choice([1, 1, 2, 2, 3]))
         self.protocol = rng.choice(["detector"] * 8 + ["classic", "packed"])
         self.value_cost = rng.choice([1, 10, 10, 20, 20, 40])
+        self.byte_cost = rng.choice([1, 8, 30, 30, 100])
         self.loss = rng.choice([0, 0.02, 0.05, 0.05, 0.1, 0.15])
         self.burst_slots = rng.choice([None, None, None, 4, 20])
         self.round_seconds = rng.choice([30] * 8 + [20, 60, 120])
@@ -38,7 +41,8 @@ class Scenario:
         self.mesh_faults = rng.choice([0, 0.1, 0.3, 0.3, 1, 2])
         """How many begin in a round, on average. So for the cluster's."""
         self.cluster_faults = rng.choice([0, 0.1, 0.3, 1, 2])
-        self.stormy_rounds = stormy_rounds or (25 if self.speed <= 1 else rng.randint(20, 80))
+        self.stormy_rounds = 25 if self.speed <= 1 else rng.randint(20, 80)
+        vars(self).update(fixed)
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
         self.positions, self.links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
@@ -48,10 +52,10 @@ class Scenario:
     def __str__(self):
         return (
             f"seed {self.seed}: {self.protocol}, {self.shape} of {self.sensors} with degree {self.degree}, "
-            f"gateways {self.gateways}, value cost {self.value_cost}, loss {self.loss}, bursts "
-            f"{self.burst_slots}, {self.round_seconds} s; stations {self.stations}, hosts {self.hosts}, "
-            f"speed {self.speed:.3g}; {self.stormy_rounds} rounds with {self.mesh_faults} mesh and "
-            f"{self.cluster_faults} cluster faults each"
+            f"gateways {self.gateways}, costs {self.value_cost} and {self.byte_cost}, loss {self.loss}, "
+            f"bursts {self.burst_slots}, {self.round_seconds} s; stations {self.stations}, "
+            f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
+            f"{self.mesh_faults} mesh and {self.cluster_faults} cluster faults each"
         )
 
     def write(self, folder):
@@ -72,12 +76,24 @@ class Scenario:
         )
 
     @contextmanager
-    def dear_values(self):
-        """The router prices each value as `value_cost` of them, and so lays the trunk of a larger mesh."""
+    def as_if_large(self):
+        """Small meshes would ship every value to the gateway and decide in one pass.
+
+        So the router prices a value as `value_cost` of them, and lays a trunk. The planner prices a byte as
+        `byte_cost` of them, and counts and refines. Only prices change, and no verdict may depend on those.
+        """
         with ExitStack() as patches:
             patches.enter_context(patch.object(charge, "VALUE_BYTES", charge.VALUE_BYTES * self.value_cost))
             crowd = max(5, build.CROWD // self.value_cost)
             patches.enter_context(patch.object(router, "build", partial(build.build, crowd=crowd)))
+            for module in plan, refine:
+                patches.enter_context(patch.object(module, "PASS_UC", cost.PASS_UC / self.byte_cost))
+            patches.enter_context(
+                patch.object(plan, "_BLIND_NAMES", max(1, plan._BLIND_NAMES // self.byte_cost))
+            )
+            patches.enter_context(
+                patch.object(plan, "_BLIND_CELLS", max(8, plan._BLIND_CELLS // self.byte_cost))
+            )
             yield
 
 

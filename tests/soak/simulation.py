@@ -21,7 +21,6 @@ from oddspan.sim.local import rare_collections
 from oddspan.sim.world import settings_for
 from oddspan.station.decision import Decision
 from oddspan.station.evidence import Court, Report
-from oddspan.station.replica_keeper import Keeper
 from tests.harness.faults import RECOVERY_S, Faults
 from tests.harness.stations import BrokenPromise, Stations
 from tests.soak.checks import check_round, require
@@ -50,14 +49,13 @@ class Result:
 
 
 class World:
-    def __init__(self, scenario, site, keeper=Keeper, tell=lambda line: None):
+    def __init__(self, scenario, site, tell):
         self.scenario, self.site = scenario, site
         self.stations = Stations(
             scenario.seed,
             scenario.stations,
             sensors=site.sensors,
             channels=len(site.channels),
-            keeper=keeper,
             tick_s=TICK_S,
         )
         self.network = Network(self.now_s, self.stations.random)
@@ -190,12 +188,13 @@ def _gist(decision):
     unreached = " ".join(
         f"{start}-{stop - 1}" if stop > start + 1 else str(start) for start, stop in decision.unreached
     )
-    return f"{decision.round} {decision.status} at slot {decision.decided_slot}, unreached [{unreached}] {decision.reason or ''}"
+    outcome = f"{decision.status} at slot {decision.decided_slot}"
+    return f"{decision.round} {outcome}, unreached [{unreached}] {decision.reason or ''}"
 
 
 @contextmanager
 def honest_gateways():
-    """A station sets aside Answers that are damaged or do not add up. No gateway here has cause to send one."""
+    """A station sets aside Answers that do not add up. No gateway here has cause to send one."""
     make, init = Court._make, Report.__init__
 
     def checked_make(court, *arguments):
@@ -212,13 +211,13 @@ def honest_gateways():
         yield
 
 
-def simulate(seed, stormy_rounds=None, keeper=Keeper, tell=lambda line: None):
-    """Raises BrokenPromise, or whatever the product raised. `tell` gets a line for each thing that happens."""
-    scenario = Scenario(seed, stormy_rounds)
+def simulate(seed, tell=lambda line: None, **fixed):
+    """Raises BrokenPromise, or whatever the product raised. `tell` gets a line for each event."""
+    scenario = Scenario(seed, **fixed)
     tell(str(scenario))
-    with tempfile.TemporaryDirectory() as folder, scenario.dear_values(), honest_gateways(), _quiet():
+    with tempfile.TemporaryDirectory() as folder, scenario.as_if_large(), honest_gateways(), _quiet():
         site = scenario.write(folder)
-        world = World(scenario, site, keeper, tell)
+        world = World(scenario, site, tell)
         with simulated_time(world.now_s), rare_collections():
             try:
                 faults = world.storm()

@@ -1,0 +1,98 @@
+"""One bug each, as a patch of the product. A simulation that cannot find these proves nothing.
+
+Most need a fault to show, and none breaks a rule of the medium.
+"""
+
+from contextlib import contextmanager
+from functools import partial
+from unittest.mock import patch
+
+from msgspec import structs
+
+from oddspan.mesh.link import LinkLayer
+from oddspan.mesh.relay import Relay
+from oddspan.mesh.upkeep import Upkeep
+from oddspan.station import replica_keeper
+from oddspan.station.evidence import Case
+from tests.harness.planted import SkipsASync, VotesBeforeCatchingUp
+from tests.harness.stations import Stations
+from tests.soak import simulation
+
+
+@contextmanager
+def double_count():
+    """A summary that had to be sent again is added twice."""
+    settle, take_reply, repeated = LinkLayer.settle, Relay._take_reply, {}
+
+    def noting_polls(relay, link, accept):
+        repeated[link.child] = link.polls > 0
+        return settle(relay, link, accept)
+
+    def twice(relay, child, body, queries, outcome):
+        take_reply(relay, child, body, queries, outcome)
+        if repeated.get(child) and child in relay.limbs:
+            for below in outcome.summaries or ():
+                below.append(below[-1])
+
+    with patch.object(LinkLayer, "settle", noting_polls), patch.object(Relay, "_take_reply", twice):
+        yield
+
+
+def dropped_subtree():
+    """A relay lists every limb as counted, also one that it did not hear."""
+    summarize = Relay.summarize
+
+    def all_limbs(relay, queries, outcome):
+        summaries, roll = summarize(relay, queries, outcome)
+        return summaries, structs.replace(roll, limbs=frozenset(relay.route.limbs))
+
+    return patch.object(Relay, "summarize", all_limbs)
+
+
+def silence_means_unchanged():
+    """A relay fills in a silent twig's values from the round before. The counts still add up."""
+    gather = Relay.gather
+
+    def filling_in(relay, busy):
+        on_time = yield from gather(relay, busy)
+        relay.parts = relay.before | relay.parts
+        return on_time
+
+    return patch.object(Relay, "gather", filling_in)
+
+
+def always_certain():
+    """The station forgets that unreached sensors could crowd an outlier."""
+    decision = Case.decision
+
+    def certain(case, *arguments):
+        made = decision(case, *arguments)
+        for verdict in made.channels:
+            verdict.threshold[:] = [entry._replace(certain=True) for entry in verdict.threshold]
+        return made
+
+    return patch.object(Case, "decision", certain)
+
+
+def gives_up_on_the_absent():
+    """Every verdict stays right, but the mesh never recovers."""
+    return patch.object(Upkeep, "_retry_due", lambda upkeep, due: None)
+
+
+def skipped_sync():
+    return patch.object(simulation, "Stations", partial(Stations, keeper=SkipsASync))
+
+
+def vote_before_catching_up():
+    return patch.object(replica_keeper, "Replica", VotesBeforeCatchingUp)
+
+
+BUGS = [
+    double_count,
+    dropped_subtree,
+    silence_means_unchanged,
+    always_certain,
+    gives_up_on_the_absent,
+    skipped_sync,
+    vote_before_catching_up,
+]

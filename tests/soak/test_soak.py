@@ -1,0 +1,50 @@
+"""The quick part of the fault simulation, and proof that it can find a bug. benchmarks/soak.py runs more."""
+
+from collections import Counter
+
+import pytest
+
+from tests.harness.stations import BrokenPromise
+from tests.soak import planted
+from tests.soak.simulation import simulate
+
+QUICK = {"stormy_rounds": 16, "speed": 10, "round_seconds": 30}
+MESH_ONLY = {"protocol": "detector", "shape": "strip", "sensors": 50, "value_cost": 20, "loss": 0.05}
+MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "cluster_faults": 0}
+CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "cluster_faults": 3}
+
+
+def test_random_faults_break_no_promise_and_rounds_become_complete_again():
+    results = [simulate(seed, **QUICK) for seed in range(14)]
+    statuses = sum((result.statuses for result in results), Counter())
+    assert min(statuses[status] for status in ("complete", "partial", "refused")) >= 10
+    assert len({kind for result in results for kind in result.faults}) >= 20
+    assert sum(result.trunk_height >= 3 for result in results) >= 5
+    assert sum(result.refined_rounds for result in results) >= 20
+
+
+def test_a_seed_repeats_its_run():
+    fixed = QUICK | {"sensors": 30, "gateways": 2, "hosts": 2, "mesh_faults": 1, "cluster_faults": 1}
+    assert simulate(0, **fixed) == simulate(0, **fixed)
+
+
+@pytest.mark.parametrize(
+    ("bug", "fixed", "complaint"),
+    [
+        (planted.double_count, MESH_ONLY, "counts do not match|miscounted|wrong"),
+        (planted.dropped_subtree, MESH_ONLY, "counts do not match|miscounted|wrong|no power"),
+        (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
+        (planted.always_certain, MESH_ONLY, "not as certain"),
+        (planted.gives_up_on_the_absent, MESH_ONLY | {"sensors": 20}, "not complete"),
+        (planted.skipped_sync, CLUSTER_ONLY, "have not synced"),
+        (
+            planted.vote_before_catching_up,
+            CLUSTER_ONLY | {"stormy_rounds": 40},
+            "too few sound|serves another",
+        ),
+    ],
+)
+def test_the_simulation_finds_a_planted_bug(bug, fixed, complaint):
+    with bug(), pytest.raises(BrokenPromise, match=complaint):
+        for seed in range(100):
+            simulate(seed, **QUICK | fixed)
