@@ -8,11 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.paper_mesh import FIRST_SLOT, ROUND_SLOTS, PaperMesh
-from oddspan.detect.query import ChannelQuery
+from oddspan.detect.plan import blind
+from oddspan.detect.query import ChannelQuery, Query
 from oddspan.errors import DecodeError
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Ask, Finish
-from oddspan.station.decision import Decision, members, refused
+from oddspan.station.decision import Decision, Explanation, members, refused
 
 EACH = 600
 STEPS = np.rint(np.random.default_rng(0).normal(0, 150, 3 * EACH))
@@ -23,12 +24,14 @@ def three_gateways(lockstep=False):
     return PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(3 * EACH, int), home, lockstep=lockstep)
 
 
-def paced(mesh, answers=lambda gateway, ask: True, before=lambda: None, alter=lambda answer: answer):
+def paced(
+    mesh, answers=lambda gateway, ask: True, before=lambda: None, alter=lambda answer: answer, early=()
+):
     """One round on a ticking clock. Returns its decision, and all that the station said."""
     start = mesh.round * ROUND_SLOTS
     mesh.begin(STEPS)
     before()
-    flying = [gateway.answer() for gateway in mesh.gateways if answers(gateway, None)]
+    flying = [*early, *(gateway.answer() for gateway in mesh.gateways if answers(gateway, None))]
     said, decisions = [], []
     for slot in range(0, ROUND_SLOTS, 10):
         mesh.conductor.tick(start + slot)
@@ -103,6 +106,52 @@ def test_a_gateway_that_is_always_slow_is_waited_for_from_its_second_round():
     mesh = warm()
     rounds = [paced(mesh, before=lambda: setattr(mesh.gateways[2], "slot", 2500))[0] for _ in range(3)]
     assert [decision.status for decision in rounds] == ["partial", "complete", "complete"]
+
+
+def mend(mesh, lost, done_slot):
+    """A round in which gateway 2 answers without some sensors, then with them once it has mended."""
+    gateway, early = mesh.gateways[2], []
+
+    def before():
+        gateway.heard -= set(lost)
+        early.append(replace(gateway.answer(), mending=True))
+        gateway.heard |= set(lost)
+        gateway.slot = done_slot
+
+    return paced(mesh, before=before, early=early)[0]
+
+
+def test_a_late_repair_is_waited_for_while_the_answers_in_hand_decide():
+    decision = mend(warm(), [1500], 2800)
+    assert (decision.status, decision.decided_slot) == ("complete", 2800 + EXCHANGE_SLOTS)
+
+
+def test_a_repair_that_never_ends_costs_only_the_sensors_that_it_sought():
+    decision = mend(warm(), [1500], 2 * ROUND_SLOTS)
+    assert (decision.status, decision.unreached) == ("partial", [(1500, 1501)])
+    assert decision.decided_slot < ROUND_SLOTS
+
+
+def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
+    mesh = warm()
+    for gateway in mesh.gateways:
+        gateway.plan = next(iter(gateway.known))
+    decision = mend(mesh, [1500], 2 * ROUND_SLOTS)
+    assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
+
+
+def test_the_answer_before_a_repair_stands_if_the_one_after_it_cannot_be_settled():
+    mesh = PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(len(STEPS), int))
+    (gateway,) = mesh.gateways
+    gateway.plan = Query((blind(mesh.channels[0]),)).encode()
+    mesh.begin(STEPS)
+    gateway.heard = set(range(40))
+    mesh.conductor.receive(replace(gateway.answer(), mending=True))
+    assert (mesh.conductor.drain(), mesh.conductor.awaited()) == (([], []), {0})
+    gateway.heard, gateway.slot = gateway.own, 2900
+    mesh.conductor.receive(gateway.answer())
+    _, (decision,) = mesh.conductor.drain()
+    assert (decision.status, decision.covered) == ("partial", 40)
 
 
 @pytest.mark.parametrize("noticed", [False, True])
@@ -262,3 +311,8 @@ def test_a_damaged_decision_is_refused_or_harmless():
             Decision.decode(data[:cut])
         with contextlib.suppress(DecodeError):
             Decision.decode(data[:cut] + rng.bytes(200))
+
+
+def test_a_decision_can_be_read_without_its_explanation():
+    decision, _ = paced(warm())
+    assert Decision.decode(decision.encode(), explained=False) == replace(decision, explanation=Explanation())

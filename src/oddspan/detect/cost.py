@@ -67,7 +67,7 @@ class Scene:
         picture = self.finding.picture
         # Thinning must leave a crowded piece crowded, however many thresholds wide it is.
         enough = (
-            6 * (self.query.k + 1) * (1 + (picture.high - picture.low) // (self.query.threshold or 2**32))
+            3 * (self.query.k + 1) * (1 + (picture.high - picture.low) // (self.query.threshold or 2**32))
         )
         most = enough.clip(min=_SAMPLE_READINGS // max(1, int(picture.more.sum())))
         counts = np.where(picture.more, np.minimum(self.counts, most), self.counts)

@@ -258,7 +258,7 @@ class Planner:
         self._seen += 1
         missed = scenes[0].finding.picture.queries > 1 + self._expects_pull
         jumped = any(track.jumps[-1] and not track.restless for track in self._tracks)
-        if missed or jumped or self._seen == 1:
+        if missed or jumped:
             self._review()
 
     def idle(self) -> None:

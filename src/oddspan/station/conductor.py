@@ -10,7 +10,8 @@ The conductor waits until every gateway that it expects has answered, then takes
 A step depends on the latest Answers alone, so a new leader carries on from those that it overheard.
 
 In lockstep it waits for as long as it takes. When paced, each gateway has a cut-off on the slot clock, so
-that a silent one costs its own sensors and does not make the others late.
+that a silent one costs its own sensors and does not make the others late. A gateway that is mending its mesh
+is still expected, and the Answer that it gave beforehand stands if no better one comes in time.
 """
 
 from collections import Counter, defaultdict
@@ -97,7 +98,7 @@ class Conductor:
         self._up.add(gateway)
 
     def gateway_down(self, gateway: int, slot: int) -> None:
-        if self._expects(gateway):
+        if gateway in self.awaited():
             self._round.slot = max(self._round.slot, slot)
         self._round.asked.pop(gateway, None)
         self._up.discard(gateway)
@@ -129,7 +130,11 @@ class Conductor:
 
     def awaited(self) -> set[int]:
         """The gateways whose Answers it needs before it next speaks."""
-        return set(filter(self._expects, self._up))
+        if self._term is None:
+            return set()
+        mending = [gateway for gateway, report in self._heard.items() if report.answer.mending]
+        owing = (self._up - self._heard.keys()).union(self._round.asked, mending)
+        return (owing & self._up) - self._round.late
 
     def drain(self) -> tuple[list[Word], list[Decision]]:
         decisions = []
@@ -152,11 +157,6 @@ class Conductor:
     def _end(self) -> int:
         return (self._round.number + 1) * self._round_slots
 
-    def _expects(self, gateway: int) -> bool:
-        if self._term is None or gateway not in self._up or gateway in self._round.late:
-            return False
-        return gateway in self._round.asked or gateway not in self._heard
-
     def _ready(self) -> bool:
         """Whether the wait is over. Gateways past their cut-offs are given up here."""
         if self._now >= self._end:
@@ -164,26 +164,43 @@ class Conductor:
         if not self._heard:
             return False
         awaited = self.awaited()
-        if awaited and not self._lockstep and self._now >= self._cut_off(awaited):
+        if awaited and not self._lockstep and self._overdue(awaited):
             self._round.late |= awaited
             return True
         return not awaited
 
-    def _cut_off(self, awaited: set[int]) -> int:
-        slots, number = self._round_slots, self._round.number
+    def _overdue(self, awaited: set[int]) -> bool:
+        """Whether every one of these gateways is past its cut-off."""
+        slots, number, asked = self._round_slots, self._round.number, self._round.asked
         start, grace = number * slots, round(GRACE * slots)
+        if self._now >= start + round(LAST_CALL * slots):
+            return True
         before = self._arrivals.get(number - 1)
         others = max(self._arrivals[number].values())
 
         def cut_off(gateway: int) -> int:
-            if gateway in self._round.asked:
-                return self._round.asked[gateway]
+            if gateway in asked:
+                return asked[gateway]
             took = before.get(gateway, slots) if before else 0
             if took >= slots:  # It was silent throughout the last round.
                 return start + others + grace
             return start + max(round(FIRST_ANSWER * slots), took + 2 * grace)
 
-        return min(max(map(cut_off, awaited)), start + round(LAST_CALL * slots))
+        mending = (awaited & self._heard.keys()) - asked.keys()
+        if any(self._now < cut_off(gateway) for gateway in awaited - mending):
+            return False
+        if not mending:
+            return True
+        # A repair is waited for until the other gateways would lose their last pass, if they need one.
+        answers = (report.answer for report in self._heard.values())
+        passes = [answer.pass_slots for answer in answers if not (answer.mending or answer.last)]
+        if not passes or self._now < self._end - max(passes) - 2 * grace:
+            return False
+        case = self._round.court.best(self._sound())
+        return not (case and case.decided)
+
+    def _sound(self) -> dict[int, Report]:
+        return {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}
 
     def _step(self, term: int) -> Decision | None:
         """Ask, or end the round."""
@@ -193,7 +210,7 @@ class Conductor:
         this.slot = max(this.slot, *waited, 0 if self._lockstep or passed else self._now) + EXCHANGE_SLOTS
         this.steps += 1
         self._planner.idle()
-        reports = {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}
+        reports = self._sound()
         if not passed and this.steps < MOST_STEPS and self._ask(term, reports):
             return None
         case = this.court.best(reports)

@@ -26,6 +26,10 @@ class Report:
     def __init__(self, answer: Answer, channels: int, roster: Roster, before: "Report | None") -> None:
         self.answer, self._channels, self._roster = answer, channels, roster
         self._decoded: dict[tuple[bytes, bytes], Summary] = before._decoded if before else {}
+        self.unmended: Report | None = (
+            before if before and before.answer.mending else before and before.unmended
+        )
+        """What the gateway had before its last repair."""
 
     @cached_property
     def summaries(self) -> list[Summary] | None:
@@ -110,10 +114,19 @@ class Court:
 
     def best(self, reports: Mapping[int, Report]) -> Case | None:
         """Exact before incomplete, then the greatest coverage, then the most queries."""
+        cases = self._sound_cases(reports)
+        if not any(case.decided and len(case.answers) == len(reports) for case in cases):
+            # The sensors that a late repair brought in may raise doubts that there is no time to settle.
+            older = {
+                g: r.unmended for g, r in reports.items() if r.unmended and r.unmended.summaries is not None
+            }
+            cases += self._sound_cases({**reports, **older}) if older else []
+        return max(cases, key=lambda c: (c.decided, -sum(c.coverage.absent), len(c.queries)), default=None)
+
+    def _sound_cases(self, reports: Mapping[int, Report]) -> list[Case]:
         lists = Counter(tuple(report.answer.queries) for report in reports.values())
         cases = [self.case(list(queries), reports) for queries, _ in sorted(lists.most_common(4))]
-        sound = [case for case in cases if case and case.consistent]
-        return max(sound, key=lambda c: (c.decided, -sum(c.coverage.absent), len(c.queries)), default=None)
+        return [case for case in cases if case and case.consistent]
 
     def _make(self, queries: list[bytes], answers: dict[int, Answer], reports: Sequence[Report]) -> Case:
         coverage = self._roster.coverage(answers.values())
