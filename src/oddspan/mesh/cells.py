@@ -27,7 +27,8 @@ _TREE_BELLS: Final = 6
 """Each bell costs every twig 22 µC a round. The slots below are those of a 3,000-slot round."""
 _BELL_START: Final = 592
 _BELL_GAP: Final = 192
-_DOOR_STARTS: Final = (1000, 1800)
+_DOOR_STARTS: Final = (1180, 1860)
+_STRAY_DOOR_STARTS: Final = (700, 940, 1420, 1640, 2100)
 _DOOR_SPREAD: Final = 200
 BELLS: Final = _TREE_BELLS + len(_DOOR_STARTS)
 
@@ -35,6 +36,11 @@ BELLS: Final = _TREE_BELLS + len(_DOOR_STARTS)
 def _mix(node: int, time: int) -> int:
     mixed = (node * 0x9E3779B1 + time * 0x85EBCA6B) & 0xFFFFFFFF
     return (mixed ^ mixed >> 15) * 0x2C1B3C6D >> 24
+
+
+def toss(node: int, time: int) -> int:
+    """Eight bits that look random, and are the same in every run."""
+    return _mix(node, time) & 0xFF
 
 
 def own_cell(node: int, period: int) -> int:
@@ -88,14 +94,16 @@ def bell_span(active_slots: int) -> tuple[int, int, int]:
     return start, gap, start + _TREE_BELLS * gap
 
 
-def door_bells(node: int, active_slots: int) -> list[int]:
+def door_bells(node: int, active_slots: int, stray: bool = False) -> list[int]:
+    """A stray, which has lost touch with its parent or gateway, listens at more of them."""
+    starts = sorted(_DOOR_STARTS + _STRAY_DOOR_STARTS) if stray else _DOOR_STARTS
     offset = _mix(node, -1) % _DOOR_SPREAD
-    return [next_sparse_cell(node, _scaled(start + offset, active_slots)) for start in _DOOR_STARTS]
+    return [next_sparse_cell(node, _scaled(start + offset, active_slots)) for start in starts]
 
 
-def bells(node: int, planned_slot: int | None, active_slots: int) -> tuple[int, ...]:
+def bells(node: int, planned_slot: int | None, active_slots: int, stray: bool = False) -> tuple[int, ...]:
     """All of a twig's bells; without its planned slot, only its door bells."""
-    found = set(door_bells(node, active_slots))
+    found = set(door_bells(node, active_slots, stray))
     if planned_slot is not None:
         start, gap, stop = bell_span(active_slots)
         first = start + -planned_slot % gap + (_mix(node, -2) & 1) * PERIOD_SLOTS

@@ -124,14 +124,17 @@ class Child(Relay):
         slot, forsaken = self.now, self.round > self.called_round + FORSAKEN_ROUNDS
         waiting = self.route.trunk and not (forsaken and slot >= self.call_slot + cells.ATTENTIVE_SLOTS)
         watch: list[int] = []
+        bells = self.bells
+        if forsaken if self.route.trunk else self.unsure or self.parent_round + 1 < self.round:
+            bells = cells.bells(self.node, self.route.cell >> 4, self.active_slots, stray=True)
         if not waiting and slot >= self.attentive_until:
-            return tuple(cell for cell in self.bells if slot <= cell >> 4 < until)
+            return tuple(cell for cell in bells if slot <= cell >> 4 < until)
         while len(watch) < (_CELLS_AT_ONCE if slot >= self.attentive_until else 2 * _CELLS_AT_ONCE):
             cell = cells.next_cell(self.node, slot) if slot < self.attentive_until else until << 4
             if waiting:
                 call_cell = cells.next_call_cell(self.node, self.base, slot, self.call_slot)
                 cell = call_cell if call_cell >> 4 <= cell >> 4 else cell
-            bell = next((bell for bell in self.bells if bell >> 4 >= slot), cell)
+            bell = next((bell for bell in bells if bell >> 4 >= slot), cell)
             cell = bell if bell >> 4 < cell >> 4 else cell
             if cell >> 4 >= until:
                 break

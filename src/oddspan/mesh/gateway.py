@@ -11,6 +11,7 @@ from statistics import median_low
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary
@@ -127,6 +128,8 @@ class Gateway(Relay):
             mend = None
             if coverage is not None and (at_stake := self.upkeep.at_stake()):
                 mend = self._mending_until(large=at_stake * _LARGE_PART > len(coverage.heard))
+                if mend is None and self.number == frames.STANDING_PASS and self.upkeep.starved():
+                    mend = self.active_slots * 3 // 4
             filed, _, answered = self._best_file(queries)
             at_hand = len(self.router.parent) if coverage is None else len(coverage.heard)
             gain = at_hand - len(filed.heard) - len(self.excluded) if spoilt else 0
@@ -135,6 +138,8 @@ class Gateway(Relay):
                 return self._answer(queries, last=self._passes_left() < 1)
             if self._passes_left() < 1:
                 return self._answer(queries, last=True)
+            if mend and answered == len(queries):
+                yield TELL, self.base + self.now, replace(self._answer(queries, last=False), mending=True)
             same_readings = not (spoilt or mend)
             asked = queries
             if same_readings and self._passes_left() >= 2 and coverage is not None:

@@ -201,15 +201,16 @@ class Relay(Parent):
     def _ring(self, link: Link, mail: Mail, call: Call) -> None:
         """Call at a twig's bells, and in a few cells after each, in case it did hear and is answering."""
         active_slots = self.active_slots
-        bells = cells.bells(link.child, mail.planned_slot, active_slots)
+        stranger = mail.planned_slot is None
+        bells = cells.bells(link.child, mail.planned_slot, active_slots, stray=stranger)
         slots = [bell >> 4 for bell in bells if self.now <= bell >> 4 <= call.last_try_slot]
-        if mail.absent:
+        if mail.absent and not stranger:
             doors = (bell >> 4 for bell in cells.door_bells(link.child, active_slots))
             slots = slots[: _BELL_CALLS - 1] + [slot for slot in doors if slot in slots][: call.final]
         periods = {slot // PERIOD_SLOTS + after for slot in slots for after in range(_RING_PERIODS)}
         rings = [cells.own_cell(link.child, period) for period in sorted(periods)]
         link.call_cell = lambda slot: next((cell for cell in rings if cell >> 4 >= slot), None)
-        link.patience = _RING_PERIODS * (_BELL_CALLS + 2)
+        link.patience = len(rings) if stranger else _RING_PERIODS * (_BELL_CALLS + 2)
 
     def _patience(self, child: int) -> int:
         return RETRY_PERIODS + 1 if child in self.quiet else PATIENCE

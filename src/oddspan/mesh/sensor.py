@@ -184,8 +184,10 @@ class Sensor(Child):
         if not doors or (self.round % 2 and not self._clock_is_short()):
             doors += self.others
         rings = {cell: node for node in doors for cell in cells.door_bells(node, self.active_slots)}
-        ahead = [cell for cell in sorted(rings) if cell >> 4 >= self.now]
-        for cell in ahead[self.round % max(1, len(ahead) // 2) :][:_KNOCKS]:
+        # Strays that always chose the same doors would collide for ever, and jam the gateway's calls there.
+        ahead = [cell for cell in rings if cell >> 4 >= self.now]
+        ahead.sort(key=lambda cell: cells.toss(self.node, self.base + cell))
+        for cell in sorted(ahead[: min(_KNOCKS, (len(ahead) + 1) // 2)]):
             yield from self.attend(cell >> 4)
             if self.asleep or (not self.unsure and self.synced >= self.base):
                 return

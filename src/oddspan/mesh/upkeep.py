@@ -26,6 +26,7 @@ _MAX_RETRIES: Final = 48
 _LONGEST_RETRY_ROUNDS: Final = 64
 _WAKE_FROM_TRY: Final = 3
 """By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
+_LAST_GUEST_TRY: Final = _WAKE_FROM_TRY + 3
 _MAX_WAKES: Final = 32
 _RESTART_ROUNDS: Final = 16
 """For this long after the gateway's own outage, any absent sensor may have lost the clock."""
@@ -55,6 +56,7 @@ class Upkeep:
         self._guesses, self._improve_round = 0, _IMPROVE_ROUNDS - 1
         self._doubted: set[int] = set()
         """Nodes that may or may not have got their last order."""
+        self._knocked: set[int] = set()
         self._offered: dict[int, int] = {}
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
@@ -94,6 +96,7 @@ class Upkeep:
         for node, note in notes:
             if note == messages.KNOCKED and node in self._absent:
                 self._absent[node] = self._round, 1
+                self._knocked.add(node)
             elif note >= messages.LOSS_PERCENT and node in router.parent:
                 router.observe(node, router.parent[node], (note - messages.LOSS_PERCENT) / 100)
         return {node for node, note in notes if note == messages.SILENT and node not in self._absent}
@@ -111,6 +114,7 @@ class Upkeep:
         self.owed.pop(node, None)
         self._offered.pop(node, None)
         self._doubted.discard(node)
+        self._knocked.discard(node)
         self._told[node] = self.router.route(node)
         self._planned_slots[node] = [self._told[node].cell >> 4]
         (self._waiting.add if self.router.route(node).trunk else self._waiting.discard)(node)
@@ -198,12 +202,14 @@ class Upkeep:
 
     def _retry_due(self, due: list[int]) -> None:
         absent, parent = self._absent, self.router.parent
-        self.release([node for node in due if node not in self.router.own and absent[node][1] > 1])
+        self.release(
+            [node for node in due if node not in self.router.own and absent[node][1] > _LAST_GUEST_TRY]
+        )
         due = sorted((node for node in due if node in absent), key=lambda node: (absent[node], node))
         reachable = (node for node in due if self._has_present_neighbour(node))
         chosen = list(islice(reachable, _MAX_RETRIES))
         for node in chosen if len(chosen) == _MAX_RETRIES else due:
-            wait = min(1 << absent[node][1] - 1, _LONGEST_RETRY_ROUNDS)
+            wait = min(1 << absent[node][1] - 1, _LONGEST_RETRY_ROUNDS if node in self.router.own else 1)
             # Retries fall in rounds that are multiples of their wait, so that many share one call.
             absent[node] = (self._round // wait + 1) * wait, absent[node][1] + (node in chosen)
         in_place = [node for node in chosen if absent[node][1] % 2 and parent[node] not in absent]
@@ -261,6 +267,10 @@ class Upkeep:
         """Whether rounds keep ending too late for their last call to carry the mail."""
         return bool(paths) and self._mailed_round + _OVERDUE_ROUNDS < self._round
 
+    def starved(self) -> bool:
+        """Whether rounds have been too short for mail for so long that one must be given up to it."""
+        return self._mailed_round + 2 * _OVERDUE_ROUNDS < self._round and bool(self._addressees())
+
     def at_stake(self) -> int:
         """How many sensors a pass with mail might bring into this round."""
         paths = self._addressees()
@@ -275,7 +285,12 @@ class Upkeep:
         if node in self._waiting:
             return Mail(waiting=True)
         slots = self._planned_slots.get(node)
-        return Mail(planned_slot=slots[self._guesses % len(slots)] if slots else None)
+        if not slots or (
+            node in self._absent
+            and (node in self._knocked or (self._absent[node][1] % 2 and self._absent[node][1] > 1))
+        ):
+            return Mail()
+        return Mail(planned_slot=slots[self._guesses % len(slots)])
 
     def mail(self, final: bool) -> Mail | None:
         """The orders owed, nested along their paths. Before the verdict, only those that it needs."""
