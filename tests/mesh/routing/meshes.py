@@ -109,7 +109,7 @@ def check(router, survey, protocol="detector"):
     sends, listens, height = {}, [], {gateway: 0}
     for node, size in sizes.items():
         route = router.route(node)
-        frames = int(bool(route.twigs)) if route.trunk else reserved_frames(size)
+        frames = int(bool(route.twigs or route.limbs)) if route.trunk else reserved_frames(size)
         for frame in range(frames):
             sends.setdefault(route.cell + frame * FREQUENCIES, set()).add(node)
         assert route.cell % FREQUENCIES < PLANNED_FREQUENCIES
@@ -131,6 +131,10 @@ def check(router, survey, protocol="detector"):
         for limb in route.limbs:
             assert route.trunk
             assert (router.route(limb).parent, router.route(limb).trunk) == (node, True)
+            child = router.route(limb)
+            assert child.parent_cell == route.cell
+            assert not (child.twigs or child.limbs) or child.cell // FREQUENCIES != route.cell // FREQUENCIES
+            listens.append((limb, node, route.cell))
             height[limb] = height[node] + 1
         if node != gateway:
             assert route.parent == router.parent[node]

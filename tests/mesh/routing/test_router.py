@@ -117,6 +117,36 @@ def test_a_small_mesh_ships_its_values():
     assert routed(meshes.disc(200, 20)).trunk_height == 0
 
 
+def twig_depth(router):
+    depths = {}
+    for node in router.parent:
+        line = [node, *ancestors(router, node)]
+        depths[node] = next(at for at, above in enumerate(line) if router.route(above).trunk)
+    return max(depths.values())
+
+
+def test_a_long_thin_mesh_gets_a_trunk_only_if_the_round_has_time_for_it():
+    assert twig_depth(routed(meshes.chain(100, reach=5))) <= 8
+    long = routed(meshes.chain(90))
+    assert long.trunk_height == 0
+    assert long.twig_slots < 3000
+
+
+def test_the_trunk_follows_a_great_many_guests():
+    survey = meshes.bridge(2400, seed=6, foreign_beyond_m=150)
+    router = routed(survey)
+    for _ in range(6):
+        router.adopt(survey.nodes.tolist(), set())
+    assert len(router.parent) == 2400
+    assert twig_depth(router) <= 8
+    sizes = subtree_sizes(router, survey.gateway)
+    assert max(sum(sizes[twig] for twig, _ in router.route(node).twigs) for node in router.parent) < 250
+    router.take_changes()
+    for _ in range(4):
+        router.improve(set(), 40)
+        assert len(router.take_changes()) <= 60
+
+
 def test_packed_shares_the_load_among_the_gateways_neighbours():
     survey = meshes.bridge(3000, seed=5, dear_share=0)
     router = routed(survey, "packed")
@@ -228,7 +258,19 @@ def test_a_bad_link_is_left_and_a_slightly_worse_one_is_kept(reference):
     assert router.parent[fair] == before[fair]
 
 
-def test_improving_heals_a_repair_within_its_budget_and_then_rests(reference):
+def test_one_bad_spell_on_a_link_is_forgotten_in_time():
+    survey = meshes.chain(3)
+    router, leaf = routed(survey), int(survey.nodes[0])
+    surveyed_uc = router.predicted_uc(leaf)
+    router.observe(leaf, router.parent[leaf], 0.6)
+    assert router.predicted_uc(leaf) > 1.2 * surveyed_uc
+    for _ in range(150):
+        router.account(1, {})
+        router.improve(set(), 40)
+    assert router.predicted_uc(leaf) == pytest.approx(surveyed_uc)
+
+
+def test_improving_heals_a_repair_within_its_budget(reference):
     survey, router = reference
     healthy_uc = worst_uc(router)
     router.bypass(set(router.route(survey.gateway).limbs[:2]), set())

@@ -11,7 +11,7 @@ import numpy as np
 
 from oddspan.mesh.routing.graph import Floats, Ints, Mask, attempts, climb, scatter
 from oddspan.mesh.routing.polish import Polisher
-from oddspan.mesh.routing.tree import GATEWAY_CHILDREN, LIMB_SLOTS, OUT, Tree
+from oddspan.mesh.routing.tree import DEEPEST_TWIG, GATEWAY_CHILDREN, LIMB_SLOTS, OUT, TWIG_DEPTH, Tree
 
 CROWD = 140
 """A trunk node with more sensors nearest to it than this draws another path of trunk."""
@@ -26,17 +26,20 @@ DEPTH_HOPS = 1.15
 """Each existing hop above a fork. Above 1, so that a new path runs beside an old one and shares its load."""
 AIR_WEIGHT = 0.4
 """Between whole trees, 1% of air bytes is worth this many percent of the worst-off sensor's charge."""
+SLOW_WEIGHT = 0.1
+"""And each level too many, of twigs or of a trunk that the round has no time for, this share of it."""
 
 
 def build(tree: Tree, crowd: int = CROWD) -> None:
     layer = _Layer(tree)
     sensors = int(tree.graph.survey.own.sum())
-    crowds = [crowd] if tree.may_count and tree.may_ship else []
-    if not crowds or sensors <= SHIPPING_SENSORS:
-        crowds.append(tree.graph.count)
+    limits = [(tree.graph.count, tree.graph.count)]
+    if tree.may_count and tree.may_ship:
+        counting = crowd, DEEPEST_TWIG if tree.has_time else tree.graph.count
+        limits = [counting, *limits] if sensors <= SHIPPING_SENSORS else [counting]
     trees = []
-    for limit in crowds:
-        layer.plant(limit)
+    for limit in limits:
+        layer.plant(*limit)
         Polisher(tree).polish()
         trees.append((_score(tree), tree.parent, tree.trunk, tree.loss))
     tree.plant(*min(trees)[1:])
@@ -46,7 +49,11 @@ def _score(tree: Tree) -> float:
     sensors = tree.below(tree.root)[1:]
     worst_uc = max((tree.uc[node] for node in sensors), default=1.0)
     air = sum(tree.burden(node) - tree.strain(node) for node in sensors) + tree.burden(tree.root)
-    return math.log(worst_uc) + AIR_WEIGHT * math.log1p(air)
+    if tree.has_time:
+        slow = max(0, max(map(tree.depth, sensors), default=0) - DEEPEST_TWIG)
+    else:
+        slow = max(0, len(tree.trunk_levels(tree.root)) - tree.round_levels)
+    return math.log(worst_uc) + AIR_WEIGHT * math.log1p(air) + SLOW_WEIGHT * slow
 
 
 class _Layer:
@@ -60,18 +67,22 @@ class _Layer:
         self.hop = float(np.median(attempts(graph.losses))) if len(self.etx) else 1.0
         self.noise = scatter(np.arange(len(graph.heads)))
 
-    def plant(self, crowd: int) -> None:
+    def plant(self, crowd: int, deepest: int) -> None:
         graph, tree = self.graph, self.tree
         stem = np.full(graph.count, OUT)
         trunk = np.arange(graph.count) == graph.root
         hopeless = np.zeros(graph.count, np.bool_)
         while True:
             parent = np.where(trunk, stem, self._nearest(trunk))
-            _, size, keeper = climb(np.where(trunk, OUT, parent))
+            depth, size, keeper = climb(np.where(trunk, OUT, parent))
             crowded = (size[keeper] > crowd) & graph.home & ~trunk
             ends = np.flatnonzero(crowded & (size >= crowd // 5) & ~hopeless)
             if not len(ends):
                 ends = np.flatnonzero(crowded & ~hopeless & (keeper != graph.root))
+            if not len(ends) and depth.max() > deepest:
+                ends = np.flatnonzero(depth > deepest)
+                for _ in range(TWIG_DEPTH - 1):
+                    ends = parent[ends]
             if not len(ends):
                 break
             end = int(ends[np.argmax(graph.rank[ends] + self.hop * (0.1 - 2 * self.dear[ends]))])

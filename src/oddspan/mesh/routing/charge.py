@@ -36,7 +36,7 @@ STEM_UC = 66
 """A pass, at the parent: sending them."""
 LIMB_AIR_BYTES = 95
 QUERY_UC = 35
-QUERY_AIR_BYTES = 180
+QUERY_AIR_BYTES = 120
 """More at either end, and on air, for each pass after the first, whose call carries queries."""
 LONG_REPLY_UC = 27
 """More at either end for each further frame of a reply: polls, and waiting for a child that is late."""

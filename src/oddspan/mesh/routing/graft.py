@@ -145,7 +145,7 @@ class Grafter:
         for depth, level in enumerate([[tree.root], *tree.trunk_levels(tree.root)]):
             for host in filter(self.is_live, level):
                 hosts.append(host)
-                cost = depth * level_bytes + tallness(tree, depth + below)
+                cost = level_bytes * (depth + tallness(tree, depth + below) / LEVEL_BYTES)
                 cost += FORK_BYTES * (host != tree.root and len(tree.limbs(host)) >= MOST_LIMBS)
                 offsets.append(cost + self.hosting(host, size, limb_uc - self._spare_uc(host)))
         tolls[(parent == OUT) & (np.array(tree.size) == 1)] = np.inf

@@ -17,6 +17,8 @@ Mask = NDArray[np.bool_]
 
 WORST_LOSS = 0.95
 """Losses are capped here, so that a hopeless link is dear and not infinite."""
+FADE = 0.03
+FORGOTTEN_LOSS = 0.01
 INWARD_ARCS = 5
 """A crowded sensor keeps this many of its best links towards the gateway..."""
 OTHER_ARCS = 9
@@ -119,12 +121,29 @@ class Graph:
 
     def loss(self, a: int, b: int) -> float | None:
         """None if the survey has no such link."""
-        if (measured := self.measured.get((min(a, b), max(a, b)))) is not None:
-            return measured
+        measured = self.measured.get((min(a, b), max(a, b)))
+        return self._surveyed(a, b) if measured is None else measured
+
+    def _surveyed(self, a: int, b: int) -> float | None:
         peers = self.neighbours(a)
         if b not in peers:
             return None
         return min(float(self.survey.loss[self.survey.starts[a] + peers.index(b)]), WORST_LOSS)
+
+    def fade(self) -> list[tuple[int, int, float]]:
+        """Move each measured loss back towards the survey's, and return the links with their new losses.
+
+        Nobody measures a link that the tree has left, so one bad spell would otherwise condemn it for good.
+        """
+        faded = []
+        for (a, b), loss in list(self.measured.items()):
+            surveyed = self._surveyed(a, b) or 0.0
+            excess = (loss - surveyed) * (1 - FADE) if abs(loss - surveyed) > FORGOTTEN_LOSS else 0.0
+            self.set_loss(a, b, surveyed + excess)
+            if not excess:
+                del self.measured[a, b]
+            faded.append((a, b, surveyed + excess))
+        return faded
 
     def losses_to(self, parent: Ints) -> Floats:
         """The loss of each node's arc to its parent."""

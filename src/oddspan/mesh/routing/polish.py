@@ -10,7 +10,7 @@ from collections.abc import Iterable, Set
 
 from oddspan.mesh.routing.charge import RELAY_VALUE_UC
 from oddspan.mesh.routing.graft import LEVEL_BYTES, TALL_BYTES, Grafter, Orders, tallness, trim, unscheduled
-from oddspan.mesh.routing.tree import OUT, TWIG_DEPTH, Tree
+from oddspan.mesh.routing.tree import DEEPEST_TWIG, OUT, TWIG_DEPTH, Tree
 
 SWEEPS = 12
 SETTLED_BYTES = 0.1
@@ -40,7 +40,9 @@ class Polisher:
         self.refused: dict[int, tuple[int, ...]] = {}
         """The last few parents that looked good for a node and were not."""
         self.child_uc = tree.link_cost(not tree.may_ship, 1, 0.05)[1]
-        self.deepest = TWIG_DEPTH if tree.limbs(tree.root) and tree.may_ship else tree.tallest + 2
+        self.deepest = tree.tallest + 2
+        if tree.may_count and tree.may_ship:
+            self.deepest = TWIG_DEPTH if tree.limbs(tree.root) else DEEPEST_TWIG
 
     def polish(self) -> None:
         tree = self.tree

@@ -8,13 +8,13 @@ from collections.abc import Iterator, Set
 from contextlib import contextmanager
 
 from oddspan.mesh.routing.graft import Grafter, Orders, trim
-from oddspan.mesh.routing.tree import OUT, Tree
+from oddspan.mesh.routing.tree import DEEPEST_TWIG, KEPT_VALUES, OUT, Tree
 
 ORDER_BYTES = 100.0
 WAKE_BYTES = 400.0
 """What it costs to send an order through one twig, which listens only about once a second."""
-LEVEL_BYTES = 300.0
-OVERLOAD = 1.2
+LEVEL_BYTES = 600.0
+OVERLOAD = 1.08
 """A repair may load a relay this much above the usual level."""
 UPSET_ORDERS = 10
 ADOPTIONS = 256
@@ -57,6 +57,7 @@ class Repair:
             for node in sorted(nodes, key=lambda node: (rank[node], node)):
                 if room and (links := self._live_links(grafter, node)):
                     self._hang_leaf(grafter, node, links)
+                    self._reinforce(node)
                     room -= 1
 
     def release(self, guests: Set[int]) -> None:
@@ -99,6 +100,7 @@ class Repair:
                 if orphan in parents and tree.may_ship and not tree.limbs(orphan):
                     tree.move(orphan, OUT, False, 0.0)
                 self._graft(grafter, orphan)
+                self._reinforce(orphan)
         stranded = [orphan for orphan in orphans if tree.parent[orphan] == OUT]
         for orphan in stranded:
             tree.move(orphan, *was[orphan])
@@ -115,6 +117,20 @@ class Repair:
             tree.undo(mark)
             tree.move(orphan, OUT, True, 0.0)
             grafter.graft(orphan, LEVEL_BYTES)
+
+    def _reinforce(self, node: int) -> None:
+        """Run the trunk towards a node whose twig has grown too deep or too heavy."""
+        tree = self.tree
+        if not (tree.may_count and tree.has_time) or tree.trunk[node] or tree.parent[node] == OUT:
+            return
+        twigs = tree.path(node)[: tree.depth(node)]
+        excess = len(twigs) + tree.height(node) - DEEPEST_TWIG
+        heavy = sum(tree.size[twig] > KEPT_VALUES for twig in twigs)
+        keeper = tree.parent[twigs[-1]]
+        if keeper != tree.root and tree.kept[keeper] > 1.5 * KEPT_VALUES:
+            heavy = max(heavy, tree.size[twigs[-1]] > KEPT_VALUES // 4)
+        if promoted := min(len(twigs), max(excess, heavy)):
+            self._promote_path(twigs[-promoted])
 
     def _live_links(self, grafter: Grafter, node: int) -> dict[int, float]:
         return {peer: loss for peer, loss in self.tree.graph.links(node).items() if grafter.is_live(peer)}

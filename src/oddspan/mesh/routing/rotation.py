@@ -68,6 +68,10 @@ class Rotation:
     def improvements(self, absent: Set[int]) -> tuple[Polisher, Iterator[float]]:
         """The search, and its attempts in order of promise. Each yields its gain, if it changed the tree."""
         tree, ledger = self.tree, self.ledger
+        for a, b, loss in tree.graph.fade():
+            for node, parent in ((a, b), (b, a)):
+                if tree.parent[node] == parent:
+                    tree.loss[node] = loss
         self._close_books()
         ledger.calls += 1
         order = tree.below(tree.root)

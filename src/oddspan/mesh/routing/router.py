@@ -169,7 +169,7 @@ class Router:
         if not touched:
             return touched
         for node in self._schedule.settle(sorted(touched)):
-            touched.update((node, tree.parent[node], *tree.twigs(node)))
+            touched.update((node, tree.parent[node], *tree.children[node]))
         self._publish(touched - {OUT})
         self._saved = None
         return touched

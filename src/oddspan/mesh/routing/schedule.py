@@ -1,10 +1,10 @@
 """Planned cells: when and on which frequency each node sends in the twig phase.
 
-A node's frames are heard by its parent, if it is a twig, and its first frame by its own twigs. Three rules
+A node's frames are heard by its parent, if it is a twig, and its first frame by its own children. Three rules
 hold for every node that sends:
 
 1. Its cell comes at least GAP_SLOTS after the last frame of each of its twigs.
-2. Siblings never share a slot.
+2. Twigs of one parent never share a slot, nor does a limb share its parent's.
 3. Nobody else in earshot of one of its listeners sends in the same cell.
 
 The plan is made from the trunk down, each twig as late as it can be, but with spare slots between the trunk
@@ -96,6 +96,13 @@ class Schedule:
             else:
                 sinking, lifting = self._remedies(node, parent)
                 self._fit(node, self.slot(parent) - GAP_SLOTS, sink=sinking < lifting)
+        # A node that has moved needs an order anyway, so it goes as late as it can, to leave room below.
+        for node in sorted(self._moved & depths.keys(), key=lambda node: (depths[node], node)):
+            if not tree.trunk[node]:
+                self._unbook(node)
+                latest = self.slot(tree.parent[node]) - GAP_SLOTS - self._needs(node)
+                later = self._search(node, latest, -1, self._taken_slots(node), self.slot(node) + 1)
+                self._book(node, self.cell[node] if later == UNPLANNED else later)
         return self._moved
 
     def orders(self, twig: int, parent: int) -> int:
@@ -139,7 +146,8 @@ class Schedule:
                 height[tree.parent[node]] = max(height[tree.parent[node]], height[node] + 1)
         queue = [node for node in order if tree.trunk[node]]
         for node in queue:
-            self._book(node, self._search(node, 0, -1))
+            taken = set() if node == tree.root else {self.slot(tree.parent[node])}
+            self._book(node, self._search(node, 0, -1, taken))
         for parent in queue:
             last = self.slot(parent) - GAP_SLOTS - spare_slots * tree.trunk[parent]
             for twig in sorted(tree.twigs(parent), key=lambda twig: (-height[twig], -tree.size[twig])):
@@ -153,7 +161,7 @@ class Schedule:
         """Give a node a valid cell: one that ends by `last` if it can, and the one it has if that will do."""
         self._unbook(node)
         old, frames = self.cell[node], self._needs(node)
-        taken = self._sibling_slots(node)
+        taken = self._taken_slots(node)
         latest = last if self.tree.trunk[node] else last - frames
         earliest, cell = self._earliest(node), old
         if self.tree.trunk[node] and earliest > latest:
@@ -173,22 +181,24 @@ class Schedule:
 
     def _needs(self, node: int) -> int:
         if self.tree.trunk[node]:
-            return int(self.tree.kept[node] > 1)
+            return int(bool(self.tree.children[node]))
         return reserved_frames(self.tree.size[node])
 
     def _earliest(self, node: int) -> int:
         ends = (self.slot(twig) + self.frames[twig] + GAP_SLOTS for twig in self.tree.twigs(node))
         return max(ends, default=FIRST_SLOT)
 
-    def _sibling_slots(self, node: int) -> set[int]:
-        if self.tree.trunk[node]:
-            return set()
-        siblings = self.tree.twigs(self.tree.parent[node])
+    def _taken_slots(self, node: int) -> set[int]:
+        tree = self.tree
+        if tree.trunk[node]:
+            kin = [tree.parent[node], *(limb for limb in tree.limbs(node) if tree.children[limb])]
+            return {self.slot(other) for other in kin if other != OUT}
+        siblings = tree.twigs(tree.parent[node])
         return {self.slot(twig) + frame for twig in siblings for frame in range(self.frames[twig])}
 
     def _prober(self, node: int, taken: set[int]) -> "_Prober":
         tree = self.tree
-        listeners = tree.twigs(node) if tree.trunk[node] else [tree.parent[node], *tree.twigs(node)]
+        listeners = tree.children[node] + ([] if tree.trunk[node] else [tree.parent[node]])
         at_border = self._border[node] or any(self._border[listener] for listener in listeners)
         frequencies = self._border_frequencies if at_border else range(PLANNED_FREQUENCIES)
         return _Prober(tree, self._senders, node, listeners, self._needs(node), frequencies, taken)

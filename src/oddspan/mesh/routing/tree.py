@@ -30,6 +30,10 @@ LIMB_SLOTS = 2
 """A limb of the gateway counts as this many children."""
 TWIG_DEPTH = 6
 """No move by choice makes a trunk node's twigs deeper. Each level adds about 30 slots to every round."""
+DEEPEST_TWIG = 8
+"""Deeper twigs are slow to mend, so they draw a trunk if the round has time for one."""
+TRUNK_LEVEL_SLOTS = 90
+"""What a level of trunk may need in a round: three passes."""
 STEP_VALUES = FRAME_PAYLOAD / VALUE_BYTES
 OUT = -1
 NO_LINK: Cost = (0.0, 0.0, 0.0)
@@ -65,6 +69,9 @@ class Tree:
         self.strain_bytes = self._strain_bytes = STRAIN_BYTES * max(int(own.sum()), 200)
         self.tallest = 2 + round(1.15 * graph.hops)
         """The trunk may be this high for nothing."""
+        self.round_levels = settings.active_slots // TRUNK_LEVEL_SLOTS
+        self.has_time = graph.hops <= self.round_levels
+        """For a trunk as long as the mesh. Twigs cross a level in a third of the time."""
         self._root_limbs = 0
         self.log: list[tuple[int, int, bool, float]] = []
         """Each move's node, and the parent, role and loss that it had before."""
