@@ -7,7 +7,7 @@ make one pass decide a round, and what to do where it cannot.
 Unless stated, figures are from `benchmarks/detection.py`: no radios, the real codecs and conductor, charge by
 the cost model at the busiest branch, rounds 20 to 119. Constants were tuned on seeds 1 to 6 of the reference
 sites. The two tables are means over seeds 101 to 103, at commit f850401. The losers are in
-`benchmarks/alternatives/detection_rivals.py`. Only the opening of the 2007 paper could be found, so `classic`
+`benchmarks/alternatives/detection_rivals.py`. Only the opening of the 2007 paper was read, so `classic`
 follows its outline, with this project's bounds and codecs.
 
 ## The rivals
@@ -61,7 +61,7 @@ On `drift`:
   at 0.3 of it (tuning seeds; `CAP_PART` at commit e6deb81). It would fail in every round wherever one crowd
   lives in one branch, which the station cannot see. It was removed.
 - **Guessing the top-n cut** from scattered readings, in place of the proved lower bound, saves 21 µC on `drift`
-  and cost no third pass in 300 rounds. It is never used for a last pass.
+  and passes stayed at 2.00 a round. It is never used for a last pass.
 
 ## The first plan missed half its rounds
 
@@ -98,9 +98,9 @@ a values zone with a limit already bounds that case.
 | workload | fault | before | after |
 |---|---|---|---|
 | `wide threshold` | A margin of 0.3 D reached far into a sharp-edged crowd, so one pass never paid. A second draft now stops at 4(k + 1) readings | 545 µC | 92 µC |
-| `fresh tails` | Mended by the same change | 463 µC | 136 µC |
+| `fresh tails` | Mended by the same edit | 463 µC | 136 µC |
 | `uniform`, 24,000 sensors, one gateway | A pull that a limit cuts short looks cheap and decides nothing, so the model kept choosing it; and thinning the rehearsal made dense places look sparse | 4 passes, 6,600 bytes | 2 passes, 1,870 bytes |
-| `40 channels` | A review took about a second while the trunk waited for its Finish. Routine reviews now run after it | | |
+| `40 channels` | A review took two seconds under the profiler, while the trunk waited for its Finish. Routine reviews now run after it | | |
 
 These are from seed 1. Still dear: `uniform` with many gateways. At 600,000 sensors a follow-up query is 9 KB,
 as every gateway gets every zone, so the model prefers naming everything, at 3 KB a branch.
