@@ -124,7 +124,9 @@ class Repair:
         if not (tree.may_count and tree.has_time) or tree.trunk[node] or tree.parent[node] == OUT:
             return
         twigs = tree.path(node)[: tree.depth(node)]
-        excess = len(twigs) + tree.height(node) - DEEPEST_TWIG
+        depth = len(twigs) + tree.height(node)
+        # Going well past the limit leaves room for the next few levels of guests.
+        excess = depth - DEEPEST_TWIG // 2 if depth > DEEPEST_TWIG else 0
         heavy = sum(tree.size[twig] > KEPT_VALUES for twig in twigs)
         keeper = tree.parent[twigs[-1]]
         if keeper != tree.root and tree.kept[keeper] > 1.5 * KEPT_VALUES:
