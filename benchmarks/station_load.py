@@ -4,12 +4,13 @@
 
 A few hosts play a tiny site, a round every 2 s. The rest hold no sensors, and report once a second as a real
 host does. With --busy a thread of the leading station computes without a break, as its desk does in a hard
-round. A round's delay runs from its first arrival at any client to its arrival at the last. Linux only.
+round. A round's delay runs from its saving to its arrival at the last client. Linux only.
 """
 
 import argparse
 import asyncio
 import os
+import re
 import sys
 import tempfile
 import time
@@ -36,14 +37,17 @@ from tests.sites import random_site
 
 WATCH_S = 30
 LEADER = """
-import threading, oddspan.cli.main, oddspan.cluster.station, oddspan.cluster.station_pair as pair
+import threading, time, oddspan.cli.main, oddspan.cluster.station, oddspan.cluster.station_pair as pair
 oddspan.cluster.station.SWITCH_S = {switch_ms} / 1000
 def spin():
     while True: pass
 step, spinner = pair.PairThread._step, threading.Thread(target=spin, daemon=True)
 def step_then_spin(self):
     if {busy} and self.keeper.status.rounds and not spinner.is_alive(): spinner.start()
-    return step(self)
+    before, rest = self.keeper.status.rounds, step(self)
+    for number in range(before, self.keeper.status.rounds):
+        print("saved %d %f" % (number, time.monotonic()), flush=True)
+    return rest
 pair.PairThread._step = step_then_spin
 oddspan.cli.main.main()
 """
@@ -56,7 +60,7 @@ def usage(pid):
     return cpu_s, int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 1e6
 
 
-async def measure(cluster, site, empty_hosts, clients, pid, status):
+async def measure(cluster, site, empty_hosts, clients, pid, status, log):
     drops, arrivals, began = [], defaultdict(list), time.monotonic()
     handler = Handler(Pulse, lambda *_: None, down=drops.append)
     endpoints = [Endpoint(cluster, name, site.fingerprint, {"station": handler}) for name in empty_hosts]
@@ -90,8 +94,12 @@ async def measure(cluster, site, empty_hosts, clients, pid, status):
     (end_cpu_s, megabytes), last = usage(pid), await asyncio.to_thread(status)
     print(f"CPU {(end_cpu_s - cpu_s) / WATCH_S:.1%} of a core, {megabytes:.0f} MB")
     print(f"{len(drops)} dropped hosts, {last['term'] - first['term']} terms passed")
-    rounds = [arrivals[number] for number in range(first["last_saved"] + 1, last["last_saved"] - 1)]
-    if delays := [times[-1] - times[0] for times in rounds if clients and len(times) == clients]:
+    await asyncio.sleep(10)
+    saved_s = {
+        int(number): float(at) for number, at in re.findall(r"saved (\d+) (\d+\.\d+)", log.read_text())
+    }
+    rounds = range(first["last_saved"] + 1, last["last_saved"] + 1)
+    if delays := [arrivals[n][-1] - saved_s[n] for n in rounds if clients and len(arrivals[n]) == clients]:
         print(f"{len(delays)} of {len(rounds)} rounds reached every client", end="; ")
         print(f"delay: median {median(delays):.3f} s, worst {max(delays):.3f} s")
     for task in tasks:
@@ -129,7 +137,7 @@ def main():
 
         until(lambda: status().get("saving"))
         empty = [name for name, share in shares.items() if not len(share)]
-        asyncio.run(measure(cluster, site, empty, options.clients, leader.pid, status))
+        asyncio.run(measure(cluster, site, empty, options.clients, leader.pid, status, processes.log))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,74 @@
+# One station process: an event loop and two threads
+
+A station waits for disk syncs, prunes and refines, answers 1,000 hosts and streams to 1,000 clients. Its peers
+give it up after 1.5 s of silence, and hosts after 3 s. Neither a sync nor a hard round may use that time up.
+
+All figures are from a 32-core machine under a load average of 20 to 60 from other work. Trust the order of the
+rows more than their digits.
+
+## What was chosen
+
+Every socket is on one event loop. The keeper (the replicated log) and the desk (the conductor) each have a thread,
+and hand their output to the loop without waiting. The keeper's heartbeats do wait for its own syncs, on purpose:
+a station must not report a state that it has not stored.
+
+## The wrong guess: that threads were enough
+
+A thread that computes holds the interpreter. The loop gives it up at each socket call, and gets it back only after
+the *switch interval*, 5 ms by default. That is 200 socket calls a second, and 1,000 hosts need several thousand.
+`benchmarks/station_load.py --busy --switch-ms MS` shows it, with 995 reporting hosts and 1,000 streams for 30 s.
+
+| switch interval | hosts dropped as silent | from the first client to the last: median, worst | from saving to the last client |
+|---|---|---|---|
+| 5 ms | not measured: `/api/status` did not answer | | |
+| 1 ms | 1,872 | no round reached every client | |
+| 0.2 ms | 0 | 0.53 s, 4.66 s | 0.86 s, 2.20 s |
+| **0.05 ms** | 0 | 0.14 s, 0.24 s | 0.34 s, 0.79 s; again 0.35 s, 1.16 s |
+| no busy thread | 0 | 0.03 s, 0.04 s | 0.12 s, 0.48 s |
+
+The last column is from later runs. The benchmark first timed only the spread among clients, which hides a delay
+that they all share.
+
+0.2 ms was the first guess, and too long. The price of 0.05 ms is paid only when two threads compute at once: two
+threads that each add 10 million integers took 0.54 CPU-s at 5 ms, 0.63 at 0.2 ms and 0.76 at 0.05 ms.
+
+A separate process for the desk would remove the contention, and use a second core. It was not built. A station is
+one process id that an operator pauses, kills and restarts, and the short interval kept every connection alive. It
+is the next step if the worst delay above, which is over the 1 s aimed for, shows up with real rounds.
+
+## Idle cost
+
+An idle station first took 3.2 to 3.6% of a core. A profile showed it inside SQLite: the keeper compared an empty
+list with an empty tuple to decide whether it had anything to write, and so committed on every tick. The seeded
+tests could not see that, as a needless write breaks no promise. With that fixed it takes 1.6 to 1.9%.
+
+## `run`
+
+`oddspan run` on the 6,000-sensor `steady` site, in CPU-seconds:
+
+| rounds | launcher | first station | other two | host | all |
+|---|---|---|---|---|---|
+| 1 | 1.7 | 2.1 | 0.9, 0.8 | 5.8 | 11.7 |
+| 120 | 1.7 | 5.8 | 1.7, 1.7 | 58.9 | 70.1 |
+
+That is 0.58 a round against a target of 0.5, and 0.09 of it is outside the host.
+
+- Importing the desk and the web cost 2.3 CPU-s, most of it FastAPI and SciPy. In lockstep only the first station
+  conducts and is read from, so the other two no longer import either.
+- Before the idle fix, and with the launcher asking for progress ten times a second instead of four, the launcher
+  and stations took 19.8 CPU-s for 120 rounds. They now take 11.0.
+- Letting the elected leader conduct would make a run depend on elections, and so on the machine's load. The first
+  station conducts throughout, and offers its decisions to whichever leads. With a fixed date for round 0,
+  `rounds.jsonl`, `radio.csv` and `meters.csv` were byte for byte the same on 1 host and on 4.
+
+## Losing the leader
+
+Three stations, 20 sensors, a round every 0.5 s, four times each. No round was lost or inexact.
+
+| fault | until the next round is saved | until the station serves again, once restarted or woken |
+|---|---|---|
+| SIGKILL | 1.53 to 1.57 s | 2.09 to 2.31 s |
+| SIGSTOP for about 10 s | 1.42 to 1.57 s | 0.09 to 0.14 s |
+
+A kill closes the sockets at once, and the election does not use that: silence is the one signal that every fault
+gives, so there is one path to test.
