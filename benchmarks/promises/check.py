@@ -1,0 +1,96 @@
+"""Hold a record against each promise, and print what each fault cost. Exits with 1 if a promise is broken."""
+
+import argparse
+import json
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.promises import history as rules
+from benchmarks.promises.history import History
+from benchmarks.promises.outages import outages
+from benchmarks.promises.truth import EXACT, Truth
+
+PROMISES = {
+    "coverage": "every sensor is covered, unreached or without a reading, and truly so",
+    "exact": "complete and partial rounds equal a centralized computation",
+    "proved": "incomplete and refused rounds hold only true entries",
+    "certain": "a certain outlier stays one whatever the unreached read",
+    "status": "the status fits the coverage and the deadline",
+    "unchanged": "a round is the same on every station, for ever",
+    "in order": "clients get each round once, in order, without gaps",
+    "chain": "digests and times chain",
+    "caught up": "a station answers 503 until it has caught up",
+    "nothing lost": "nothing served or confirmed is lost",
+    "answers": "only documented answers, and a reason for waiting",
+    "failover": "saving resumes within 5 s, with at most one round not exact",
+    "pair": "nothing is saved without a pair",
+    "pending": "a lone station keeps detecting, and its rounds are saved later",
+    "refused": "rounds with no station up are refused",
+    "host": "a lost host's sensors are listed, and the others' rounds go on in time",
+    "rejoin": "a host that returns rejoins",
+    "evidence": "the record holds exact rounds, stream events and confirmed acknowledgements",
+}
+
+
+def judge(truth, history, faults, speed):
+    """Returns the breaches of each broken promise, and each fault with its figures."""
+    found = [
+        *rules.verdicts(history, truth),
+        *rules.one_log(history, truth.round_seconds),
+        *rules.order(history),
+        *rules.caught_up(history, faults),
+        *rules.answers(history),
+        *rules.nothing_lost(history),
+    ]
+    exact = [round for round in history.rounds.values() if round["status"] in EXACT and round["covered"]]
+    if not (exact and history.events["event"] and history.confirmed):
+        found.append(("evidence", "too little happened for the record to show anything"))
+    costs = list(outages(faults, history, truth, speed)) if exact else []
+    for outage in costs:
+        when = f"{outage.fault['what']}, after round {outage.before}"
+        found += [(promise, f"{when}: {text}") for promise, text in outage.breaches()]
+    broken = defaultdict(list)
+    for promise, text in found:
+        broken[promise].append(text)
+    return dict(broken), costs
+
+
+def report(site, record, faults_file, speed):
+    history = History.load(record)
+    faults = [json.loads(line) for line in faults_file.read_text().splitlines()] if faults_file else []
+    broken, costs = judge(Truth(site), history, faults, speed)
+    statuses = Counter(round["status"] for round in history.rounds.values())
+    refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
+    print(f"{len(history.rounds)} rounds {dict(statuses)}, served {len(history.served):,} times")
+    print(f"{len(history.events['follower'])} followers had {len(history.events['event']):,} events")
+    print(f"{len(history.confirmed):,} of {len(history.events['act']):,} acknowledgements were confirmed")
+    print(f"{refusals:,} reads were answered with 503")
+    if delays_s := rules.stream_delays_s(history):
+        median, p99, worst = np.quantile(delays_s, [0.5, 0.99, 1])
+        print(f"Prompt followers lagged the first by {median:.2f} s (p99 {p99:.2f}, worst {worst:.2f})")
+    for outage in costs:
+        figures = (f"{k}={v:.2f}" if isinstance(v, float) else f"{k}={v}" for k, v in outage.figures.items())
+        print(f"  after round {outage.before:3}, {outage.fault['what']}:", *figures)
+    for promise, text in PROMISES.items():
+        breaches = broken.get(promise, [])
+        print(f"BROKEN ({len(breaches)})" if breaches else "no breach ", text)
+        for breach in breaches[:8]:
+            print("    ", breach[:300])
+    return bool(broken)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("site", type=Path)
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--faults", type=Path, help="JSON Lines, as outages.py describes")
+    parser.add_argument("--speed", type=float, default=1, help="the cluster's; deadlines are judged at 1")
+    options = parser.parse_args()
+    sys.exit(report(options.site, options.record, options.faults, options.speed))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,272 @@
+"""Start `oddspan up` on this machine, record its clients, throw faults at its processes, and check it all.
+
+Everything goes into one folder: the cluster's data, its logs, `record.jsonl.gz` and `faults.jsonl`.
+"""
+
+import argparse
+import json
+import os
+import random
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import httpx
+import numpy as np
+
+from benchmarks.promises import check
+from benchmarks.promises.outages import REJOIN_ROUNDS
+from oddspan.site.load import load_site
+
+ODDSPAN = [sys.executable, "-m", "oddspan"]
+OUTAGE_S = 8.0
+CALM_S = 4.0
+RECOVERY_S = 60.0
+
+
+def host_faults(site_folder, hosts):
+    """For each host, the fields that tell the checker what its loss takes away."""
+    site = load_site(site_folder)
+    owner = site.owner(hosts, np.arange(site.sensors + site.gateways))
+    whole = bool((owner[: site.sensors] == owner[site.sensors + site.home]).all())
+    shares = (np.flatnonzero(owner[: site.sensors] == host).tolist() for host in range(hosts))
+    return [{"sensors": share, "whole_meshes": whole} for share in shares]
+
+
+class Driver:
+    """Stations and hosts go by their place in cluster.json: stations first."""
+
+    def __init__(self, options, log, faults):
+        self.folder, self.log, self.faults = options.out, log, faults
+        self.dice = random.Random(options.seed)
+        self.pace_s = load_site(options.site).round_seconds / options.speed
+        self.processes = json.loads((self.folder / "data/cluster.json").read_text())["processes"]
+        self.urls = [each["url"] for each in self.processes if each["role"] == "station"]
+        self.stations = list(range(len(self.urls)))
+        self.hosts = list(range(len(self.urls), len(self.processes)))
+        self.shares = dict(zip(self.hosts, host_faults(options.site, len(self.hosts)), strict=True))
+        self.restarted = {}
+
+    def signal(self, number, *targets):
+        for target in targets:
+            os.kill(self.processes[target]["pid"], number)
+
+    def kill(self, *targets):
+        self.signal(signal.SIGKILL, *targets)
+        for target in targets:
+            if child := self.restarted.pop(target, None):
+                child.wait()
+
+    def start(self, *targets):
+        for target in targets:
+            child = subprocess.Popen(self.processes[target]["argv"], stdout=self.log, stderr=self.log)
+            self.restarted[target], self.processes[target]["pid"] = child, child.pid
+
+    def stop_restarted(self):
+        self.kill(*self.restarted)
+
+    def disk(self, station):
+        return Path(self.processes[station]["data"])
+
+    def statuses(self):
+        return [httpx.get(f"{url}/api/status", trust_env=False).json() for url in self.urls]
+
+    def settle(self, rounds=0):
+        """Waits until all stations save, and some more, so that faults fall anywhere in a round."""
+        until_s = time.monotonic() + RECOVERY_S
+        while True:
+            with suppress(httpx.TransportError):
+                if all(status["saving"] and status["serving"] for status in self.statuses()):
+                    break
+            if time.monotonic() > until_s:
+                raise TimeoutError(f"the stations did not all save again within {RECOVERY_S:g} s")
+            time.sleep(0.2)
+        time.sleep(CALM_S + rounds * self.pace_s + self.dice.uniform(0, min(self.pace_s, 10)))
+
+    def roles(self):
+        status, names = self.statuses()[0], [each["name"] for each in self.processes]
+        ranked = sorted(
+            self.stations, key=lambda s: (names[s] != status["leader"], names[s] not in status["pair"])
+        )
+        return dict(zip(("leader", "partner", "spare"), ranked, strict=False))
+
+    @contextmanager
+    def fault(self, what, targets, **fields):
+        stations = [target for target in targets if target in self.stations]
+        hosts = [target - len(self.stations) for target in targets if target in self.hosts]
+        if len(targets) == len(hosts) == 1:
+            fields |= self.shares[targets[0]]
+        print(time.strftime("%X"), what, flush=True)
+        start = time.time()
+        yield
+        entry = {"what": what, "start": start, "end": time.time(), "stations": stations, "hosts": hosts}
+        print(json.dumps(entry | fields), file=self.faults, flush=True)
+
+    def crash(self, what, targets, seconds=OUTAGE_S, meanwhile=None):
+        with self.fault(what, targets, restart=True):
+            self.kill(*targets)
+            time.sleep(seconds)
+            if meanwhile:
+                meanwhile(targets[0])
+        self.start(*targets)
+
+    def pause(self, what, targets, seconds=OUTAGE_S):
+        with self.fault(what, targets):
+            self.signal(signal.SIGSTOP, *targets)
+            try:
+                time.sleep(seconds)
+            finally:
+                self.signal(signal.SIGCONT, *targets)
+
+    def forbid_writes(self, what, station):
+        pid, unlimited = self.processes[station]["pid"], resource.RLIM_INFINITY
+        with self.fault(what, [station]):
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, unlimited))
+            time.sleep(OUTAGE_S)
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+
+    def keep_copy(self, station):
+        shutil.copytree(self.disk(station), self.folder / f"old-{station}")
+
+    def old(self, station):
+        shutil.rmtree(self.disk(station))
+        shutil.copytree(self.folder / f"old-{station}", self.disk(station))
+
+    def empty(self, station):
+        shutil.rmtree(self.disk(station))
+
+    def corrupt(self, station):
+        """Noise in ten places of every file."""
+        for path in sorted(self.disk(station).iterdir()):
+            if size := path.stat().st_size:
+                with path.open("r+b") as file:
+                    for _ in range(10):
+                        file.seek(self.dice.randrange(size))
+                        file.write(self.dice.randbytes(64))
+
+
+def failover(d):
+    """Each way of losing one station, in each role."""
+    for role in ("leader", "leader", *d.roles()):
+        d.crash(f"kill the {role}", [d.roles()[role]])
+        d.settle()
+        d.pause(f"pause the {role}", [d.roles()[role]])
+        d.settle()
+    for role in ("leader", "partner"):
+        d.forbid_writes(f"fail the {role}'s writes", d.roles()[role])
+        d.settle()
+
+
+def disks(d):
+    """Stations come back with old, empty and corrupt disks, also while the only other holder is down."""
+    for station in d.stations:
+        d.crash("kill a station", [station], meanwhile=d.keep_copy)
+        d.settle()
+    for damage in (d.old, d.empty, d.corrupt):
+        for role in ("leader", "partner"):
+            d.crash(f"kill the {role}; {damage.__name__} disk", [d.roles()[role]], meanwhile=damage)
+            d.settle()
+        leader, partner, *spare = d.roles().values()
+        with d.fault(f"only the dead leader holds the last rounds; {damage.__name__} disk", [], free=True):
+            d.kill(*spare)
+            time.sleep(CALM_S + 2 * d.pace_s)
+            with d.fault("kill the pair", [leader, partner], restart=True, free=True):
+                d.kill(leader, partner)
+                time.sleep(0.5)
+                damage(partner)
+            d.start(partner, *spare)
+            time.sleep(OUTAGE_S)
+            d.start(leader)
+        d.settle()
+
+
+def outages(d):
+    """Long absences of one station, of all but one, and of all."""
+    for what, how, count in (("kill", d.crash, 1), ("pause", d.pause, 1), ("kill", d.crash, 2)):
+        for order in (1, -1) if count < len(d.stations) else ():
+            roles = list(d.roles().items())[::order][:count]
+            names, targets = zip(*roles, strict=True)
+            how(f"{what} the {' and '.join(names)} for 4 rounds", list(targets), 4 * d.pace_s)
+            d.settle(1)
+    d.crash("kill all stations", d.stations, 5 * d.pace_s)
+    d.settle(3)
+    d.pause("pause all stations", d.stations, 5 * d.pace_s)
+    d.settle(3)
+
+
+def one_host(d):
+    """A pause and a death, short enough for real time."""
+    d.pause("pause a host", d.hosts[:1], 3 * d.pace_s)
+    d.settle(3)
+    d.crash("kill a host", d.hosts[-1:], 3 * d.pace_s)
+    d.settle(3)
+
+
+def hosts(d):
+    """Hosts die and pause, and then everything dies at once."""
+    d.pause("pause a host", d.hosts[:1], 6 * d.pace_s)
+    d.settle(10)
+    d.crash("kill a host", d.hosts[-1:], 6 * d.pace_s)
+    d.settle(REJOIN_ROUNDS)
+    d.crash("kill everything", d.stations + d.hosts)
+    d.settle(REJOIN_ROUNDS)
+
+
+SCENARIOS = {scenario.__name__: scenario for scenario in (failover, disks, outages, one_host, hosts)}
+
+
+def play(options, scenarios):
+    """Leaves the record and the faults in `options.out`. Returns the stations that fail `oddspan verify`."""
+    options.out.mkdir(parents=True)
+    up = [*ODDSPAN, "up", options.site, "--data", options.out / "data", "--hosts", options.hosts]
+    up += ["--speed", options.speed, "--seed", options.seed, *["--no-spare"] * options.no_spare]
+    with ExitStack() as stack:
+
+        def spawn(*argv):
+            child = subprocess.Popen([str(word) for word in argv], stdout=log, stderr=log)
+            stack.callback(child.wait)
+            stack.callback(child.terminate)
+            return child
+
+        log = stack.enter_context((options.out / "driver.log").open("a"))
+        launcher = spawn(*up)
+        while not (options.out / "data/cluster.json").exists():
+            if launcher.poll() is not None:
+                sys.exit(f"`oddspan up` ended; see {log.name}")
+            time.sleep(0.2)
+        driver = Driver(options, log, stack.enter_context((options.out / "faults.jsonl").open("w")))
+        stack.callback(driver.stop_restarted)
+        record = ["--out", options.out / "record.jsonl.gz", "--clients", options.clients, "--seconds", 86400]
+        spawn(sys.executable, "-m", "benchmarks.promises.record", *driver.urls, *record)
+        # The recorder times saving by acknowledging alarms, and the first ones rise in the third round.
+        driver.settle(3)
+        for scenario in scenarios:
+            scenario(driver)
+    return [s for s in driver.stations if subprocess.run([*ODDSPAN, "verify", driver.disk(s)]).returncode]
+
+
+def main():
+    scenarios = " ".join(f"{name}: {scenario.__doc__}" for name, scenario in SCENARIOS.items())
+    parser = argparse.ArgumentParser(description=__doc__, epilog=scenarios)
+    parser.add_argument("site", type=Path)
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument("--out", type=Path, required=True, help="a new folder")
+    parser.add_argument("--hosts", type=int, default=3)
+    parser.add_argument("--speed", type=float, default=1)
+    parser.add_argument("--clients", type=int, default=50)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--no-spare", action="store_true")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    options = parser.parse_args()
+    damaged = play(options, [SCENARIOS[name] for name in options.scenarios])
+    paths = options.out / "record.jsonl.gz", options.out / "faults.jsonl"
+    sys.exit(check.report(options.site, *paths, options.speed) or bool(damaged))
+
+
+if __name__ == "__main__":
+    main()

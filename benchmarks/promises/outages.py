@@ -1,0 +1,151 @@
+"""The promises about what a fault may cost. These need to be told when each fault began and ended.
+
+A fault is an object with `what`, `start` and `end` (Unix time, by the recorder's clock), and:
+
+    stations, hosts   which ones were lost, by their place in the recorder's addresses and the cluster file
+    restart           they were killed, and started again at `end`
+    in_part           the stations could still reach each other
+    sensors           the roster numbers of a lone lost host's sensors
+    whole_meshes      no other host's sensor needs that host
+    free              it overlaps another fault, so nothing is promised about its cost
+"""
+
+from itertools import pairwise
+
+import numpy as np
+
+from benchmarks.promises.truth import EXACT
+
+FAILOVER_S = 5.0
+REJOIN_ROUNDS = 30
+"""A host has rejoined once a round covers `ENOUGH` of its sensors. The documents set no time for it."""
+ENOUGH = 0.99
+IN_FLIGHT_S = 2.0
+"""What was saved just before a fault may reach a client this much later."""
+RANK = {"refused": 0, "incomplete": 1, "partial": 2, "complete": 2}
+
+
+class Outage:
+    def __init__(self, fault, history, truth, speed, next_mesh_fault_s):
+        self.fault, self.history, self.truth, self.speed = fault, history, truth, speed
+        self.start, self.end, self.until = fault["start"], fault["end"], next_mesh_fault_s
+        self.pace_s = truth.round_seconds / speed
+        self.before = history.newest_before(self.start)
+        self.figures = {}
+
+    def breaches(self):
+        lost, hosts = len(self.fault.get("stations", ())), self.fault.get("hosts")
+        left = self.history.stations - lost
+        if self.fault.get("free"):
+            return
+        if lost and (left >= 2 or self.fault.get("in_part")):
+            yield from self._failover()
+        elif lost:
+            yield from self._no_pair(left)
+        if lost == 1 and not hosts:
+            yield from self._one_not_exact()
+        if not left and not hosts:
+            yield from self._refused()
+        if "sensors" in self.fault:
+            yield from self._without_host()
+        if hosts:
+            yield from self._rejoin()
+
+    def _served(self, start, end):
+        return [number for number, t in sorted(self.history.first_s.items()) if start <= t <= end]
+
+    def _began_s(self, number):
+        """When a round began on the wall clock, judging by the promptest of those before the fault."""
+        rounds = [self.history.rounds[n] for n in range(max(0, self.before - 2), self.before + 1)]
+        return min(
+            self.history.first_s[round["round"]]
+            - (round["decided_after_s"] or self.truth.round_seconds) / self.speed
+            + (number - round["round"]) * self.pace_s
+            for round in rounds
+        )
+
+    def _longest_stop_s(self, start, end):
+        """The longest time without a confirmed acknowledgement that begins between these times."""
+        times = [start, *(ack["t"] for ack in self.history.confirmed if ack["t"] > start), np.inf]
+        return max(after - before for before, after in pairwise(times) if before < end)
+
+    def _failover(self):
+        self.figures["stopped_s"] = stopped_s = self._longest_stop_s(self.start, self.end)
+        self.figures["on_return_s"] = self._longest_stop_s(self.end, self.end + 3)
+        if stopped_s > FAILOVER_S:
+            yield "failover", f"nothing was confirmed for {stopped_s:.1f} s"
+        for number in self._served(self.start, self.end + self.pace_s):
+            late_s = self.history.first_s[number] - self._began_s(number + 1)
+            if self.speed == 1 and late_s > FAILOVER_S:
+                yield "failover", f"round {number} came {late_s:.1f} s after its deadline"
+
+    def _one_not_exact(self):
+        rounds = [self.history.rounds[n] for n in self._served(self.start, self.end + 2 * self.pace_s)]
+        spoilt = [round["round"] for round in rounds if round["status"] not in EXACT]
+        self.figures["not_exact"] = len(spoilt)
+        self.figures["least_covered"] = min((round["covered"] for round in rounds), default=None)
+        if len(spoilt) > 1:
+            yield "failover", f"rounds {spoilt} are not exact"
+
+    def _no_pair(self, left):
+        start = self.start + IN_FLIGHT_S
+        if self._served(start, self.end) or any(start < e["t"] < self.end for e in self.history.confirmed):
+            yield "pair", "something was saved without a pair"
+        resumed = [ack["t"] for ack in self.history.confirmed if ack["t"] > self.end]
+        self.figures["resumed_s"] = min(resumed, default=np.inf) - self.end
+        events = [event for event in self.history.events["pending"] if start < event["t"] < self.end]
+        pending = {content for event in events for _, content in event["rounds"]}
+        self.figures["pending"] = len({self.history.bodies[content]["round"] for content in pending})
+        if left and self.end - self.start >= 3 * self.pace_s and not pending:
+            yield "pending", "the survivor showed no pending round"
+        for draft in map(self.history.bodies.get, sorted(pending)):
+            saved = self.history.rounds.get(draft["round"])
+            if not saved or RANK[saved["status"]] < RANK[draft["status"]]:
+                yield "pending", f"round {draft['round']} was {draft['status']}, and not saved as that"
+
+    def _refused(self):
+        # Gateways keep a round's summaries until the next are in, so the last round may still be decided.
+        passed = [
+            round
+            for number, round in self.history.rounds.items()
+            if self._began_s(number) > self.start and self._began_s(number + 2) < self.end
+        ]
+        self.figures["refused"] = f"{sum(round['status'] == 'refused' for round in passed)}/{len(passed)}"
+        # A paused station finds in its sockets what the gateways said, and may decide from that.
+        if self.fault.get("restart") and (judged := [r["round"] for r in passed if r["status"] != "refused"]):
+            yield "refused", f"rounds {judged} passed with no station up, and are not refused"
+
+    def _reached(self, number):
+        return ~self.truth.mask(self.history.rounds[number]["unreached"])
+
+    def _without_host(self):
+        own = np.isin(np.arange(len(self.truth.names)), self.fault["sensors"])
+        others = self._reached(self.before) & ~own
+        begun = [n for n in self.history.rounds if self.start <= self._began_s(n + 1) and n > self.before]
+        due = [number for number in begun if self._began_s(number + 1) < self.end]
+        took_s = [self.history.first_s[number] - self._began_s(number) for number in due]
+        self.figures["slowest_round_s"] = max(took_s, default=None)
+        if self.speed == 1 and max(took_s, default=0) > self.pace_s:
+            yield "host", f"a round was served {max(took_s):.1f} s after its readings"
+        for number in self._served(self.start + IN_FLIGHT_S, self.end)[1:]:
+            reached = self._reached(number)
+            if (reached & own).any():
+                yield "host", f"round {number} covers {(reached & own).sum()} of the lost host's sensors"
+            if self.fault.get("whole_meshes") and (reached & others).sum() < ENOUGH * others.sum():
+                yield "host", f"round {number} lacks {(others & ~reached).sum()} sensors of other hosts"
+
+    def _rejoin(self):
+        own = self.fault.get("sensors", slice(None))
+        shares = [self._reached(number)[own].mean() for number in self._served(self.end, self.until)]
+        back = next((count for count, share in enumerate(shares, 1) if share >= ENOUGH), None)
+        self.figures["rejoined_rounds"] = back or f"over {len(shares)}"
+        if (back or len(shares) + 1) > REJOIN_ROUNDS:
+            share = shares[REJOIN_ROUNDS - 1]
+            yield "rejoin", f"{REJOIN_ROUNDS} rounds after the return, {share:.1%} of its sensors are reached"
+
+
+def outages(faults, history, truth, speed):
+    mesh_faults_s = [fault["start"] for fault in faults if fault.get("hosts")]
+    for fault in sorted(faults, key=lambda fault: fault["start"]):
+        until_s = min((t for t in mesh_faults_s if t > fault["start"]), default=np.inf)
+        yield Outage(fault, history, truth, speed, until_s)

@@ -1,0 +1,204 @@
+"""Use a running cluster as its clients would, and write down all that they send and get back.
+
+The record is gzipped JSON Lines, one event a line, in the order of `t` (Unix time on this machine). A round's
+content is written once, in a `body` event, and other events name it by its hash. Nothing is judged here: a
+follower that is sent a round twice records it twice. This speaks plain HTTP, and imports nothing of oddspan.
+"""
+
+import argparse
+import asyncio
+import gzip
+import hashlib
+import json
+import os
+import random
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import httpx
+
+SILENCE_S = 5.0
+"""docs/interface.md: a stream that is silent for this long is dead."""
+STATUS_S = 0.1
+OPERATOR_S = 0.2
+SETTLE_S = 60.0
+"""How long, at the end, the stations and followers have to reach the last round that anyone was served."""
+
+
+class Recorder:
+    def __init__(self, urls, out, http):
+        self.urls, self.out, self.http = urls, out, http
+        self.hashes = {}
+        self.newest = -1
+        self.followed = {}
+        self.acknowledged = set()
+
+    def log(self, kind, **fields):
+        self.out.write(json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n")
+
+    def name(self, round):
+        """The round's number, and a hash of its content."""
+        text = json.dumps(round, sort_keys=True)
+        if text not in self.hashes:
+            self.hashes[text] = hashlib.sha256(text.encode()).hexdigest()[:16]
+            self.log("body", hash=self.hashes[text], body=round)
+        if "digest" in round:
+            self.newest = max(self.newest, round["round"])
+        return round["round"], self.hashes[text]
+
+    async def ask(self, station, path, body=None):
+        """Returns the fields that every request's event has, and the answer if it was a 200."""
+        fields = {"station": station, "sent": time.time(), "code": None}
+        try:
+            answer = await self.http.request("POST" if body else "GET", self.urls[station] + path, json=body)
+        except httpx.TransportError:
+            return fields, None
+        return fields | {"code": answer.status_code}, answer.json() if answer.status_code == 200 else None
+
+    async def follow(self, client):
+        """Of ten followers, one is slow, one stops reading for a while, and two keep changing station."""
+        dice = random.Random(client)
+        habit = {0: "slow", 1: "stalling", 2: "restless", 3: "restless"}.get(client % 10, "prompt")
+        self.log("follower", client=client, habit=habit)
+        self.followed[client], station = -1, client % len(self.urls)
+        while True:
+            with suppress(httpx.TransportError):
+                await self.follow_one(client, habit, station, dice)
+            station = (station + 1) % len(self.urls)
+            await asyncio.sleep(0.1)
+
+    async def follow_one(self, client, habit, station, dice):
+        last, url, headers = self.followed[client], self.urls[station] + "/api/stream", {}
+        if last >= 0 and client % 2:
+            url += f"?after={last}"
+        elif last >= 0:
+            headers["Last-Event-ID"] = str(last)
+        async with self.http.stream("GET", url, headers=headers) as stream:
+            self.log("open", client=client, station=station, after=last, code=stream.status_code)
+            event_id = None
+            async for line in stream.aiter_lines():
+                if line.startswith("id: "):
+                    event_id = int(line[4:])
+                elif line == ": not saving":
+                    return
+                elif line.startswith("data: "):
+                    number, content = self.name(json.loads(line[6:]))
+                    self.log("event", client=client, station=station, id=event_id, round=number, hash=content)
+                    self.followed[client] = event_id
+                    if habit == "restless" and dice.random() < 0.5:
+                        return
+                    if habit == "slow":
+                        await asyncio.sleep(dice.uniform(0, 2))
+                    if habit == "stalling" and dice.random() < 0.1:
+                        await asyncio.sleep(20)
+
+    async def read_page(self, station, after, limit):
+        query = f"limit={limit}" + (f"&after={after}" if after >= 0 else "")
+        fields, page = await self.ask(station, f"/api/rounds?{query}")
+        rounds = [self.name(round) for round in page or ()]
+        self.log("page", **fields, after=after, limit=limit, rounds=rounds)
+        return None if page is None else rounds
+
+    async def read(self, station):
+        """Mostly about the newest rounds, which are the ones that a station on an old disk lacks."""
+        dice = random.Random(station)
+        while True:
+            await self.read_page(station, max(-1, self.newest - dice.randint(0, 3)), dice.choice((2, 100)))
+            number = dice.choice((self.newest, self.newest + 1, dice.randint(0, max(0, self.newest))))
+            fields, round = await self.ask(station, f"/api/rounds/{max(0, number)}")
+            self.log("single", **fields, asked=max(0, number), rounds=[self.name(round)] if round else [])
+            if dice.random() < 0.2:
+                await self.read_page(station, dice.randint(-1, self.newest), 10)
+                fields, pending = await self.ask(station, "/api/pending")
+                self.log("pending", **fields, rounds=[self.name(round) for round in pending or ()])
+            await asyncio.sleep(STATUS_S)
+
+    async def poll(self, station):
+        while True:
+            fields, status = await self.ask(station, "/api/status")
+            self.log("status", **fields, status=status)
+            await asyncio.sleep(STATUS_S)
+
+    async def operate(self, station):
+        """Acknowledges without pause, the same alarm again if none is new. This also times saving."""
+        listed = None
+        for count in range(2**62):
+            await asyncio.sleep(OPERATOR_S)
+            if not listed or not listed["alarms"]:
+                _, listed = await self.ask(station, "/api/alarms")
+                continue
+            alarm = min(listed["alarms"], key=lambda alarm: (bool(alarm["acknowledged"]), not alarm["place"]))
+            sensor = alarm["place"] and alarm["place"]["name"]
+            request = {"alarms": [alarm["id"]], "operator": "recorder", "comment": f"{station}-{count}"}
+            self.log("act", alarm=alarm["id"], comment=request["comment"])
+            fields, answer = await self.ask(station, "/api/alarms/acknowledge", request)
+            self.log("ack", **fields, alarm=alarm["id"], sensor=sensor, notes=answer and answer["notes"])
+            if answer and sensor:
+                self.acknowledged.add(sensor)
+            listed = answer or listed
+
+    async def audit(self, station, last, until_s):
+        """Reads one station's whole log, and the alarms whose acknowledgement was confirmed."""
+        after, listed, alarms = -1, None, {}
+        while (after < last or listed is None) and time.time() < until_s:
+            if page := await self.read_page(station, after, 1000):
+                after = page[-1][0]
+            else:
+                await asyncio.sleep(0.5)
+            _, listed = await self.ask(station, "/api/alarms")
+        for sensor in sorted(self.acknowledged) if listed else ():
+            _, history = await self.ask(station, "/api/sensor?" + str(httpx.QueryParams(name=sensor)))
+            alarms[sensor] = history and {alarm["id"]: alarm["acknowledged"] for alarm in history["alarms"]}
+        self.log("audit", station=station, last=after, notes=listed and listed["notes"], alarms=alarms)
+
+
+async def record(urls, path, clients, seconds, token=None):
+    """Records for `seconds`, or until SIGTERM, and then audits every station."""
+    stop = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
+    http = httpx.AsyncClient(
+        headers={"Authorization": f"Bearer {token}"} if token else {},
+        timeout=SILENCE_S,
+        limits=httpx.Limits(max_connections=None),
+        trust_env=False,
+    )
+    with gzip.open(path, "wt", compresslevel=3) as out:
+        recorder, stations = Recorder(urls, out, http), range(len(urls))
+        recorder.log("start", stations=len(urls), clients=clients)
+        async with http, asyncio.TaskGroup() as group:
+            followers = [group.create_task(recorder.follow(client)) for client in range(clients)]
+            jobs = recorder.read, recorder.poll, recorder.operate
+            others = [group.create_task(job(station)) for job in jobs for station in stations]
+            with suppress(TimeoutError):
+                await asyncio.wait_for(stop.wait(), seconds)
+            await _end(others)
+            last, until_s = recorder.newest, time.time() + SETTLE_S
+            recorder.log("stop", last=last)
+            await asyncio.gather(*(recorder.audit(station, last, until_s) for station in stations))
+            while min(recorder.followed.values(), default=last) < last and time.time() < until_s:
+                await asyncio.sleep(0.1)
+            await _end(followers)
+        recorder.log("end")
+
+
+async def _end(tasks):
+    # The HTTP library may turn a cancellation into a timeout, so one is not always enough.
+    while tasks := [task for task in tasks if task.cancel()]:
+        await asyncio.wait(tasks, timeout=0.1)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, epilog="A token is read from ODDSPAN_TOKEN.")
+    parser.add_argument("urls", nargs="+", metavar="URL", help="every station's HTTP address")
+    parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--clients", type=int, default=50, help="followers of the stream")
+    parser.add_argument("--seconds", type=float, default=300)
+    options = parser.parse_args()
+    urls = [url.rstrip("/") for url in options.urls]
+    asyncio.run(record(urls, options.out, options.clients, options.seconds, os.environ.get("ODDSPAN_TOKEN")))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,117 @@
+"""What a round must say, worked out from the site's own files. It shares no code with oddspan."""
+
+import csv
+import math
+import tomllib
+from fractions import Fraction
+
+import numpy as np
+import polars as pl
+
+EXACT = ("complete", "partial")
+
+
+def kth_gaps(values, k):
+    """Each value's gap to its k-th nearest other value, which is among the k on either side of it."""
+    order = np.argsort(values)
+    padded = np.concatenate([np.full(k, -np.inf), values[order], np.full(k, np.inf)])
+    windows = np.lib.stride_tricks.sliding_window_view(padded, 2 * k + 1)
+    gaps = np.empty(len(values))
+    gaps[order] = np.sort(np.abs(windows - values[order, None]), axis=1)[:, k]
+    return gaps
+
+
+class Truth:
+    """Reads clean tables only, with readings by round number, long or wide."""
+
+    def __init__(self, folder):
+        settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
+        self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
+        with (folder / "sensors.csv").open(encoding="utf-8", newline="") as file:
+            roster = list(csv.DictReader(file))
+        self.names = [row["sensor"] for row in roster]
+        self.number = {name: number for number, name in enumerate(self.names)}
+        self.channel_of = np.array([row["channel"] for row in roster])
+        parquet = folder / "readings.parquet"
+        table = pl.read_parquet(parquet) if parquet.exists() else pl.read_csv(folder / "readings.csv")
+        if "sensor" not in table.columns:
+            table = table.unpivot(index="round", variable_name="sensor")
+        values = np.full((table["round"].max() + 1, len(roster)), np.nan)
+        columns = table["sensor"].cast(pl.String).replace_strict(self.number).to_numpy()
+        values[table["round"].to_numpy(), columns] = table["value"].cast(pl.Float64).to_numpy()
+        zero = np.array([float(row.get("zero") or 0) for row in roster])
+        resolution = np.array([self.channels[name]["resolution"] for name in self.channel_of])
+        self.steps = np.rint((values - zero) / resolution)
+        self.steps[(self.steps < -(2**31)) | (self.steps >= 2**31)] = np.nan
+
+    def mask(self, names):
+        mask = np.zeros(len(self.names), bool)
+        mask[[self.number[name] for name in names]] = True
+        return mask
+
+    def faults_of(self, round):
+        """Yields (promise, what is wrong) for a saved or pending round."""
+        status, listed = round["status"], round["unreached"] + round["no_reading"]
+        if len(set(listed)) < len(listed) or not set(listed) <= self.number.keys():
+            yield "coverage", "lists a sensor twice, or one that is not in the roster"
+            return
+        steps = self.steps[round["round"]]
+        unreached, blank = self.mask(round["unreached"]), self.mask(round["no_reading"])
+        covered = ~(unreached | blank)
+        if round["covered"] != covered.sum():
+            yield "coverage", f"says {round['covered']} covered, but leaves {covered.sum()} unlisted"
+        if np.isnan(steps[covered]).any() or not np.isnan(steps[blank]).all():
+            yield "coverage", "is wrong about which sensors had a reading"
+            return
+        if status not in (*EXACT, "incomplete", "refused") or (status not in EXACT and not round["reason"]):
+            yield "status", f"is {status!r} with the reason {round['reason']!r}"
+        if status in EXACT and (status == "partial") != unreached.any():
+            yield "status", f"is {status} with {unreached.sum()} unreached"
+        if status == "refused" and covered.any():
+            yield "status", "is refused, but covers something"
+        if status in EXACT and round["decided_after_s"] > self.round_seconds:
+            yield "status", f"is {status}, but was decided after {round['decided_after_s']} s"
+        if round["channels"].keys() != self.channels.keys():
+            yield "exact", "does not have the site's channels"
+            return
+        for name, verdict in round["channels"].items():
+            own = self.channel_of == name
+            sensors = np.flatnonzero(own & covered)
+            unknown = (own & unreached).sum()
+            for promise, text in self._judge(self.channels[name], verdict, status, sensors, steps, unknown):
+                yield promise, f"{name}: {text}"
+
+    def _judge(self, query, verdict, status, sensors, steps, unknown):
+        k, resolution, values = query["k"], query["resolution"], steps[sensors]
+        promise = "exact" if status in EXACT else "proved"
+        if len(values) <= k:
+            if verdict["threshold"] or verdict["top"] or (status in EXACT and not verdict["too_few"]):
+                yield promise, "has too few readings, and does not say so"
+            return
+        if verdict["too_few"]:
+            yield promise, f"is too_few with {len(values)} readings"
+        gaps, d = kth_gaps(values, k), math.inf
+        if "threshold" in query:
+            d = math.ceil(Fraction(str(query["threshold"])) / Fraction(str(resolution)))
+        ranking = np.lexsort((sensors, -gaps))
+        wanted = {"threshold": ranking[gaps[ranking] >= d], "top": ranking[: query.get("top", 0)]}
+        for kind, rows in wanted.items():
+            true = [(self.names[sensors[row]], values[row], gaps[row]) for row in rows]
+            given = [
+                (entry["sensor"], _steps(entry["value"], resolution), _steps(entry["distance"], resolution))
+                for entry in verdict[kind]
+            ]
+            if status not in EXACT:
+                true = true[: len(given)] if kind == "top" else [entry for entry in true if entry in given]
+            if given != true:
+                yield promise, f"{kind} differs in {sorted(set(given) ^ set(true))[:3] or 'order'}"
+        for entry in verdict["threshold"]:
+            # At worst every unreached sensor reads the very same value.
+            near = (np.abs(values - _steps(entry["value"], resolution)) < d).sum() - 1
+            if (near + unknown >= k and d > 0) if entry["certain"] else not unknown:
+                yield "certain", f"{entry} has {near} near it, and {unknown} are unreached"
+
+
+def _steps(value, resolution):
+    """Forgives only the rounding of a decimal resolution."""
+    return round(value / resolution, 3)

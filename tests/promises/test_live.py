@@ -1,0 +1,28 @@
+"""The recorder, the driver and the checker together, on a small cluster of real processes."""
+
+import json
+from argparse import Namespace
+
+from benchmarks.promises import drive
+from benchmarks.promises.check import judge
+from benchmarks.promises.history import History
+from benchmarks.promises.truth import Truth
+from tests.sites import random_site
+
+
+def lose_the_leader_and_its_disk(driver):
+    driver.crash("kill the leader", [driver.roles()["leader"]], seconds=3, meanwhile=driver.empty)
+    driver.settle()
+
+
+def test_clients_see_one_true_log_while_the_leader_loses_its_disk(tmp_path, monkeypatch, pytestconfig):
+    monkeypatch.chdir(pytestconfig.rootpath)
+    site, out = random_site(tmp_path / "site", sensors=60, rounds=300).folder, tmp_path / "out"
+    options = Namespace(site=site, out=out, hosts=1, speed=30, seed=0, no_spare=False, clients=1)
+    assert drive.play(options, [lose_the_leader_and_its_disk]) == []
+
+    # What the fault cost in time is left to the benchmark.
+    fault = json.loads((out / "faults.jsonl").read_text()) | {"free": True}
+    history = History.load(out / "record.jsonl.gz")
+    assert judge(Truth(site), history, [fault], options.speed)[0] == {}
+    assert history.newest_before(fault["end"]) < max(history.rounds)
