@@ -15,7 +15,7 @@ http = "0.0.0.0:8400"
 name = "b"
 address = "[::1]:7400"
 [hosts]
-addresses = ["node{3..1002}:7410"]
+addresses = ["sim{3..1002}:7410"]
 cut_across = true
 """
 
@@ -28,8 +28,8 @@ def load(folder, text):
 def test_one_line_describes_a_thousand_hosts(tmp_path):
     cluster = load(tmp_path, GOOD)
     assert len(cluster.host_addresses) == 1000
-    assert cluster.addresses["host-0"] == Address("node3", 7410)
-    assert cluster.addresses["host-999"] == Address("node1002", 7410)
+    assert cluster.addresses["host-0"] == Address("sim3", 7410)
+    assert cluster.addresses["host-999"] == Address("sim1002", 7410)
     assert cluster.addresses["b"] == Address("::1", 7400)
     assert cluster.hosts.cut_across
 
@@ -71,7 +71,7 @@ def test_the_example_for_deployment_loads():
         ('name = "b"', 'name = "host-1"', "name"),
         ("one:7400", "one", "MACHINE:PORT"),
         ("one:7400", "one:70000", "MACHINE:PORT"),
-        ("one:7400", "node7:7410", "a and host-4 both"),
+        ("one:7400", "sim7:7410", "a and host-4 both"),
         ("{3..1002}", "{1..999999999}", "10,000"),
         ("{3..1002}", "{9..3}", "10,000"),
         ('http = "0.0.0.0:8400"', 'certificate = "x.pem"', "private_key"),

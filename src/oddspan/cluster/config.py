@@ -114,7 +114,7 @@ class Station(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
 class Hosts(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     addresses: Annotated[tuple[str, ...], Meta(min_length=1)]
-    """One for each host, in order of index. `node{3..1002}:7410` stands for a thousand."""
+    """One for each host, in order of index. `sim{3..1002}:7410` stands for a thousand."""
     cut_across: bool = False
     """Give each host parts of two gateways' meshes, so that radio frames cross machines."""
 

@@ -41,6 +41,8 @@ CONNECT_S: Final = 1.5
 HANDSHAKE_S: Final = 10.0
 REDIAL_S: Final = (0.05, 0.5)
 """The first pause between attempts, and the longest."""
+HOSTS_PER_S: Final = 250
+"""Hosts of a large cluster pause for longer, so that a station that comes back is not met by all at once."""
 
 _VERSION: Final = b"oddspan 1 "
 _HEARTBEAT: Final = bytes(4)
@@ -138,7 +140,9 @@ class Endpoint:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def _redial(self, peer: str) -> None:
-        pause_s = REDIAL_S[0]
+        pause_s, longest_s = REDIAL_S
+        if (role_of(self.name), role_of(peer)) == ("host", "station"):
+            longest_s = max(longest_s, len(self._cluster.host_addresses) / HOSTS_PER_S)
         while True:
             try:
                 connection = await self._connect(peer)
@@ -149,7 +153,7 @@ class Endpoint:
                 if connection.greeted:
                     pause_s = REDIAL_S[0]
             await asyncio.sleep(pause_s * random.uniform(0.5, 1))
-            pause_s = min(1.5 * pause_s, REDIAL_S[1])
+            pause_s = min(1.5 * pause_s, longest_s)
 
     async def _connect(self, peer: str) -> "_Connection":
         _, connection = await asyncio.get_running_loop().create_connection(
