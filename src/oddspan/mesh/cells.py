@@ -18,7 +18,7 @@ from typing import Final
 from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS
 
 ATTENTIVE_SLOTS: Final = 16 * PERIOD_SLOTS
-"""How long a node listens in every period. It must outlast a parent's patience."""
+"""How long after its appointment a trunk node listens for a call in every period."""
 SPARSE_PERIODS: Final = 4
 WAKE_FREQUENCY: Final = 15
 WAKE_SLOTS: Final = 200

@@ -75,7 +75,7 @@ class Child(Relay):
             if (yield from self.send(slot, cell & 15, self.route.parent, self.offer[index], ask_ack)):
                 self._hear_parent(self.base + slot)
             ask_ack = False
-        self.attentive_until = self.now + cells.ATTENTIVE_SLOTS + PERIOD_SLOTS * (len(self.offer) - 1)
+        self.attentive_until = self.now + self.settings.attentive_slots + PERIOD_SLOTS * (len(self.offer) - 1)
 
     def _answer(self, wanted: Sequence[int], cell: int) -> Steps[None]:
         """Send parts of the offer, and go on for as long as the parent polls at once for more."""
@@ -166,7 +166,7 @@ class Child(Relay):
         try:
             self.incoming.add(frame[3])
             while (body := self.incoming.body()) is None:
-                self.attentive_until = self.now + cells.ATTENTIVE_SLOTS
+                self.attentive_until = self.now + self.settings.attentive_slots
                 span = min(QUIET_SLOTS, self.end - self.now)
                 watch = tuple(offset << 4 | frequency for offset in range(span))
                 more = (yield LISTEN, self.base + self.now, watch) if watch else None

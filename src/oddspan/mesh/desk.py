@@ -1,17 +1,22 @@
 """A gateway's side of the wire: which station messages to act on in a round."""
 
 from collections.abc import Callable
+from typing import Final
 
 from oddspan.detect.query import Query
 from oddspan.errors import DecodeError
 from oddspan.mesh.radio import TELL, WAIT, Steps
 from oddspan.mesh.wire import Answer, Ask, Finish
 
+_LEAST_WAIT_SLOTS: Final = 100
+
 
 def serve(
-    base: int, first: Answer, until: int, answer: Callable[[Ask, int], Steps[Answer]]
+    base: int, first: Answer, until: int, answer: Callable[[Ask, int], Steps[Answer]], end: int = 0
 ) -> Steps[tuple[int, Finish | None]]:
     """Tell `first`, then answer Asks until a Finish or slot `until`. Slots count from `base`.
+
+    Up to slot `end`, the stations get a moment to reply to an Answer, however late it is.
 
     `answer` gets an Ask and the slot. Of the messages that are waiting, only the latest is served: the wire
     passes on one station's at a time, and each Ask holds every query so far.
@@ -21,7 +26,7 @@ def serve(
     yield TELL, base + now, first
     while True:
         chosen: Ask | Finish | None = None
-        limit = max(now, until)
+        limit = max(now, until, min(end, now + _LEAST_WAIT_SLOTS))
         while True:
             slot, message = yield WAIT, base + now, base + limit
             now = slot - base

@@ -104,7 +104,7 @@ class Gateway(Relay):
         self._file(plan, outcome)
         first = yield from self._settle(plan)
         until = self.end - (self.shape.down_slots * 2 if self.route.limbs else 0)
-        self.now, finish = yield from desk.serve(self.base, first, max(until, self.end // 2), self._asked)
+        self.now, finish = yield from desk.serve(self.base, first, until, self._asked, self.end)
         if finish is not None and self.spoken_to is None:
             self.spoken_to = self.now
         if self.spoken_to is not None:

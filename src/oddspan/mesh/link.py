@@ -3,7 +3,7 @@
 A child sends its reply at its appointment, all frames in a row and unacknowledged. The parent says nothing
 if a twig's planned report arrives whole, and sends any other reply a receipt. Otherwise it polls for what it
 missed: at once if it heard part of the burst, else in the child's next own cell. A child that is late says
-BUSY once a period, so a parent gives up only on a child that has been silent for PATIENCE tries, and a pass
+BUSY once a period, so a parent gives up only on a child that has been silent for `patience` tries, and a pass
 takes as long as its slowest path really needs. A call goes the other way, each frame acknowledged.
 
 A reply is fixed once made, and is stored under its child and pass, so a repeat can never be added twice.
@@ -20,14 +20,13 @@ from oddspan.mesh import cells, frames
 from oddspan.mesh.radio import LISTEN, SEND, Steps
 from oddspan.mesh.route import PERIOD_SLOTS, Route
 
-PATIENCE: Final = 12
-"""Polls without a word before a child counts as silent: 3 in 10,000 live ones at 30% loss."""
 BURST_FRAMES: Final = 24
 """The most frames sent in answer to one poll, so that one child cannot starve its siblings."""
 QUIET_SLOTS: Final = 4
 """Either end leaves a run of frames after this many failures in a row."""
-_EARLY_CALLS: Final = 8
-"""Tries before the reply is due. Patience then starts afresh, as only the acknowledgement may be lost."""
+_LATE_CALLS: Final = 5
+"""A call stops this many tries short of giving up until its reply is due, as only the acknowledgement may
+have been lost. Patience then starts afresh."""
 _MIN_PROMISE_PERIODS: Final = 3
 """A shorter promise of silence saves less than its acknowledgement costs."""
 
@@ -40,7 +39,7 @@ class Link:
         "redo", "reply_slot",
     )  # fmt: skip
 
-    def __init__(self, child: int, reply_slot: int | None, patience: int = PATIENCE) -> None:
+    def __init__(self, child: int, reply_slot: int | None, patience: int) -> None:
         self.child = child
         self.reply_slot = reply_slot
         """When a reply is due; None if none is."""
@@ -59,11 +58,10 @@ class Link:
 
 
 class LinkLayer:
-    __slots__ = ("base", "burst_sizes", "end", "node", "now", "route")
+    __slots__ = ("base", "burst_sizes", "end", "node", "now", "patience", "route")
 
-    def __init__(self, node: int, route: Route) -> None:
-        self.node = node
-        self.route = route
+    def __init__(self, node: int, route: Route, patience: int) -> None:
+        self.node, self.route, self.patience = node, route, patience
         self.base = self.now = self.end = 0
         self.burst_sizes: dict[int, int] = {}
         """Children whose last reply took several frames, so that losing the first need not lose the rest."""
@@ -118,7 +116,7 @@ class LinkLayer:
             cell = link.call_cell(self.now) if link.call else cells.next_cell(link.child, self.now)
             due = link.reply_slot
             if due is not None and due >= self.now:
-                calling = link.call and link.misses < _EARLY_CALLS
+                calling = link.call and link.misses < self.patience - _LATE_CALLS
                 if not calling or cell is None or (link.misses and cell >> 4 >= due):
                     cell, link.poll = cells.appointed_cell(link.child, self.base, due), False
             if cell is None:
@@ -146,7 +144,7 @@ class LinkLayer:
                 del link.call[0]
                 link.misses = failures = 0
                 link.call_cell = partial(cells.next_cell, link.child)
-                link.patience = PATIENCE
+                link.patience = self.patience
             slot += 1
         if link.reply_slot is None:
             return not link.call
@@ -211,7 +209,7 @@ class LinkLayer:
         kind, its_number = frames.kind_and_pass(payload)
         if its_number != number or kind not in (frames.REPLY, frames.REPLY_PART, frames.BUSY):
             return None
-        link.call, link.heard, link.misses, link.patience = [], True, 0, PATIENCE
+        link.call, link.heard, link.misses, link.patience = [], True, 0, self.patience
         if kind == frames.BUSY:
             periods = payload[1] if len(payload) > 1 else 0
             link.cell = cells.next_cell(link.child, max(self.now, self.now - 1 + periods * PERIOD_SLOTS))

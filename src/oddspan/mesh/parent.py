@@ -10,7 +10,7 @@ from typing import Final
 
 from oddspan.errors import DecodeError
 from oddspan.mesh import cells, frames, messages
-from oddspan.mesh.link import PATIENCE, Link, LinkLayer
+from oddspan.mesh.link import Link, LinkLayer
 from oddspan.mesh.messages import Note
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SEND, Steps
 from oddspan.mesh.route import RETRY_PERIODS, TICK_SLOTS, Route, Settings
@@ -31,7 +31,7 @@ class Parent(LinkLayer):
     )  # fmt: skip
 
     def __init__(self, node: int, route: Route, settings: Settings) -> None:
-        super().__init__(node, route)
+        super().__init__(node, route, settings.patience)
         self.settings, self.active_slots = settings, settings.active_slots
         self.round = 0
         self.synced = 1 << 62
@@ -92,7 +92,7 @@ class Parent(LinkLayer):
 
     def _follow_up(self, child: int, cell: int, payload: bytes | None) -> Steps[Link | None]:
         """See out a planned report that was not one good frame. Returns its link if polls are needed."""
-        link = Link(child, -1, RETRY_PERIODS if child in self.quiet else PATIENCE)
+        link = Link(child, -1, RETRY_PERIODS if child in self.quiet else self.patience)
         link.poll = True
         if payload is not None:
             self.take(link, frames.TWIG_PASS, payload)

@@ -18,7 +18,7 @@ from oddspan.detect.query import Query
 from oddspan.detect.summary import Summary, decode_summary, may_hold, merge, summarize
 from oddspan.errors import DecodeError
 from oddspan.mesh import cells, frames, messages, timing
-from oddspan.mesh.link import PATIENCE, Link
+from oddspan.mesh.link import Link
 from oddspan.mesh.messages import Call, Mail, News, Note, Roll, Stamp
 from oddspan.mesh.parent import Parent
 from oddspan.mesh.radio import Steps
@@ -149,11 +149,11 @@ class Relay(Parent):
         for index, limb in enumerate(self.route.limbs):
             inner = mail.below.get(limb)
             onward = self._onward(call, limb, index, inner)
+            if self.plan is not None and self.plan[0] == call.gateway and self.stamps.get(limb) != self.stamp:
+                onward.plan = self.round - self.plan[1], self.plan[2]
             if call.final:
                 if inner is None:
                     onward.reply_slot = None
-                if self.plan is not None and self.stamps.get(limb) != self.stamp:
-                    onward.plan = self.round - self.plan[1], self.plan[2]
             elif call.same_readings:
                 if limb not in self.limbs:
                     continue
@@ -186,7 +186,7 @@ class Relay(Parent):
         )
 
     def _link(self, child: int, call: Call, number: int, mail: Mail | None, call_slot: int | None) -> Link:
-        link = Link(child, call.reply_slot, PATIENCE if mail else self._patience(child))
+        link = Link(child, call.reply_slot, self.patience if mail else self._patience(child))
         link.call = frames.split(frames.CALL, number, messages.encode_call(call, child))
         if mail is not None and not mail.waiting:
             self._ring(link, mail, call)
@@ -213,7 +213,7 @@ class Relay(Parent):
         link.patience = len(rings) if stranger else _RING_PERIODS * (_BELL_CALLS + 2)
 
     def _patience(self, child: int) -> int:
-        return RETRY_PERIODS + 1 if child in self.quiet else PATIENCE
+        return RETRY_PERIODS + 1 if child in self.quiet else self.patience
 
     def _collect_all(
         self, links: list[Link], number: int, busy: tuple[int, int] | None

@@ -14,6 +14,9 @@ PLANNED_FREQUENCIES: Final = 8
 """Planned cells use the frequencies below this, and the nodes' own cells the rest."""
 TICK_SLOTS: Final = 1500
 """After the active part of a long round, relays send a bare frame this often to keep the clock."""
+_POLLS: Final = 14
+_MOST_POLLS: Final = 48
+_SPELLS_OUTWAITED: Final = 7
 
 
 class Route(Struct, frozen=True, array_like=True):
@@ -39,6 +42,20 @@ class Settings(Struct, frozen=True):
     channels: int
     sensors: int
     """The roster's length, which is also the first gateway's node number."""
+    burst_slots: float = 0
+    """The mean length of a link's bad spells, if the site gives one."""
+
+    @property
+    def patience(self) -> int:
+        """Polls, one a period, before a child counts as silent: 1 in 12,000 live ones at 30% loss."""
+        polls = round(_SPELLS_OUTWAITED * self.burst_slots / PERIOD_SLOTS)
+        # Spells so long that no round could outwait them are left to repair.
+        return _POLLS if polls > 2 * _MOST_POLLS else min(_MOST_POLLS, max(_POLLS, polls))
+
+    @property
+    def attentive_slots(self) -> int:
+        """How long a node listens in every period. It must outlast its parent's patience."""
+        return (self.patience + 2) * PERIOD_SLOTS
 
     @property
     def active_slots(self) -> int:

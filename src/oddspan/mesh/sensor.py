@@ -155,7 +155,7 @@ class Sensor(Child):
                     return True
             else:
                 yield from self.handle(frame, None)
-        self.attentive_until = max(self.now, parent_slot) + cells.ATTENTIVE_SLOTS
+        self.attentive_until = max(self.now, parent_slot) + self.settings.attentive_slots
         return False
 
     def _trunk_round(self) -> Steps[None]:

@@ -20,6 +20,9 @@ from oddspan.site.survey import Survey
 _MAX_ORDERS: Final = 200
 """In one pass. More would make the call too long for the time between two bells."""
 _STORM_SUSPECTS: Final = 12
+_ALARM_DECAY: Final = 0.85
+_NOISY_ALARMS: Final = 12
+"""Suspects that were back a round later, summed with that decay: about two a round."""
 _MAX_SUSPECTS: Final = 24
 """Blamed in one round. More at once is an outage, after which the old tree is the best one."""
 _MAX_RETRIES: Final = 48
@@ -54,6 +57,7 @@ class Upkeep:
         self._planned_slots = {node: [router.route(node).cell >> 4] for node in router.parent}
         """The planned slot that each node last confirmed, then the one in its latest unconfirmed order."""
         self._guesses, self._improve_round = 0, _IMPROVE_ROUNDS - 1
+        self._false_alarms = 0.0
         self._doubted: set[int] = set()
         """Nodes that may or may not have got their last order."""
         self._knocked: set[int] = set()
@@ -77,6 +81,7 @@ class Upkeep:
     def welcome(self, coverage: Coverage) -> None:
         """Sensors that reported unasked are alive, and those that sent summaries are waiting for a call."""
         heard = coverage.heard
+        self._false_alarms = self._false_alarms * _ALARM_DECAY + len(self._streaks.keys() & heard)
         self._waiting = (self._waiting - heard) | coverage.keepers.keys()
         for node in [node for node in self._absent if node in heard]:
             del self._absent[node]
@@ -125,8 +130,9 @@ class Upkeep:
     def review(self, heard: frozenset[int], silent: set[int], in_time: bool) -> None:
         """Blame and bypass whatever keeps sensors from being heard.
 
-        If the round cannot be mended `in_time`, or many are silent at once, only those that were silent in
-        the round before too are blamed: changing the tree for a passing storm would outlast the storm.
+        If the round cannot be mended `in_time`, or many are silent at once, or suspects keep coming back,
+        only those that were silent in the round before too are blamed: changing the tree for a passing storm
+        would outlast the storm.
         """
         router, absent = self.router, self._absent
         parent = router.parent
@@ -140,7 +146,7 @@ class Upkeep:
         suspects.update(silent & missing)
         ranked = sorted(suspects, key=lambda node: (-len(self._subtree(node)), node))
         self._suspected |= suspects | tops
-        at_once = in_time and len(suspects) <= _STORM_SUSPECTS
+        at_once = in_time and len(suspects) <= _STORM_SUSPECTS and self._false_alarms < _NOISY_ALARMS
         blamed = [node for node in ranked if at_once or node in self._streaks]
         del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
         self._blamed += len(blamed)
@@ -285,10 +291,9 @@ class Upkeep:
         if node in self._waiting:
             return Mail(waiting=True)
         slots = self._planned_slots.get(node)
-        if not slots or (
-            node in self._absent
-            and (node in self._knocked or (self._absent[node][1] % 2 and self._absent[node][1] > 1))
-        ):
+        tries = self._absent[node][1] if node in self._absent else 0
+        # The gateway may have lost track of an absent node's route, so it is also rung as a stranger.
+        if not slots or (tries and node in self._knocked) or (tries > 1 and tries % 2):
             return Mail()
         return Mail(planned_slot=slots[self._guesses % len(slots)])
 
