@@ -21,7 +21,7 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
     round_slots = site.round_slots
     if protocol == "raw":
         round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
-    return Settings(protocol, round_slots, len(site.channels), site.sensors)
+    return Settings(protocol, round_slots, len(site.channels), site.sensors, site.burst_slots or 0)
 
 
 def build_world(
