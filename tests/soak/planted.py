@@ -4,15 +4,18 @@ Most need a fault to show, and none breaks a rule of the medium.
 """
 
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
 from msgspec import structs
 
+from oddspan.mesh.census import Census
 from oddspan.mesh.link import LinkLayer
 from oddspan.mesh.relay import Relay
 from oddspan.mesh.upkeep import Upkeep
 from oddspan.station import replica_keeper
+from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Case
 from tests.harness.planted import SkipsASync, VotesBeforeCatchingUp
 from tests.harness.stations import Stations
@@ -36,6 +39,23 @@ def double_count():
 
     with patch.object(LinkLayer, "settle", noting_polls), patch.object(Relay, "_take_reply", twice):
         yield
+
+
+def counted_under_both_parents():
+    """The gateway misses that a subtree which changed parent in mid-round is held in two places."""
+    walk = Census._walk
+    return patch.object(
+        Census, "_walk", lambda census: (found := walk(census)) and replace(found, repeats={})
+    )
+
+
+def counted_by_both_gateways():
+    return patch.object(Roster, "doubles", lambda roster, answers, fixed=(): {})
+
+
+def old_plan_merged():
+    """A plan's version number is one bit long, and wraps."""
+    return patch.object(Relay, "stamp", property(lambda relay: relay.plan and (0, relay.plan[1] % 2)))
 
 
 def dropped_subtree():
@@ -89,6 +109,9 @@ def vote_before_catching_up():
 
 BUGS = [
     double_count,
+    counted_under_both_parents,
+    counted_by_both_gateways,
+    old_plan_merged,
     dropped_subtree,
     silence_means_unchanged,
     always_certain,

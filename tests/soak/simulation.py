@@ -17,7 +17,6 @@ import msgspec
 
 from oddspan.cluster.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.mesh.routing.router import Router
-from oddspan.sim.local import rare_collections
 from oddspan.sim.world import settings_for
 from oddspan.station.decision import Decision
 from oddspan.station.evidence import Court, Report
@@ -218,7 +217,7 @@ def simulate(seed, tell=lambda line: None, **fixed):
     with tempfile.TemporaryDirectory() as folder, scenario.as_if_large(), honest_gateways(), _quiet():
         site = scenario.write(folder)
         world = World(scenario, site, tell)
-        with simulated_time(world.now_s), rare_collections():
+        with simulated_time(world.now_s):
             try:
                 faults = world.storm()
                 recovery_rounds = world.recover()
