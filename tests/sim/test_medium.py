@@ -1,4 +1,5 @@
 import itertools
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -6,8 +7,9 @@ import pytest
 from oddspan.mesh.radio import BROADCAST, LISTEN, SAMPLE, SCAN, SEND, TELL, WAIT
 from oddspan.sim.links import Links
 from oddspan.sim.medium import Medium, Outage
+from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
-from tests.sim.rigs import ROUND_SLOTS, Script, rows_of, run, world_of
+from tests.sim.rigs import ROUND_SLOTS, Script, rows_of, run, run_hosts, world_of
 
 STAR = [(0, 1, 0), (0, 2, 0)]
 
@@ -198,3 +200,11 @@ def test_a_medium_started_late_reboots_all_but_what_earlier_events_switched_off(
     medium.advance()
     assert [node.boots for node in nodes] == [[], [None], [250]]
     assert [airtime.round for airtime in medium.closed] == [1, 2]
+
+
+def test_a_gateway_that_has_just_begun_to_wait_promises_its_neighbours_nothing_beyond_that_slot():
+    nodes = [Script(listen(50)), Script((WAIT, 10, 50), send(50))]
+    worlds = [replace(world_of(nodes, STAR[:1], gateways=1), nodes=[node]) for node in (0, 1)]
+    worlds[1] = replace(worlds[1], meters=Meters(np.zeros(0), 30))
+    run_hosts(worlds, [{1: 1}, {0: 0}])
+    assert [node.results[-1] for node in nodes] == [(50, 1, 0, b"hello"), True]

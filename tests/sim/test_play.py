@@ -1,12 +1,14 @@
 """Whole runs of the real firmware in one process."""
 
+import random
+
 import numpy as np
 import pytest
 
 from oddspan.mesh.frames import purpose
 from oddspan.sim.local import play
 from oddspan.site.model import Event
-from tests.sites import random_site, write_site
+from tests.sites import SHAPES, random_site, write_site
 
 EVENTS = [
     (1, 0.4, "sensor_off", 30),
@@ -52,3 +54,21 @@ def test_bytes_by_purpose_add_up_to_the_air_bytes(tmp_path):
     for airtime in play(random_site(tmp_path, sensors=60), purpose=purpose).meters.airtime:
         assert sum(airtime.purposes.values()) == airtime.air_bytes
         assert airtime.purposes["values"] >= 60 * 23
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_meshes_and_outages_give_the_same_result_however_they_are_shared(tmp_path, seed):
+    rng = random.Random(seed)
+    gateways = rng.randint(1, 4)
+    nodes = [("gateway", f"G{rng.randrange(gateways)}")] * 2 + [
+        ("sensor", s) for s in rng.sample(range(40), 6)
+    ]
+    events = [
+        (rng.randrange(8), rng.choice([0, rng.uniform(0, 8), rng.uniform(0, 30)]), kind + turn, node)
+        for kind, node in nodes
+        for turn in ("_off", "_on")
+    ]
+    site = random_site(tmp_path, SHAPES[seed % 4], 40, gateways=gateways, rounds=9, events=events, seed=seed)
+    one, many = play(site, seed=seed), play(site, seed=seed, hosts=rng.choice([3, 5, 9]), cut_across=seed > 3)
+    assert (many.decisions, many.radio) == (one.decisions, one.radio)
+    assert many.meters.total_uc.tolist() == one.meters.total_uc.tolist()

@@ -7,7 +7,7 @@ round is as long as these windows need. Nothing is repaired: a dead relay costs 
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import count
 from typing import Final
 
@@ -154,7 +154,7 @@ class _Node:
         self._saved = flash
         self._flash = msgspec.msgpack.decode(flash, type=Flash)
         self._round_slots = settings.round_slots
-        self.time_sources = (self._flash.parent,)
+        self.time_sources: Container[int] = (self._flash.parent,)
 
     def flash(self) -> bytes:
         return self._saved

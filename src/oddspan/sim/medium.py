@@ -347,6 +347,7 @@ class Medium:
         if not inbox:
             self._waiting[node] = None
             self.border.restless.update(node.sides)
+            Border.watch(node.sides, 2 * slot + 1)
             self._radios.agenda[until]
         elif inbox[0][0] <= slot:
             self._radios.resume(node, (slot, inbox.popleft()[1]), slot)

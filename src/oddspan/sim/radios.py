@@ -196,6 +196,7 @@ class Radios:
             if self._purpose:
                 self._count(self._purpose(payload), FRAME_BYTES + size)
             for neighbour in node.sides:
+                assert neighbour.told.promise <= 2 * slot, "a promise to a neighbouring host is broken"
                 neighbour.frames.append(frame)
                 neighbour.cap, neighbour.last_frame_to = 2 * slot + 2, slot
                 if ask_ack and self._border.across.get(to) is neighbour:
