@@ -59,6 +59,8 @@ class Gateway(Relay):
         """How long the stations took to speak, in the last rounds."""
         self.overruns: deque[int] = deque([0], 2)
         """How late the last passes ended."""
+        self.roomy = False
+        """Whether the standing pass left time for a large repair."""
         self.number = 0
         """Of the round's latest pass."""
         self.coverage: Coverage | None = None
@@ -104,7 +106,7 @@ class Gateway(Relay):
         self._file(plan, outcome)
         first = yield from self._settle(plan)
         until = self.end - (self.shape.down_slots * 2 if self.route.limbs else 0)
-        self.now, finish = yield from desk.serve(self.base, first, until, self._asked, self.end)
+        self.now, finish = yield from desk.serve(self.base, first, until, self._asked, self.active_slots - 1)
         if finish is not None and self.spoken_to is None:
             self.spoken_to = self.now
         if self.spoken_to is not None:
@@ -200,7 +202,7 @@ class Gateway(Relay):
             self.number += 1
         if mail is not None:
             mail.route = self.router.route(self.node)
-            self.shape = timing.Shape.of(self.router.route, self.node)
+            self.shape = timing.Shape.of(self.upkeep.live_route, self.node)
         call_frames = sum(map(len, queries)) // 100
         reply_slot = (
             max(self.now, self.call_slot) + self._nominal_slots() + call_frames * self.router.trunk_height
@@ -223,6 +225,7 @@ class Gateway(Relay):
             self.upkeep.welcome(coverage)
         if self.now < self.end - cells.ATTENTIVE_SLOTS:
             in_time = self._mending_until(large=True) is not None
+            self.roomy = in_time if self.number == frames.STANDING_PASS else self.roomy
             self.upkeep.review(coverage.heard.union(*self.forget.values()), silent, in_time)
 
     def _folder(self, coverage: Coverage) -> dict[bytes, bytes]:
@@ -268,7 +271,7 @@ class Gateway(Relay):
         mail = None
         _, gap, last_bell = cells.bell_span(self.active_slots)
         if self.now + self.shape.down_slots + 2 * gap < last_bell:
-            self.upkeep.plan_ahead([] if finish is None else finish.adopt)
+            self.upkeep.plan_ahead([] if finish is None else finish.adopt, self.roomy)
             mail = self.upkeep.mail(final=True)
         call = self._begin_call(mail, [])
         if mail is None:

@@ -24,9 +24,6 @@ BURST_FRAMES: Final = 24
 """The most frames sent in answer to one poll, so that one child cannot starve its siblings."""
 QUIET_SLOTS: Final = 4
 """Either end leaves a run of frames after this many failures in a row."""
-_LATE_CALLS: Final = 5
-"""A call stops this many tries short of giving up until its reply is due, as only the acknowledgement may
-have been lost. Patience then starts afresh."""
 _MIN_PROMISE_PERIODS: Final = 3
 """A shorter promise of silence saves less than its acknowledgement costs."""
 
@@ -35,7 +32,7 @@ class Link:
     """What a parent is doing with one child in one pass."""
 
     __slots__ = (
-        "assembly", "call", "call_cell", "cell", "child", "heard", "misses", "patience", "poll", "polls",
+        "assembly", "call", "call_cell", "cell", "child", "early_calls", "heard", "misses", "patience", "poll", "polls",
         "redo", "reply_slot",
     )  # fmt: skip
 
@@ -44,6 +41,8 @@ class Link:
         self.reply_slot = reply_slot
         """When a reply is due; None if none is."""
         self.patience = patience
+        self.early_calls = patience - 1
+        """Tries before the reply is due. Patience then starts afresh: only the acknowledgement may be lost."""
         self.cell = -1 << 8
         """Where the next step falls: a call, a poll, or a listen."""
         self.call: list[bytes] = []
@@ -116,7 +115,7 @@ class LinkLayer:
             cell = link.call_cell(self.now) if link.call else cells.next_cell(link.child, self.now)
             due = link.reply_slot
             if due is not None and due >= self.now:
-                calling = link.call and link.misses < self.patience - _LATE_CALLS
+                calling = link.call and link.misses < link.early_calls
                 if not calling or cell is None or (link.misses and cell >> 4 >= due):
                     cell, link.poll = cells.appointed_cell(link.child, self.base, due), False
             if cell is None:

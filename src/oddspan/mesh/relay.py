@@ -27,6 +27,7 @@ from oddspan.mesh.values import NO_READING
 
 _FINAL_CALLS: Final = 5
 """A last call gets few tries: when only the acknowledgement was lost, the child is already asleep."""
+_PUNCTUAL_CALLS: Final = 4
 _BELL_CALLS: Final = 3
 """Unanswered bells after which a node counts as silent. It gets two more unless it is already absent."""
 _RING_PERIODS: Final = 3
@@ -194,8 +195,13 @@ class Relay(Parent):
             link.call_cell = partial(cells.next_sparse_cell, child)
         else:
             link.call_cell = partial(cells.next_call_cell, child, self.base, call_slot=call_slot)
+        # A punctual call shows good links, on which a few unanswered tries mean a lost acknowledgement.
+        punctual = mail is None and self.now < self.call_slot + PERIOD_SLOTS // 2 and self.route.parent >= 0
+        link.early_calls = min(
+            link.patience - 1, _PUNCTUAL_CALLS if punctual else self.patience - _FINAL_CALLS
+        )
         if call.final and call.reply_slot is None:
-            link.patience = min(link.patience, _FINAL_CALLS)
+            link.patience = min(link.patience, _PUNCTUAL_CALLS if punctual else _FINAL_CALLS)
         return link
 
     def _ring(self, link: Link, mail: Mail, call: Call) -> None:

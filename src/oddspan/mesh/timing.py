@@ -11,7 +11,9 @@ from oddspan.mesh.route import Route
 
 _REPLY_STRIDE_SLOTS: Final = 18
 """A limb replies this long before its parent: room for a few frames and one poll."""
-_REPLY_GAP_SLOTS: Final = 7
+_REPLY_GAP_SLOTS: Final = 14
+"""Between siblings. A reply that finds the parent busy with another is sent twice."""
+_REPLY_SLOTS: Final = 7
 _CALL_STRIDE_SLOTS: Final = 12
 """A limb is called this long after its parent: room for one retry."""
 _CALL_GAP_SLOTS: Final = 3
@@ -27,7 +29,7 @@ def limb_call_slot(parent_slot: int, index: int) -> int:
 
 def call_after(reply_slot: int, lag_slots: int) -> int:
     """The gateway's next call, given when its replies are due and how long the stations take."""
-    return limb_reply_slot(reply_slot, 0) + _REPLY_GAP_SLOTS + lag_slots
+    return limb_reply_slot(reply_slot, 0) + _REPLY_SLOTS + lag_slots
 
 
 @dataclass(frozen=True)

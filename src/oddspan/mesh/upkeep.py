@@ -10,6 +10,8 @@ from collections.abc import Iterable
 from itertools import islice
 from typing import Final
 
+from msgspec.structs import replace
+
 from oddspan.mesh import messages
 from oddspan.mesh.census import Coverage
 from oddspan.mesh.messages import Mail, Note
@@ -39,6 +41,7 @@ _OVERDUE_ROUNDS: Final = 3
 _GRACE_ROUNDS: Final = 3
 """After the gateway's own reboot, sensors that rebooted with it get this long to find the clock."""
 _IMPROVE_ROUNDS: Final = 16
+_CRAMPED_IMPROVE_ROUNDS: Final = 240
 _IMPROVE_ORDERS: Final = 40
 
 
@@ -137,7 +140,7 @@ class Upkeep:
         router, absent = self.router, self._absent
         parent = router.parent
         if self._planned_round + _OVERDUE_ROUNDS < self._round:
-            self.plan_ahead([])
+            self.plan_ahead([], roomy=False)
         self._missing = missing = parent.keys() - heard - absent.keys()
         if self._round < self._blame_from or not missing:
             return
@@ -179,8 +182,12 @@ class Upkeep:
         self.router.release(guests)
         self._take_changes()
 
-    def plan_ahead(self, adopt: list[int]) -> None:
-        """Changes that can wait for the round's last call."""
+    def plan_ahead(self, adopt: list[int], roomy: bool) -> None:
+        """Changes that can wait for the round's last call.
+
+        An order that is lost can cost a subtree until a repair, so without room for repairs in a round the
+        tree is improved only rarely.
+        """
         router, absent, round_ = self.router, self._absent, self._round
         self._planned_round = round_
         due = [node for node, (when, _) in absent.items() if when <= round_]
@@ -190,7 +197,10 @@ class Upkeep:
             self._offered = dict.fromkeys(self._survey.known(adopt), round_ + _OFFER_ROUNDS)
         if self._offered:
             self._adopt()
-        if round_ >= self._improve_round and self.owed.keys() <= absent.keys():
+        if (
+            round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS)
+            and self.owed.keys() <= absent.keys()
+        ):
             self._improve_round = round_ + _IMPROVE_ROUNDS
             router.improve(absent.keys() | self._missing, _IMPROVE_ORDERS)
         self._take_changes()
@@ -217,7 +227,10 @@ class Upkeep:
         for node in chosen if len(chosen) == _MAX_RETRIES else due:
             wait = min(1 << absent[node][1] - 1, _LONGEST_RETRY_ROUNDS if node in self.router.own else 1)
             # Retries fall in rounds that are multiples of their wait, so that many share one call.
-            absent[node] = (self._round // wait + 1) * wait, absent[node][1] + (node in chosen)
+            when, tries = (self._round // wait + 1) * wait, absent[node][1] + (node in chosen)
+            # A try ends with a wake-up, so it is repeated while the woken sensor still has the clock.
+            again = wait > 2 and node in chosen and self._round % wait == 0
+            absent[node] = (self._round + 1, tries - 1) if again else (when, tries)
         in_place = [node for node in chosen if absent[node][1] % 2 and parent[node] not in absent]
         self._calling.update(in_place)
         self._retry([node for node in chosen if node not in in_place], set())
@@ -272,6 +285,11 @@ class Upkeep:
     def _overdue(self, paths: list[list[int]]) -> bool:
         """Whether rounds keep ending too late for their last call to carry the mail."""
         return bool(paths) and self._mailed_round + _OVERDUE_ROUNDS < self._round
+
+    def live_route(self, node: int) -> Route:
+        """Trunk that is stranded below an absent node must not set the times of the rest."""
+        route = self.router.route(node)
+        return replace(route, limbs=()) if node in self._absent and node not in self._calling else route
 
     def starved(self) -> bool:
         """Whether rounds have been too short for mail for so long that one must be given up to it."""
