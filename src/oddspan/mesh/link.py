@@ -32,8 +32,8 @@ class Link:
     """What a parent is doing with one child in one pass."""
 
     __slots__ = (
-        "assembly", "call", "call_cell", "cell", "child", "early_calls", "heard", "misses", "patience", "poll", "polls",
-        "redo", "reply_slot",
+        "assembly", "call", "call_cell", "cell", "child", "early_calls", "heard", "misses", "patience",
+        "poll", "polls", "redo", "reply_slot",
     )  # fmt: skip
 
     def __init__(self, child: int, reply_slot: int | None, patience: int) -> None:
@@ -42,7 +42,7 @@ class Link:
         """When a reply is due; None if none is."""
         self.patience = patience
         self.early_calls = patience - 1
-        """Tries before the reply is due. Patience then starts afresh: only the acknowledgement may be lost."""
+        """Tries before the reply is due. Patience then starts afresh, in case the call got through."""
         self.cell = -1 << 8
         """Where the next step falls: a call, a poll, or a listen."""
         self.call: list[bytes] = []
