@@ -25,8 +25,8 @@ timed, on a week's backlog of 20,000 rounds (`benchmarks/replica_processes.py --
 
 | rounds in a proposal | time |
 |---|---|
-| 1 | 97.6 s |
-| 128 | 2.1 s |
+| 1 | 104.8 s |
+| 128 | 2.2 s |
 
 **Notes share the proposals but not the chain.** Two independent logs would need two of everything, and would
 leave a note's place among the rounds open. One chain would make a round's digest depend on when somebody
@@ -40,19 +40,20 @@ Each is in `tests/harness/planted.py`. The simulation's column is from seeds 200
 | planted bug | explorer | simulation, of 200 seeds |
 |---|---|---|
 | a follower skips the sync of a proposal | outside its model | 200 |
-| a healthy-looking disk votes at once | found | 33 |
-| catching up from one station is enough | found | 13 |
-| catching up ignores unsaved proposals | found | 6 |
-| a new leader ignores its voter's proposal | found | 1 |
-| an answer from before the start counts | found | 0 |
-| a follower saves what the leader proposes, as two of three now hold it | found | 0 |
+| a healthy-looking disk votes at once | found | 32 |
+| catching up from one station is enough | found | 12 |
+| catching up ignores unsaved proposals | found | 5 |
+| a new leader ignores its voter's proposal | found | 2 |
+| an answer from before the start counts | found | 1 |
+| a follower saves what the leader proposes, as two of three now hold it | found | 1 |
 | a proposal is dropped once its beginning is saved | found | 0 |
 
 The last but one is the tempting one, as it would save a sync and a message. It fails when the leader proposes,
 is wiped and catches up while its proposal is still on the wire.
 
 The table is also the case for owning an explorer. It found each of its seven in under 2 s. Random faults missed
-three altogether, though their checker counts copies on disks and does not wait for a round to change.
+one altogether and three nearly, though their checker counts copies on disks and does not wait for a round to
+change.
 
 ## What the checks do not reach
 
@@ -69,16 +70,20 @@ On 2 cores beside 8 busy processes, killing the leader 20 times (`--busy 8 --sil
 | silence | median | worst | needless elections in 60 quiet spells of 1 to 2 s |
 |---|---|---|---|
 | 0.3 s | 0.30 s | 0.42 s | 0 |
-| 0.5 s | 0.49 s | 0.60 s | 0 |
-| 1.5 s | 1.48 s | 2.28 s | 0 |
+| 0.5 s | 0.52 s | 0.77 s | 0 |
+| 1.5 s | 1.59 s | 1.77 s | 0 |
 
 The guess was that the short ones would flap under load. They did not, so these numbers do not justify 1.5 s.
 It stays because the benchmark has no mesh, no HTTP clients and no lost TCP segments, and because a second is
 worth little in a round of 30 s. A fixed timeout of any length fails on a disk whose sync outlasts it, as each
 vote then looks like a death. So a beat says how long its sender's writes take, and peers wait three times that.
 
-## A mistake
+## Mistakes
 
 A chunk was at first taken only from a peer that had been heard lately. On a slow link the beats queue behind
 the chunk, so the peer is given up just before the chunk arrives, every time. The fake network has no bandwidth
 and could not show this. It was found by reading, and has a test.
+
+An idle station synced at every tick, because the check for "nothing changed" compared an empty list with an
+empty tuple. Every test of safety and recovery passed, and the CPU use of a real process gave it away. A test
+now counts the syncs. The figures above were taken again afterwards; before, the worst failover was 2.28 s.

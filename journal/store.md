@@ -6,9 +6,9 @@ Three years are 3.2 million rounds. A station must start in 5 s, keep a round in
 
 ## Check each row as it is read
 
-Checking the whole chain takes 10 s for the built-in bridge, and 16 s with decisions of 1,500 B, so it cannot be
+Checking the whole chain takes 8 s for the built-in bridge, and 38 s with decisions of 1,500 B, so it cannot be
 done at start-up. It would also miss whatever rots afterwards. Each row therefore holds the digest before it as
-well as its own, which costs 32 B and lets it be checked alone. Opening the store takes 2 to 3 ms.
+well as its own, which costs 32 B and lets it be checked alone. Opening the store takes 2 ms.
 
 ## Page size
 
@@ -23,12 +23,12 @@ With decisions of 1,500 B (`benchmarks/store_three_years.py --rounds 50000 --siz
 
 The default misses the target, as only two rows fit in a page. 64 KiB gains 2% more and writes four times as
 much for each page that a commit touches. The 1,500 B was a guess made before there were decisions to measure:
-the bridge's real ones average 434 B, and take 516 B on disk.
+the bridge's real ones average 450 B, and take 536 B on disk.
 
 ## Repair rows, not stores
 
 The simple answer to any damage is to set the store aside and catch up from empty. But that turns one bad bit
-into a station that has lost data, for 71 s at three years, and the fault bound allows only one such station.
+into a station that has lost data, for 56 s at three years, and the fault bound allows only one such station.
 Worse, catching up reads every row of another station, so it is the very thing that finds a second bad bit. So
 a damaged row is fetched again and replaced in place. Only a damaged structure costs the whole file, and a
 running station that can still write gives its file up only while all the others are sound.
