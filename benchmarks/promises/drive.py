@@ -143,7 +143,7 @@ class Driver:
     def corrupt(self, station):
         """Noise in ten places of every file."""
         for path in sorted(self.disk(station).iterdir()):
-            if size := path.stat().st_size:
+            if path.is_file() and (size := path.stat().st_size):
                 with path.open("r+b") as file:
                     for _ in range(10):
                         file.seek(self.dice.randrange(size))

@@ -139,6 +139,10 @@ class Outage:
         shares = [self._reached(number)[own].mean() for number in self._served(self.end, self.until)]
         back = next((count for count, share in enumerate(shares, 1) if share >= ENOUGH), None)
         self.figures["rejoined_rounds"] = back or f"over {len(shares)}"
+        later = self._served(self.end, self.until)[back:] if back else ()
+        self.figures["least_covered_since"] = min(
+            (self.history.rounds[n]["covered"] for n in later), default=None
+        )
         if (back or len(shares) + 1) > REJOIN_ROUNDS:
             share = shares[REJOIN_ROUNDS - 1]
             yield "rejoin", f"{REJOIN_ROUNDS} rounds after the return, {share:.1%} of its sensors are reached"

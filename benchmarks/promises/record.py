@@ -149,7 +149,9 @@ class Recorder:
                 await asyncio.sleep(0.5)
             _, listed = await self.ask(station, "/api/alarms")
         for sensor in sorted(self.acknowledged) if listed else ():
-            _, history = await self.ask(station, "/api/sensor?" + str(httpx.QueryParams(name=sensor)))
+            path = "/api/sensor?" + str(httpx.QueryParams(name=sensor))
+            while not (history := (await self.ask(station, path))[1]) and time.time() < until_s:
+                await asyncio.sleep(0.5)
             alarms[sensor] = history and {alarm["id"]: alarm["acknowledged"] for alarm in history["alarms"]}
         self.log("audit", station=station, last=after, notes=listed and listed["notes"], alarms=alarms)
 
