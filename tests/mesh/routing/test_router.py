@@ -185,6 +185,18 @@ def test_a_subtree_is_turned_round_when_its_top_has_no_other_way():
     assert list(ancestors(router, second)) == ring.nodes[2:].tolist()
 
 
+@pytest.mark.parametrize("protocol", ["detector", "classic"])
+def test_the_trunk_stays_low_through_a_storm_of_repairs(protocol):
+    survey, rng = meshes.disc(400, 14, seed=8), random.Random(0)
+    router = routed(survey, protocol)
+    for _ in range(60):
+        suspects = set(rng.sample(sorted(router.own), 24))
+        router.bypass(suspects, set())
+        router.retry(suspects, suspects)
+        assert router.trunk_height <= 20
+    check(router, survey, protocol)
+
+
 def test_nodes_with_no_way_out_stay():
     survey = meshes.chain(6)
     router = routed(survey)

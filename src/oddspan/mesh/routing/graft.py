@@ -71,7 +71,11 @@ class Grafter:
         """Returns the change in cost, or None, having changed nothing, if there is no way."""
         tree = self.tree
         trunk = tree.trunk[top]
-        way = self._search_mesh(top, level_bytes) if trunk and tree.may_ship else self._search_near(top)
+        way = (
+            self._search_mesh(top, level_bytes)
+            if trunk and tree.may_ship
+            else self._search_near(top, level_bytes)
+        )
         return sum(tree.move(node, parent, trunk, loss) for node, parent, loss in way) if way else None
 
     def hosting(self, host: int, size: int, more_uc: float) -> float:
@@ -89,17 +93,25 @@ class Grafter:
             host = tree.parent[host]
         return cost
 
+    def upset(self, top: int, host: int, level_bytes: float, levels: int) -> float:
+        """What it costs in time to hang so many levels of trunk under `host`, or, with none, a twig."""
+        if not levels:
+            return self.order_bytes * self.orders(top, host)
+        depth = len(self.tree.path(host)) - 1
+        return level_bytes * (depth + tallness(self.tree, depth + levels) / LEVEL_BYTES)
+
     def _spare_uc(self, host: int) -> float:
         """What a trunk node could save by handing twigs on, counted at half as that is not free."""
         return sum(self.tree.link[twig][1] for twig in self.tree.twigs(host)[:4]) / 2
 
-    def _search_near(self, top: int) -> Way:
+    def _search_near(self, top: int, level_bytes: float) -> Way:
         tree = self.tree
         trunk, size = tree.trunk[top], tree.size[top]
         came: dict[int, tuple[int, float]] = {}
         heap = [(0.0, top, OUT, 0.0)]
         best: tuple[float, int, int, float] | None = None
         patience = PATIENCE
+        below = len(tree.trunk_levels(top)) + 1
         while heap and patience and (best is None or heap[0][0] < best[0]):
             spent, node, below, below_loss = heappop(heap)
             if node in came:
@@ -114,7 +126,7 @@ class Grafter:
                 cost = spent + air + tree.strain(node, relayed_uc + own_uc - tree.link[node][0])
                 if self.is_live(peer):
                     cost += self.hosting(peer, size, parent_uc)
-                    cost += 0 if trunk else self.order_bytes * self.orders(top, peer)
+                    cost += self.upset(top, peer, level_bytes, below if trunk else 0)
                     if best is None or cost < best[0]:
                         best = cost, node, peer, loss
                 elif tree.trunk[peer] == trunk:
@@ -142,10 +154,10 @@ class Grafter:
         hosts, offsets = [], []
         below = len(tree.trunk_levels(top)) + USUAL_WAY
         limb_uc = tree.link_cost(True, size, 0.05)[1]
-        for depth, level in enumerate([[tree.root], *tree.trunk_levels(tree.root)]):
+        for level in [[tree.root], *tree.trunk_levels(tree.root)]:
             for host in filter(self.is_live, level):
                 hosts.append(host)
-                cost = level_bytes * (depth + tallness(tree, depth + below) / LEVEL_BYTES)
+                cost = self.upset(top, host, level_bytes, below)
                 cost += FORK_BYTES * (host != tree.root and len(tree.limbs(host)) >= MOST_LIMBS)
                 offsets.append(cost + self.hosting(host, size, limb_uc - self._spare_uc(host)))
         tolls[(parent == OUT) & (np.array(tree.size) == 1)] = np.inf

@@ -141,11 +141,12 @@ class Repair:
         """Whatever still hangs below the node is dark or has no other way, and comes with it as it is."""
         tree = self.tree
         trunk = not tree.may_ship or bool(tree.limbs(node))
+        levels = len(tree.trunk_levels(node)) + 1 if trunk else 0
 
         def cost(peer: int) -> float:
             own_uc, parent_uc, air = tree.link_cost(trunk, tree.size[node], links[peer])
-            moves = 0 if trunk else self.orders(node, peer)
-            return air + own_uc + ORDER_BYTES * moves + grafter.hosting(peer, tree.size[node], parent_uc)
+            upset = grafter.upset(node, peer, LEVEL_BYTES, levels)
+            return air + own_uc + upset + grafter.hosting(peer, tree.size[node], parent_uc)
 
         parent = min(sorted(links, key=links.__getitem__)[:CHOICES], key=cost)
         tree.move(node, parent, trunk, links[parent])

@@ -111,12 +111,11 @@ class Rotation:
         levels = tree.trunk_levels(tree.root)
         for level in reversed(levels):
             yield from map(polisher.switch_role, filter(is_live, level))
-        if tree.may_ship:
-            tall = tree.path(levels[-1][0])[:-1] if len(levels) > tree.tallest else []
-            limbs = [limb for limb in self._cuts(hot, tall, reviewed, polisher.order_bytes) if is_live(limb)]
-            gains = {limb: polisher.reroute(limb, trial=True) for limb in limbs[:TRIALS]}
-            for limb in sorted(filter(gains.__getitem__, gains), key=gains.__getitem__, reverse=True):
-                yield polisher.reroute(limb) if tree.trunk[limb] else 0.0
+        tall = tree.path(levels[-1][0])[:-1] if len(levels) > tree.tallest else []
+        cuts = self._cuts(hot, tall, reviewed, polisher.order_bytes)[:TRIALS] if tree.may_ship else tall
+        gains = {limb: polisher.reroute(limb, trial=True) for limb in filter(is_live, cuts)}
+        for limb in sorted(filter(gains.__getitem__, gains), key=gains.__getitem__, reverse=True):
+            yield polisher.reroute(limb) if tree.trunk[limb] else 0.0
         for node in hot:
             children = sorted(filter(is_live, tree.children[node]), key=tree.size.__getitem__)
             yield from map(polisher.rehang, children)
