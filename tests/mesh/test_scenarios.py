@@ -101,6 +101,17 @@ def test_the_mesh_recovers_from_a_storm(site, loss):
     assert missing(played(site, *events, rounds=20))[-3:] == [0, 0, 0]
 
 
+def test_a_round_that_reaches_no_sensor_is_refused(site):
+    decision = played(site, event(site, 1, 0, "link_loss", -1, -1, 1.0), rounds=2).decisions[1]
+    assert (decision.status, decision.reason) == ("refused", "no sensor was reached")
+
+
+def test_a_mesh_too_deep_for_a_second_pass_still_gets_its_plan(tmp_path):
+    site = random_site(tmp_path, "strip", 3000, rounds=8, degree=6)
+    assert router_of(site).trunk_height > 50
+    assert [decision.status for decision in played(site).decisions[-3:]] == ["complete"] * 3
+
+
 def test_losses_in_bursts_cost_little_coverage(tmp_path):
     site = random_site(tmp_path, "strip", SENSORS, rounds=20, degree=14, burst_slots=20)
     assert sum(missing(played(site))) <= 0.001 * 20 * SENSORS

@@ -215,7 +215,11 @@ class Conductor:
             return None
         case = this.court.best(reports)
         slot = min(this.slot, self._end) - start if self._heard else self._round_slots
-        if case:
+        if case and not (any(case.coverage.readings) or case.coverage.no_reading):
+            decision = refused(
+                this.number, "no sensor was reached", self._roster.sensors, len(self._channels), slot
+            )
+        elif case:
             decision = case.decision(this.number, slot, "the round ended with readings still in doubt")
             if not self._inherit or self._adopt_plan(case.queries):
                 self._planner.observe(case.scenes)
