@@ -127,11 +127,7 @@ class Gateway(Relay):
         while True:
             coverage = self.coverage
             spoilt = coverage is None or self._disown(coverage)
-            mend = None
-            if coverage is not None and (at_stake := self.upkeep.at_stake()):
-                mend = self._mending_until(large=at_stake * _LARGE_PART > len(coverage.heard))
-                if mend is None and self.number == frames.STANDING_PASS and self.upkeep.starved():
-                    mend = self.active_slots * 3 // 4
+            mend = None if coverage is None else self._mending(coverage)
             filed, _, answered = self._best_file(queries)
             at_hand = len(self.router.parent) if coverage is None else len(coverage.heard)
             gain = at_hand - len(filed.heard) - len(self.excluded) if spoilt else 0
@@ -174,6 +170,15 @@ class Gateway(Relay):
         fits = max(self.now, self.call_slot) + self._nominal_slots() < self.end
         return min(max(fits, (self.end - self.now) // self._pass_slots()), frames.LAST_PASS - 1 - self.number)
 
+    def _mending(self, coverage: Coverage) -> int | None:
+        """The last slot for waking twigs in a repair, if the next pass is to be one."""
+        if self.number == frames.STANDING_PASS and self.upkeep.starved():
+            return self._mending_until(large=True) or self.active_slots * 3 // 4
+        at_stake = self.upkeep.at_stake()
+        large = at_stake * _LARGE_PART > len(coverage.heard)
+        # Once a station is asking, other gateways are waiting too.
+        return self._mending_until(large) if large or (at_stake and self.spoken_to is None) else None
+
     def _mending_until(self, large: bool) -> int | None:
         """The last slot for waking twigs in a repair, or None if a repair is not worth its time.
 
@@ -184,7 +189,9 @@ class Gateway(Relay):
         first_bell, gap, last_bell = cells.bell_span(self.active_slots)
         spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
         soonest = max(self.now + self.shape.down_slots // 2, first_bell)
-        until = min(spare, self.active_slots * 2 // 3)
+        until = min(
+            spare, self.active_slots * 2 // 3 if large or not self.route.limbs else last_bell - 2 * gap
+        )
         return until if min(until, last_bell) > soonest + gap else None
 
     def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:

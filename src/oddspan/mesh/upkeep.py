@@ -299,7 +299,7 @@ class Upkeep:
         """How many sensors a pass with mail might bring into this round."""
         paths = self._addressees()
         helpful = self._missing and any(self._urgent(path[-1]) for path in paths)
-        return len(self.router.parent) if self._overdue(paths) else len(self._missing) * bool(helpful)
+        return len(self._missing) if helpful else self._overdue(paths)
 
     def _may_be_scanning(self, node: int) -> bool:
         restarted = 0 < self._blame_from > self._round - _RESTART_ROUNDS
