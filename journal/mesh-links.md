@@ -10,8 +10,7 @@ Yet coverage must be 0.9999 at 5% loss, and survive 30%. Each sensor must also h
 ## The options
 
 `python -m benchmarks.alternatives.link_layer SITE` patches each rival into the real firmware. Reference sites
-of seed 41, which nothing was tuned on; 60 rounds, and 120 of `faults`; commit 74a8bc3 plus the spacing change
-below. One run each.
+of seed 41, which nothing was tuned on; 60 rounds, and 120 of `faults`; commit d3cbaf6. One run each.
 
 | design | `steady`: of raw | worst, years | `drift`: of raw | worst, years | `faults`: of raw | of the roster |
 |---|---|---|---|---|---|---|
@@ -50,7 +49,7 @@ it and was given up: `classic`'s cold round lost 1,104 sensors that way.
 
 - **"A lost acknowledgement only wastes a few calls."** At 30% loss a fifth of calls arrive and lose their
   acknowledgement. The child is then busy with its own children and deaf to repeats, the parent used up its
-  patience, and it blamed a healthy limb. Nearly half of all passes lost a branch. Four of five `faults` seeds
+  patience, and it blamed a healthy limb. By my estimate nearly half of such passes lost a branch. Four of five `faults` seeds
   covered less than 0.992, and one 0.39. Patience now starts afresh at the time of the reply.
 - **"Membership rarely changes, so resend the report whole."** In `packed`, one note about a bad link made a
   relay resend 1,000 keys, which made its parent late, and so on up: 23% of raw and 0.3 years. Reports now

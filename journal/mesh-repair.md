@@ -30,7 +30,7 @@ Of the whole roster, dead sensors included, over 120 rounds of `faults`.
 
 | change | seeds | coverage |
 |---|---|---|
-| first version (tag `first-working`) | 1 | 0.943, with 13 rounds incomplete or refused |
+| first version | 1 | 0.943, with 13 rounds incomplete or refused |
 | send only urgent orders, and stop waking in time | 1 | 0.998 |
 | the same, on other seeds | 2 to 6 | 0.39, 0.989, 0.989, 0.992, 0.999 |
 | patience after a lost acknowledgement; no blame in storms | 2 to 9 | 0.9959 to 0.9990 |

@@ -189,9 +189,8 @@ class Gateway(Relay):
         first_bell, gap, last_bell = cells.bell_span(self.active_slots)
         spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
         soonest = max(self.now + self.shape.down_slots // 2, first_bell)
-        until = min(
-            spare, self.active_slots * 2 // 3 if large or not self.route.limbs else last_bell - 2 * gap
-        )
+        hurried = self.route.limbs and not large
+        until = min(spare, last_bell - 2 * gap if hurried else self.active_slots * 2 // 3)
         return until if min(until, last_bell) > soonest + gap else None
 
     def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
