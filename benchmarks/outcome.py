@@ -59,8 +59,9 @@ def measure(site, protocol, seed, rounds, warmup):
         BATTERY_UC / (meters.total_uc / meters.rounds) * site.round_seconds / YEAR_S,
         np.percentile(after_s[warmup:], 99),
         [
-            f"round {each.round}: {each.status}, {each.covered:,} covered, {len(each.explanation.passes)} passes, "
-            f"{after_s[each.round]:.1f} s, {shares[each.round]:.1%} of raw {each.reason or ''}"
+            f"round {each.round}: {each.status}, {each.covered:,} covered, "
+            f"{len(each.explanation.passes)} passes, {after_s[each.round]:.1f} s, "
+            f"{shares[each.round]:.1%} of raw {each.reason or ''}"
             for each in decisions
         ],
     )
