@@ -26,9 +26,11 @@ RANK = {"refused": 0, "incomplete": 1, "partial": 2, "complete": 2}
 
 
 class Outage:
-    def __init__(self, fault, history, truth, speed, next_mesh_fault_s):
+    """`until_s` is when the next fault that must cost coverage begins."""
+
+    def __init__(self, fault, history, truth, speed, until_s):
         self.fault, self.history, self.truth, self.speed = fault, history, truth, speed
-        self.start, self.end, self.until = fault["start"], fault["end"], next_mesh_fault_s
+        self.start, self.end, self.until = fault["start"], fault["end"], until_s
         self.pace_s = truth.round_seconds / speed
         self.before = history.newest_before(self.start)
         self.figures = {}
@@ -80,7 +82,8 @@ class Outage:
                 yield "failover", f"round {number} came {late_s:.1f} s after its deadline"
 
     def _one_not_exact(self):
-        rounds = [self.history.rounds[n] for n in self._served(self.start, self.end + 2 * self.pace_s)]
+        end = min(self.end + 2 * self.pace_s, self.until)
+        rounds = [self.history.rounds[number] for number in self._served(self.start, end)]
         spoilt = [round["round"] for round in rounds if round["status"] not in EXACT]
         self.figures["not_exact"] = len(spoilt)
         self.figures["least_covered"] = min((round["covered"] for round in rounds), default=None)
@@ -127,9 +130,10 @@ class Outage:
         self.figures["slowest_round_s"] = max(took_s, default=None)
         if self.speed == 1 and max(took_s, default=0) > self.pace_s:
             yield "host", f"a round was served {max(took_s):.1f} s after its readings"
-        for number in self._served(self.start + IN_FLIGHT_S, self.end)[1:]:
+        for count, number in enumerate(self._served(self.start + IN_FLIGHT_S, self.end)):
             reached = self._reached(number)
-            if (reached & own).any():
+            # The first may have been heard before the fault.
+            if count and (reached & own).any():
                 yield "host", f"round {number} covers {(reached & own).sum()} of the lost host's sensors"
             if self.fault.get("whole_meshes") and (reached & others).sum() < ENOUGH * others.sum():
                 yield "host", f"round {number} lacks {(others & ~reached).sum()} sensors of other hosts"
@@ -149,7 +153,9 @@ class Outage:
 
 
 def outages(faults, history, truth, speed):
-    mesh_faults_s = [fault["start"] for fault in faults if fault.get("hosts")]
+    blinding_s = [
+        f["start"] for f in faults if f.get("hosts") or len(f.get("stations", ())) == history.stations
+    ]
     for fault in sorted(faults, key=lambda fault: fault["start"]):
-        until_s = min((t for t in mesh_faults_s if t > fault["start"]), default=np.inf)
+        until_s = min((t for t in blinding_s if t > fault["start"]), default=np.inf)
         yield Outage(fault, history, truth, speed, until_s)
