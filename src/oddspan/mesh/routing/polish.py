@@ -21,7 +21,8 @@ PROMOTABLE_SIZE = 16
 class Polisher:
     """Each method returns its gain, or 0 having changed nothing.
 
-    A move is kept if it gains `order_bytes` for each route that it changes, and changes at most `budget`.
+    A move is kept if it gains `order_bytes` for each route that it changes, changes at most `budget`, and
+    leaves no sensor on its paths above `ceiling_uc`.
     """
 
     def __init__(
@@ -32,6 +33,7 @@ class Polisher:
         orders: Orders = unscheduled,
     ) -> None:
         self.tree, self.order_bytes, self.budget = tree, order_bytes, math.inf
+        self.ceiling_uc = math.inf
         self.grafter = Grafter(tree, barred, order_bytes, order_bytes / 4, orders)
         self.entry = [0.0] * tree.graph.count
         self.fare = [0.0] * tree.graph.count
@@ -200,6 +202,8 @@ class Polisher:
         twigs = {move[0] for move in tree.log[mark:] if not tree.trunk[move[0]]}
         orders = len(tree.touched(mark)) + sum(self.grafter.orders(twig, tree.parent[twig]) for twig in twigs)
         if -change > orders * self.order_bytes and orders <= self.budget:
-            return -change
+            carriers = (node for move in tree.log[mark:] for node in tree.path(move[0])[:-1])
+            if self.ceiling_uc == math.inf or all(tree.uc[node] <= self.ceiling_uc for node in carriers):
+                return -change
         self.tree.undo(mark)
         return 0.0

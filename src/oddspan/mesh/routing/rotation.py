@@ -7,6 +7,7 @@ added to its charge in the tree's cost, and the local search that polished the f
 The horizon is short beside the past on purpose. With a long one the best answer is an even load, and every
 neighbour of the gateway works all the time. With a short one it pays to run a few rested relays hot and let
 the others sleep. That is cheaper in all, as a summary grows more slowly than the subtree that it counts.
+Orders can be held up, so no relay is made hotter than it could stay for its whole promised life.
 """
 
 from collections.abc import Iterator, Set
@@ -79,6 +80,9 @@ class Rotation:
         order_bytes = ORDER_AIR_BYTES + ORDER_UC * relay_slope / max(1, len(tree.children[tree.root]))
         payback = max(PAYBACK_ROUNDS, PAYBACK_SHARE * ledger.rounds)
         polisher = Polisher(tree, absent, order_bytes / payback, self.orders)
+        polisher.ceiling_uc = max(
+            [tree.promised_uc, *(tree.uc[node] for node in order[1:] if tree.children[node])]
+        )
         polisher.reprice(order)
         return polisher, self._attempts(polisher, order[1:])
 

@@ -10,6 +10,7 @@ import math
 
 import numpy as np
 
+from oddspan.mesh.radio import BATTERY_UC, SLOTS_PER_SECOND
 from oddspan.mesh.route import Settings
 from oddspan.mesh.routing.charge import FRAME_PAYLOAD, VALUE_BYTES, Cost, Traffic, idle_uc, twig_link
 from oddspan.mesh.routing.graph import Graph
@@ -34,6 +35,7 @@ DEEPEST_TWIG = 8
 """Deeper twigs are slow to mend, so they draw a trunk if the round has time for one."""
 TRUNK_LEVEL_SLOTS = 90
 """What a level of trunk may need in a round: three passes."""
+PROMISED_SLOTS = 3 * 365 * 86_400 * SLOTS_PER_SECOND
 STEP_VALUES = FRAME_PAYLOAD / VALUE_BYTES
 OUT = -1
 NO_LINK: Cost = (0.0, 0.0, 0.0)
@@ -66,6 +68,7 @@ class Tree:
         )
         """What the dearest sensor needs as a leaf. No tree does better."""
         self.level_uc = self.floor_uc
+        self.promised_uc = BATTERY_UC * settings.round_slots / PROMISED_SLOTS
         self.strain_bytes = self._strain_bytes = STRAIN_BYTES * max(int(own.sum()), 200)
         self.tallest = 2 + round(1.15 * graph.hops)
         """The trunk may be this high for nothing."""
