@@ -132,6 +132,15 @@ def test_a_repair_that_never_ends_costs_only_the_sensors_that_it_sought():
     assert decision.decided_slot < ROUND_SLOTS
 
 
+def test_with_a_thousand_gateways_the_wait_for_a_repair_leaves_four_seconds_for_saving():
+    home = np.minimum(np.arange(len(STEPS)), 999)
+    mesh = PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(len(STEPS), int), home, lockstep=False)
+    paced(mesh)
+    decision = mend(mesh, [2], 2 * ROUND_SLOTS)
+    assert (decision.status, decision.unreached) == ("partial", [(2, 3)])
+    assert 0.8 * ROUND_SLOTS < decision.decided_slot <= ROUND_SLOTS - 400
+
+
 def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
     mesh = warm()
     for gateway in mesh.gateways:

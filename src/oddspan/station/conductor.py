@@ -37,6 +37,10 @@ GRACE: Final = 0.05
 """The part of a round by which a gateway may be later than expected."""
 LAST_CALL: Final = 0.98
 """Once there are Answers in hand, the rest of the round is left for saving the verdict."""
+JUDGING_SLOTS: Final = 0.4
+"""For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
+MOST_JUDGING: Final = 0.2
+"""The part of a round beyond which no more is set aside for that."""
 MOST_STEPS: Final = 48
 """Ends a round in which coverage never settles, even if asking takes no time."""
 
@@ -71,6 +75,8 @@ class Conductor:
         """`neighbours` gives the gateways that might reach a gateway's sensors; by default, nearby rows."""
         self._channels = [channel.within(len(home)) for channel in channels]
         self._lockstep, self._round_slots = lockstep, settings.round_slots
+        judging_slots = min(JUDGING_SLOTS * (gateways - 1), MOST_JUDGING * settings.round_slots)
+        self._judging_slots = 0 if lockstep else int(judging_slots)
         self._roster = Roster(channel_of, home, gateways, len(channels))
         self._adoption = Adoption(self._roster, neighbours)
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
@@ -157,6 +163,11 @@ class Conductor:
     def _end(self) -> int:
         return (self._round.number + 1) * self._round_slots
 
+    @property
+    def _due(self) -> int:
+        """The slot by which the radios must be done, if the round is to be saved before its end."""
+        return self._end - self._judging_slots
+
     def _ready(self) -> bool:
         """Whether the wait is over. Gateways past their cut-offs are given up here."""
         if self._now >= self._end:
@@ -173,7 +184,7 @@ class Conductor:
         """Whether every one of these gateways is past its cut-off."""
         slots, number, asked = self._round_slots, self._round.number, self._round.asked
         start, grace = number * slots, round(GRACE * slots)
-        if self._now >= start + round(LAST_CALL * slots):
+        if self._now >= self._due - round((1 - LAST_CALL) * slots):
             return True
         before = self._arrivals.get(number - 1)
         others = max(self._arrivals[number].values())
@@ -194,7 +205,7 @@ class Conductor:
         # A repair is waited for until the other gateways would lose their last pass, if they need one.
         answers = (report.answer for report in self._heard.values())
         passes = [answer.pass_slots for answer in answers if not (answer.mending or answer.last)]
-        if not passes or self._now < self._end - max(passes) - 2 * grace:
+        if not passes or self._now < self._due - max(passes) - 2 * grace:
             return False
         case = self._round.court.best(self._sound())
         return not (case and case.decided)
@@ -234,7 +245,7 @@ class Conductor:
         """Send the next Asks, if any can help."""
         this = self._round
         answers = {gateway: report.answer for gateway, report in reports.items()}
-        slots_left = self._end - this.slot - EXCHANGE_SLOTS
+        slots_left = self._due - this.slot - EXCHANGE_SLOTS
         able = {
             gateway
             for gateway, answer in answers.items()
@@ -262,7 +273,7 @@ class Conductor:
             behind = able
         # A gateway that goes silent is waited for while there is still time to go on without it.
         grace = round(GRACE * self._round_slots)
-        cut_off = max(this.slot + 2 * pass_slots + grace, self._end - pass_slots - 2 * grace)
+        cut_off = max(this.slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
         for gateway in sorted(behind):
             this.asked[gateway] = cut_off if len(able) > 1 else self._end
             ask = Ask(this.number, term, queries, sorted(this.exclude.get(gateway, ())))
