@@ -74,22 +74,30 @@ def prepare(plan, spans, sensors_per_span, rounds, seed, stations, http_port, ho
 
 
 def serve(plan, name, data, out):
-    """`oddspan station`, but for noting when the hosts' clocks were at slot 0."""
+    """`oddspan station`, but for noting when the hosts' clocks were at slot 0, and when each Answer came."""
     from oddspan.cluster.hostdesk import PacedDesk
     from oddspan.cluster.station import run_station
+    from oddspan.mesh.wire import Answer
 
     note, receive = out / f"{name}.start", PacedDesk.receive
     earliest_s = float(note.read_text()) if note.exists() else float("inf")
 
     def timed(desk, host, report, now_s):
         nonlocal earliest_s
-        start_s = time.time() - (time.monotonic() - now_s) - report.pace / SLOTS_PER_SECOND
+        arrived_s = time.time() - (time.monotonic() - now_s)
+        start_s = arrived_s - report.pace / SLOTS_PER_SECOND
         if report.running and start_s < earliest_s - 0.01:
             note.write_text(repr(earliest_s := start_s))
+        for a in report.told:
+            if isinstance(a, Answer):
+                row = a.round, a.gateway, a.slot, len(a.queries), len(a.missing), a.mending, a.last
+                print(*row, f"{arrived_s:.2f}", sep=",", file=answers)
         receive(desk, host, report, now_s)
 
     PacedDesk.receive = timed
-    run_station(load_cluster(plan / "cluster.toml"), name, data, None)
+    with (out / f"{name}.answers.csv").open("a", buffering=1) as answers:
+        print("round,gateway,slot,queries,missing,mending,last,arrived_s", file=answers)
+        run_station(load_cluster(plan / "cluster.toml"), name, data, None)
 
 
 def station(plan, name, data, out):
