@@ -34,15 +34,27 @@ and 547 random meshes with outages, on all four protocols, gave the same result 
 
 ## What limits ten hosts
 
-On a busy machine, 60,000 sensors took 6.6 s a round on one host and 2.0 s on ten, at a load of 41 on 32 cores. To
-see past the load, the ten media were run in one process, each on a virtual clock that advanced by its own CPU
-time, plus 60 µs to send or receive a message and 100 µs on the way. Each host was then busy for 0.5 to 0.6 s a
-round, and the critical path was 1.0 to 1.2 s. Most of the gap lies in the first 200 slots, where all hosts work,
-every slot is an exchange, and each slot takes as long as its busiest host. Letting a host's interior run ahead
-of its border by its distance in hops would close it. That is not built.
+The aim is five times as fast on ten hosts as on one. With 60,000 sensors (seed 71) a round took 6.3 s on one
+host. On ten it took 1.9 s at a load of 40, and 1.54 and 1.66 s at a load of about 20: at best 4.1 times. It has
+not been measured on an idle machine.
 
-In a real host, sampling put 14% of the busy time in sockets, TLS and promises, so a faster transport would gain
-little.
+In the last of those runs a middle host spent each round as follows:
+
+| | seconds |
+|---|---|
+| computing, against 0.55 for 6,000 sensors alone | 0.9 to 1.2 |
+| waiting for neighbours in the first 400 slots | 0.35 to 0.9 |
+| waiting for neighbours later | about 0.13 |
+| waiting for the station | about 0.03 |
+
+Sampling put only 14% of the computing in sockets, TLS and promises, so a faster transport would gain little.
+The rest of the rise is unexplained; the mesh is bound by memory, which ten hosts share. The waiting is in the
+slots where all hosts work, every slot is an exchange, and each takes as long as its busiest host. Letting a
+host's interior run ahead of its border, by its distance in hops, would remove that. It is not built.
+
+As a model of an idle machine, the ten media were run in one process, each on a virtual clock that advanced by
+its own CPU time, plus an assumed 60 µs to send or receive a message and 100 µs on the way. The critical path was
+1.0 to 1.2 s a round.
 
 ## The station as one more neighbour
 

@@ -35,7 +35,7 @@ than read one attribute of a node stand out. Two checks agree with that reading:
 
 - With the heap on huge pages (`PYTHONMALLOC=malloc GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), a round took about
   0.43 against 0.50, side by side. This is not the default: it was measured once, and only for glibc.
-- 60,000 sensors in one process took 6.6 s a round, against 0.55 for 6,000.
+- 60,000 sensors in one process took 6.3 s a round, against 0.55 for 6,000.
 
 So a native medium would not remove this cost: the firmware's objects would be as cold.
 
