@@ -182,7 +182,9 @@ class Child(Relay):
         except DecodeError:
             self.incoming = None
             return
-        if sender == self.route.parent or (call.mail is not None and call.mail.route is not None):
+        order = call.mail is not None and call.mail.route is not None
+        needed = call.mail is not None and call.mail.polite and bool(self.parts or self.limbs)
+        if sender == self.route.parent or (order and not needed):
             yield from self._serve(call, number, queries, frame)
 
     def _serve(self, call: Call, number: int, queries: list[Query], frame: Frame) -> Steps[None]:

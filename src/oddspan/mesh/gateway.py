@@ -33,6 +33,7 @@ _SLOW_HOP_SLOTS: Final = 16
 """What a hop adds to a call that comes too late for the trunk's closely spaced cells."""
 _LARGE_PART: Final = 50
 """More than one sensor in this many is worth the round's last spare pass."""
+_CRAMPED_ROUNDS: Final = 8
 _NOBODY: Final = Coverage(frozenset(), frozenset(), {}, {})
 
 
@@ -59,6 +60,7 @@ class Gateway(Relay):
         """How long the stations took to speak, in the last rounds."""
         self.overruns: deque[int] = deque([0], 2)
         """How late the last passes ended."""
+        self.survey, self.cramped_rounds = survey, 0
         self.roomy = False
         """Whether the standing pass left time for a large repair."""
         self.number = 0
@@ -104,6 +106,9 @@ class Gateway(Relay):
         _, outcome = yield from self.standing_pass(None)
         self.overruns.append(max(0, self.now - self.reply_slot) * 2)
         self._file(plan, outcome)
+        self.cramped_rounds = 0 if self._passes_left() else self.cramped_rounds + 1
+        if self.cramped_rounds == _CRAMPED_ROUNDS:
+            self._replant()
         first = yield from self._settle(plan)
         until = self.end - (self.shape.down_slots * 2 if self.route.limbs else 0)
         self.now, finish = yield from desk.serve(self.base, first, until, self._asked, self.active_slots - 1)
@@ -113,6 +118,14 @@ class Gateway(Relay):
             self.lags.append(min(self.spoken_to - first.slot, _LONGEST_LAG_SLOTS))
         yield from self._close(finish)
         yield from self.tick(self.base + self.active_slots)
+
+    def _replant(self) -> None:
+        """Repairs can leave a trunk so tall that no pass fits, not even one to shorten it: start again."""
+        router = Router(self.survey, self.settings)
+        if router.trunk_height < self.router.trunk_height:
+            self.router, self.upkeep = router, Upkeep(router, self.survey, router.parent)
+            self.upkeep.open_round(self.round)
+            self.shape = timing.Shape.of(router.route, self.node)
 
     def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
         self.now = now
@@ -274,14 +287,18 @@ class Gateway(Relay):
             self.plan = self.row, self.round, finish.plan
         self.router.account(self.number, self.reply_bytes)
         self.upkeep.release(self.excluded)
+        if finish is not None:
+            self.upkeep.note_hosted(finish.hosted)
         mail = None
         _, gap, last_bell = cells.bell_span(self.active_slots)
         if self.now + self.shape.down_slots + 2 * gap < last_bell:
             self.upkeep.plan_ahead([] if finish is None else finish.adopt, self.roomy)
             mail = self.upkeep.mail(final=True)
         call = self._begin_call(mail, [])
-        if mail is None:
-            call.reply_slot = None
+        # A wake-up follows the reply, so there must be time for both.
+        call.reply_slot = (
+            None if mail is None else min(call.reply_slot or 0, max(0, self.end - cells.WAKE_SLOTS))
+        )
         call.last_try_slot = self.end - self.shape.pass_slots
         call.next_reply_slot = self.shape.standing_slot(self.reply_slot)
         call.next_call_slot = timing.call_after(call.next_reply_slot, median_low(self.lags))

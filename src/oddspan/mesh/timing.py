@@ -13,6 +13,9 @@ _REPLY_STRIDE_SLOTS: Final = 18
 """A limb replies this long before its parent: room for a few frames and one poll."""
 _REPLY_GAP_SLOTS: Final = 14
 """Between siblings. A reply that finds the parent busy with another is sent twice."""
+_SPACED_LIMBS: Final = 8
+_CROWDED_GAP_SLOTS: Final = 4
+"""Between further siblings, which are small when there are so many."""
 _REPLY_SLOTS: Final = 7
 _CALL_STRIDE_SLOTS: Final = 12
 """A limb is called this long after its parent: room for one retry."""
@@ -20,7 +23,8 @@ _CALL_GAP_SLOTS: Final = 3
 
 
 def limb_reply_slot(parent_slot: int, index: int) -> int:
-    return max(0, parent_slot - _REPLY_STRIDE_SLOTS - index * _REPLY_GAP_SLOTS)
+    gaps = min(index, _SPACED_LIMBS) * _REPLY_GAP_SLOTS + max(0, index - _SPACED_LIMBS) * _CROWDED_GAP_SLOTS
+    return max(0, parent_slot - _REPLY_STRIDE_SLOTS - gaps)
 
 
 def limb_call_slot(parent_slot: int, index: int) -> int:

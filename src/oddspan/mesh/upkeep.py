@@ -29,6 +29,7 @@ _MAX_SUSPECTS: Final = 24
 """Blamed in one round. More at once is an outage, after which the old tree is the best one."""
 _MAX_RETRIES: Final = 48
 _LONGEST_RETRY_ROUNDS: Final = 64
+_HOSTED_RETRY_ROUNDS: Final = 4
 _WAKE_FROM_TRY: Final = 3
 """By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
 _LAST_GUEST_TRY: Final = _WAKE_FROM_TRY + 3
@@ -64,6 +65,8 @@ class Upkeep:
         self._doubted: set[int] = set()
         """Nodes that may or may not have got their last order."""
         self._knocked: set[int] = set()
+        self._hosted: frozenset[int] = frozenset()
+        """Own sensors that another gateway covers. They are taken back from the leaves of its tree inward."""
         self._offered: dict[int, int] = {}
         self._sent: dict[int, list[int]] = {}
         """The last mail's addressees, each with its path."""
@@ -89,6 +92,13 @@ class Upkeep:
         for node in [node for node in self._absent if node in heard]:
             del self._absent[node]
             self._calling.discard(node)
+
+    def note_hosted(self, hosted: list[int]) -> None:
+        self._hosted = self.router.own.intersection(hosted)
+        for node in self._hosted.intersection(self.router.parent):
+            self._absent.setdefault(node, (self._round + 1, 1))
+            self._planned_slots.pop(node, None)
+            self._waiting.discard(node)
 
     def hear(self, notes: list[Note]) -> set[int]:
         """Take in a pass's notes. Returns the nodes that were silent, and were not known to be absent."""
@@ -127,7 +137,7 @@ class Upkeep:
         self._planned_slots[node] = [self._told[node].cell >> 4]
         (self._waiting.add if self.router.route(node).trunk else self._waiting.discard)(node)
         if node in self._absent:
-            for returned in self._subtree(node):
+            for returned in {node, *set(self._subtree(node)) - self._hosted}:
                 self._absent.pop(returned, None)
 
     def review(self, heard: frozenset[int], silent: set[int], in_time: bool) -> None:
@@ -164,7 +174,7 @@ class Upkeep:
             self._waiting.discard(node)
         self._retry([node for node in blamed if node in router.own], spared)
         self.release(guests)
-        self._missing = missing - spared
+        self._missing = (missing - spared) & parent.keys()
 
     def _link_is_agreed(self, node: int) -> bool:
         """Whether both ends are known to use the link as planned, so that silence on it means something."""
@@ -197,12 +207,11 @@ class Upkeep:
             self._offered = dict.fromkeys(self._survey.known(adopt), round_ + _OFFER_ROUNDS)
         if self._offered:
             self._adopt()
-        if (
-            round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS)
-            and self.owed.keys() <= absent.keys()
-        ):
+        stuck = {node for node, since in self.owed.items() if since + _IMPROVE_ROUNDS <= round_}
+        settled = self.owed.keys() <= absent.keys() | stuck
+        if settled and round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS):
             self._improve_round = round_ + _IMPROVE_ROUNDS
-            router.improve(absent.keys() | self._missing, _IMPROVE_ORDERS)
+            router.improve(absent.keys() | self._missing | stuck, _IMPROVE_ORDERS)
         self._take_changes()
 
     def _adopt(self) -> None:
@@ -225,7 +234,7 @@ class Upkeep:
         reachable = (node for node in due if self._has_present_neighbour(node))
         chosen = list(islice(reachable, _MAX_RETRIES))
         for node in chosen if len(chosen) == _MAX_RETRIES else due:
-            wait = min(1 << absent[node][1] - 1, _LONGEST_RETRY_ROUNDS if node in self.router.own else 1)
+            wait = min(1 << absent[node][1] - 1, self._longest_wait(node))
             # Retries fall in rounds that are multiples of their wait, so that many share one call.
             when, tries = (self._round // wait + 1) * wait, absent[node][1] + (node in chosen)
             # A try ends with a wake-up, so it is repeated while the woken sensor still has the clock.
@@ -234,6 +243,11 @@ class Upkeep:
         in_place = [node for node in chosen if absent[node][1] % 2 and parent[node] not in absent]
         self._calling.update(in_place)
         self._retry([node for node in chosen if node not in in_place], set())
+
+    def _longest_wait(self, node: int) -> int:
+        if node in self._hosted:
+            return _HOSTED_RETRY_ROUNDS
+        return _LONGEST_RETRY_ROUNDS if node in self.router.own else 1
 
     def _has_present_neighbour(self, node: int) -> bool:
         parent, peers = self.router.parent, self._survey.neighbours(node)
@@ -303,7 +317,7 @@ class Upkeep:
 
     def _may_be_scanning(self, node: int) -> bool:
         restarted = 0 < self._blame_from > self._round - _RESTART_ROUNDS
-        return restarted or self._absent[node][1] >= _WAKE_FROM_TRY
+        return node not in self._hosted and (restarted or self._absent[node][1] >= _WAKE_FROM_TRY)
 
     def _envelope(self, node: int) -> Mail:
         if node in self._waiting:
@@ -332,7 +346,7 @@ class Upkeep:
                 caller, mail = mail, mail.below.setdefault(node, self._envelope(node))
                 if node in self.owed or node in self._calling:
                     mail.route, mail.absent = self.router.route(node), node in self._absent
-                    self._sent[node] = path[:depth]
+                    mail.polite, self._sent[node] = node in self._hosted, path[:depth]
             if mail.absent and self._may_be_scanning(node) and wakes < _MAX_WAKES:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None

@@ -51,3 +51,5 @@ class Finish(Struct, frozen=True, tag="finish"):
     """The query to answer unasked from the next round on. Changing it costs radio bytes."""
     adopt: list[int] = []
     """Sensors that no gateway has heard for some rounds, which this one may try to reach."""
+    hosted: list[int] = []
+    """This gateway's own sensors that another has covered, so that it need not hurry to get them back."""
