@@ -145,6 +145,7 @@ def test_sensors_move_to_another_gateway_and_back(tmp_path):
     counts = [len(unreached(decision)) for decision in result.decisions]
     assert counts[3] > 100
     assert counts[37:40] == [0, 0, 0]
+    assert max(counts[40:]) <= 10
     assert counts[-3:] == [0, 0, 0]
 
 

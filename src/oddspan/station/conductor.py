@@ -299,11 +299,17 @@ class Conductor:
 
     def _finish(self, term: int, case: Case | None) -> None:
         offers = self._adoption.offers(case.coverage.unreached, case.answers) if case else {}
+        hosted: dict[int, list[int]] = defaultdict(list)
+        for guest in sorted(guest for report in self._heard.values() for guest in report.answer.guests):
+            if 0 <= guest < self._roster.sensors:
+                hosted[int(self._roster.home[guest])].append(guest)
         plan = self._planner.plan.encode()
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
-            finish = Finish(self._round.number, term, standing, offers.get(gateway, []))
+            finish = Finish(
+                self._round.number, term, standing, offers.get(gateway, []), hosted.get(gateway, [])
+            )
             self._words.append((gateway, self._round.slot, finish))
 
     def _why_not(self, reports: dict[int, Report]) -> str:
