@@ -296,9 +296,8 @@ class Gateway(Relay):
             mail = self.upkeep.mail(final=True)
         call = self._begin_call(mail, [])
         # A wake-up follows the reply, so there must be time for both.
-        call.reply_slot = (
-            None if mail is None else min(call.reply_slot or 0, max(0, self.end - cells.WAKE_SLOTS))
-        )
+        latest = max(0, self.end - cells.WAKE_SLOTS)
+        call.reply_slot = None if mail is None else min(call.reply_slot or 0, latest)
         call.last_try_slot = self.end - self.shape.pass_slots
         call.next_reply_slot = self.shape.standing_slot(self.reply_slot)
         call.next_call_slot = timing.call_after(call.next_reply_slot, median_low(self.lags))
