@@ -25,3 +25,7 @@ MAX_READINGS_BYTES: Final = 20_000_000_000
 MAX_SPANS: Final = 1_000
 MIN_SPAN_SENSORS: Final = 100
 MAX_SPAN_SENSORS: Final = 60_000
+HOP_SLOTS: Final = 110
+"""What each hop adds to a round with a repair and a second query. Deeper meshes get a notice."""
+WORKING_SLOTS: Final = 6000
+"""A longer round gives the mesh no more time than this."""

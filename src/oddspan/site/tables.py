@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from oddspan.site import graph
 from oddspan.site.cache import cached
 from oddspan.site.events import event_notices, read_events
-from oddspan.site.model import Event, Links, Readings, Site
+from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.roster import Index, read_roster, some
 from oddspan.site.settings import SiteSettings
 from oddspan.site.sources import CsvSource, Source
@@ -136,6 +136,12 @@ class TableSite(Site):
         notices = []
         if (self.home < 0).any():
             notices.append(f"sensors with no path to a gateway: {some(self.names, self.home < 0)}")
+        hops = round(self.raw_bytes(np.arange(self.sensors)).max() / float(hop_bytes(np.array(0.0))))
+        if hops * limits.HOP_SLOTS > min(self.round_slots, limits.WORKING_SLOTS):
+            notices.append(
+                f"the furthest sensor is {hops} hops out, retries included, which leaves a round little or "
+                "no time for repairs and second queries. Add a gateway, or make the rounds longer"
+            )
         counts = np.bincount(self.channel_of, minlength=len(self.channels))
         for channel, count in zip(self.channels, counts, strict=True):
             if count <= channel.k:
