@@ -127,6 +127,27 @@ def test_a_silent_connection_is_dropped_on_both_sides_and_dialled_again(cluster,
     play(scenario)
 
 
+def test_heartbeats_go_only_where_nothing_else_is_said(cluster, monkeypatch):
+    monkeypatch.setattr(transport, "BEAT_S", 3600)
+
+    async def scenario(start):
+        b = await start(cluster, "b")
+        a = await start(cluster, "a", dial="b")
+        await until(lambda: a.events and b.events)
+        (connection,), written = a.endpoint._connections, []
+        monkeypatch.setattr(connection.transport, "write", written.append)
+        for _ in range(2):
+            a.endpoint.send("b", Note(b"report"))
+            for _ in range(transport.TICKS_A_BEAT):
+                connection.tick()
+        assert len(written) == 2
+        connection.tick()
+        assert written[2:] == [bytes(4)]
+        connection.transport.abort()
+
+    play(scenario)
+
+
 def test_a_restarted_peer_replaces_its_half_open_connection(cluster):
     async def scenario(start):
         station = await start(cluster, "a")

@@ -6,8 +6,9 @@ file dials the later. Between a `Handler`'s `up` and `down`, messages arrive who
 sent while a peer is down, or just before it goes down, is lost, so say on `up` what a new peer needs to know.
 
 On the wire each message is a 4-byte length and MessagePack. The first one is a greeting that both sides must
-have in common, and an empty one is a heartbeat. Silence is counted in this process's own heartbeats, not in
-seconds, so that a process that was itself paused or busy does not blame its peers.
+have in common, and an empty one is a heartbeat, sent only when there is nothing else to say. Silence is
+counted in this process's own ticks, not in seconds, so that a process that was itself paused or busy does not
+blame its peers.
 """
 
 import asyncio
@@ -36,6 +37,8 @@ MAX_QUEUED_BYTES: Final = 2 * MAX_MESSAGE_BYTES
 BEAT_S: Final = 1.0
 SILENT_BEATS: Final = 3
 """A connection is dropped after this many beats without a byte. Fewer would mistake a busy peer for dead."""
+TICKS_A_BEAT: Final = 4
+"""A heartbeat is a tick overdue when it is sent, so a connection that carries a message a beat needs none."""
 CONNECT_S: Final = 1.5
 """A fresh attempt finds a healed network sooner than the kernel's own retries, which back off."""
 HANDSHAKE_S: Final = 10.0
@@ -167,10 +170,10 @@ class Endpoint:
 
     async def _beat(self) -> None:
         while True:
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(BEAT_S / TICKS_A_BEAT)
             if not self._cluster.lockstep:
                 for connection in list(self._connections):
-                    connection.beat()
+                    connection.tick()
 
     def _complain(self, peer: str, complaint: str) -> None:
         """Log each trouble once, however often the redialling meets it."""
@@ -239,7 +242,7 @@ class _Connection(asyncio.Protocol):
         self._endpoint = endpoint
         self._dialled = dialled
         self._buffer = bytearray()
-        self._silent_beats = 0
+        self._silent_ticks = self._idle_ticks = 0
         self._refused = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -259,7 +262,7 @@ class _Connection(asyncio.Protocol):
             self.write(_framed(endpoint._greeting))
 
     def data_received(self, data: bytes) -> None:
-        self._silent_beats = 0
+        self._silent_ticks = 0
         buffer = self._buffer
         buffer += data
         while len(buffer) >= 4 and not (self._refused or self._endpoint._closing):
@@ -296,15 +299,17 @@ class _Connection(asyncio.Protocol):
     def write(self, frame: bytes) -> None:
         if self._refused or self.transport.is_closing():
             return
+        self._idle_ticks = 0
         self.transport.write(frame)
         if self.transport.get_write_buffer_size() > MAX_QUEUED_BYTES:
             self.refuse("does not read what it is sent")
 
-    def beat(self) -> None:
-        self._silent_beats += 1
-        if self._silent_beats > SILENT_BEATS:
+    def tick(self) -> None:
+        self._silent_ticks += 1
+        self._idle_ticks += 1
+        if self._silent_ticks > SILENT_BEATS * TICKS_A_BEAT + 2:
             self.refuse("is silent")
-        else:
+        elif self._idle_ticks > TICKS_A_BEAT:
             self.write(_HEARTBEAT)
 
     def refuse(self, complaint: str) -> None:
