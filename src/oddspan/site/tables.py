@@ -7,7 +7,7 @@ from typing import IO, Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from oddspan.site import graph
+from oddspan.site import graph, limits
 from oddspan.site.cache import cached
 from oddspan.site.events import event_notices, read_events
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
