@@ -1,0 +1,76 @@
+# Checking the promises from outside
+
+## The problem
+
+The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
+code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
+none of the product, and sees only HTTP.
+
+## Choices
+
+**Record first, judge later.** The recorder only writes down. That paid at once: a rule was tightened after the
+runs, and the old records then showed a breach (finding 2). Each round's content is stored once under a hash, so
+19 minutes with 50 followers is 3 to 4.5 MB.
+
+**Time failover with acknowledgements.** At real time a round comes every 30 s, so gaps between rounds cannot
+show a stop of 5 s, and `saving` in the status is the product's own opinion. An acknowledgement is a write that
+the pair must sync. The figure is the longest gap between confirmations within a fault, not the time to the
+first one: a partition takes about 0.2 s to set up, and a write that slips through would hide the stop.
+
+**"Caught up" as a rule about denials.** A follower may lag, so a missing round is no breach in itself. A 404 or
+an empty page is one if that station served the round before, or if anyone did before that station started.
+
+**Deadlines are judged only at real time.** Timeouts are in wall seconds and do not shrink with `--speed`.
+Faster runs are for safety, as they fit in six times the rounds. They are no substitute: finding 2 showed only
+at real time.
+
+**Not checked:** that a digest is the hash of the content. It covers the stored bytes, which HTTP does not give.
+The checker holds the links, and the driver runs `oddspan verify`.
+
+## Runs
+
+All have 6,000 sensors and 50 followers. `drift` has three gateways and three hosts, `steady` one gateway and
+two hosts, and the bridge one gateway and three hosts.
+
+| commit | site | scenarios | speed | rounds | breaches |
+|---|---|---|---|---|---|
+| 079b3fe | `drift`, seven machines | partitions, power, clocks, full disks | 1 | 38 | finding 2 |
+| 079b3fe | the same | the same | 6 | 230 | none |
+| 079b3fe | the same, no spare | the same | 3 | 115 | none |
+| 74a8bc3 | `drift` | `failover one_host` | 1 | 23 | finding 2 |
+| 74a8bc3 | `drift` | `hosts` | 6 | 91 | none |
+| 74a8bc3 | `steady`, no spare | `outages disks` | 5 | 90 | finding 1 |
+| 74a8bc3 | `drift` | `disks` | 6 | 49 | the driver crashed on a subfolder, so no final audit |
+| fb6c5f1 | `drift` | `disks outages` | 6 | 117 | none |
+| ff05175 | bridge | `failover one_host`; `hosts` | 1; 6 | 24; 91 | none |
+| b9c3699 | `drift` | `one_host`; `hosts` | 1; 6 | 16; 91 | none |
+| 882faf3 | `drift` | `one_host`; `hosts` | 1; 6 | 16; 91 | none |
+
+No verdict of these 1,082 rounds was wrong; 16 were `incomplete`. No round was changed, repeated or lost.
+
+## Findings
+
+1. **A damaged alarm cache was believed.** Ten runs of 64 random bytes went into each file of a station. Its log
+   came back whole, but it answered 200 with no alarms for a sensor whose alarm had been acknowledged and
+   confirmed. It rebuilt `derived.sqlite` only when a later read met bytes that did not decode. The file has no
+   checksums. This showed in one of three runs with corrupt disks, and is open at 882faf3.
+2. **A dead host cost healthy hosts' sensors.** In two of four host losses at real time, the first round
+   lacked 2,232 and 2,035 sensors of other hosts. Both came a few rounds after another host had returned.
+   Neighbours had adopted some of its border sensors, handing them back made every round need a repair, and a
+   gateway with no time left for the second pass was dropped from the counts. The same happened with no fault in
+   force: 4,036 unreached, eight rounds after a return. Putting the query before a small repair (838fb5f) was
+   not enough: at b9c3699 a whole mesh still dropped out after both returns at speed 6. With sensors taken back
+   from the leaves (882faf3) it did not in four returns, which is too few to call it gone. Verdicts in those
+   rounds still take up to 29.3 s.
+3. **A round that reached nobody was `partial`,** with nothing covered and no reason. It is now `refused`.
+4. **Power loss everywhere, at real time** (079b3fe): one round refused, one with nothing covered, then three of
+   four `incomplete`. At speed 6 none was. It has not been run again at real time.
+
+## Wrong guesses
+
+- The checker first skipped the first round after a host's death, as it may hold sensors heard just before.
+  That excuses the dead host's sensors only, and it hid finding 2.
+- Two of the three acknowledgements first reported lost in finding 1 were requests that failed during the
+  rebuild. The audit now asks again until it gets an answer.
+- Replication was expected to be where things broke. It held everywhere, also when the only other holder of a
+  round was down while a station came back old, empty or corrupt. Both breaches were beside it.
