@@ -11,7 +11,7 @@ import pytest
 
 from oddspan.station.alarms_notes import Act, encode_note
 from oddspan.station.decision import ranges
-from oddspan.web import keeper, routes_alarms, webhook
+from oddspan.web import keeper, routes_alarms, runs, webhook
 from oddspan.web.ledger import Ledger
 from oddspan.web.models import ChangeKind
 from tests.web.fake import Log, served
@@ -167,7 +167,7 @@ def test_derived_state_that_cannot_be_trusted_is_rebuilt(cluster, tmp_path, monk
 
 
 def test_a_full_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
-    url, take = cluster.urls[0], Ledger._take_round
+    url, take, deleted = cluster.urls[0], Ledger._take_round, []
     monkeypatch.setattr(keeper, "RETRY_S", 0.01)
     states(url)
 
@@ -180,10 +180,12 @@ def test_a_full_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(keeper, "PATIENCE_S", 0.2)
         patch.setattr(Ledger, "_take_round", full)
+        patch.setattr(keeper, "_ROOM_BYTES", 2**62)
+        patch.setattr(Ledger, "delete", deleted.append)
         cluster.save(outliers=[4, 6], times=3)
         assert http.get(f"{url}/api/alarms").status_code == 503
         assert len(get(f"{url}/api/rounds")) == 6
-    assert states(url) == {ALARM: "new", "outlier-6-5": "new"}
+    assert (states(url), deleted) == ({ALARM: "new", "outlier-6-5": "new"}, [])
 
 
 def busy_log(cluster, seed, rounds):
@@ -218,12 +220,13 @@ def test_stations_agree_however_they_read_the_log(tmp_path):
     dumps = []
     for options in cluster.options:
         with closing(sqlite3.connect(options.folder / "derived.sqlite")) as db:
-            dumps.append(list(db.iterdump()))
+            dumps.append(dict(db.execute("SELECT * FROM rows")))
     assert dumps[0] == dumps[1]
-    assert all(kind.encode().hex().upper() in str(dumps[0]) for kind in get_args(ChangeKind))
+    assert all(kind in str(dumps[0]) for kind in get_args(ChangeKind))
 
 
-def test_a_sensors_history_matches_the_rounds_page_by_page(tmp_path):
+def test_a_sensors_history_matches_the_rounds_page_by_page(tmp_path, monkeypatch):
+    monkeypatch.setattr(runs, "PAGE_ROUNDS", 16)
     with served(small_site(tmp_path), tmp_path) as cluster:
         truth = busy_log(cluster, 2, 200)
         url = f"{cluster.urls[0]}/api/sensor"
@@ -316,7 +319,9 @@ def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_pa
     with closing(
         sqlite3.connect(cluster.options["ab".index(cluster.leader)].folder / "derived.sqlite")
     ) as db:
-        expected = [row[0] for row in db.execute("SELECT sequence FROM changes")]
+        expected = sorted(
+            int(key[8:]) for (key,) in db.execute("SELECT key FROM rows WHERE key LIKE 'changes %'")
+        )
     first = {}
     for delivery in hook.accepted:
         assert first.setdefault(delivery["sequence"], delivery) == delivery

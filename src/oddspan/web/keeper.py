@@ -6,6 +6,7 @@ disk is waited out. Meanwhile questions about alarms are refused, since an old l
 
 import asyncio
 import logging
+import shutil
 import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -15,11 +16,10 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Final, TypeVar
 
-import msgspec
-
 from oddspan.web.backend import Backend, Unavailable
-from oddspan.web.ledger import Ledger, Stale
+from oddspan.web.ledger import Ledger
 from oddspan.web.pulse import Pulse, Signal
+from oddspan.web.vault import Untrusted
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -29,7 +29,9 @@ RETRY_S: Final = 2.0
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
-_DAMAGE: Final = (Stale, sqlite3.DatabaseError, msgspec.DecodeError)
+_DAMAGE: Final = (Untrusted, sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
+"""The last two are how `sqlite3` reports a damaged schema, and a row with an absurd length."""
+_ROOM_BYTES: Final = 64 * 2**20
 
 
 class Keeper:
@@ -99,7 +101,7 @@ class Keeper:
                 while rounds > self._pulse.rounds or notes > self._pulse.status.notes:
                     await self._pulse.changed.wait()
         except TimeoutError:
-            raise Stale from None
+            raise Untrusted("it was made from a longer log") from None
 
         def matches() -> bool:
             if rounds and self._backend.rounds(rounds - 1, 1)[0].digest != progress.round_digest:
@@ -107,27 +109,34 @@ class Keeper:
             return not notes or self._backend.notes(notes - 1, 1)[0].digest == progress.note_digest
 
         if not await self._on_thread(matches):
-            raise Stale
+            raise Untrusted("it was made from another log")
         self.rounds, self.notes, self._opened = rounds, notes, True
         self._advanced.fire()
 
     async def _recover(self, error: Exception) -> None:
-        self._opened, self._trouble = False, None
+        self._opened = False
         self.rounds = self.notes = 0
         await self._on_thread(self._close)
-        # Both are DatabaseErrors, but these two codes mean that the disk failed, not that the file is bad.
-        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-        if isinstance(error, _DAMAGE) and code not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR):
+        self._trouble = None
+        if isinstance(error, _DAMAGE) and not self._lacks_room(error):
             log.warning("%s is out of date or damaged (%r); rebuilding it from the log", self._path, error)
             with suppress(OSError):
                 Ledger.delete(self._path)
         else:
             log.error("cannot keep %s; trying again", self._path, exc_info=error)
-        if not isinstance(error, Stale):
+        if not isinstance(error, Untrusted) or self._path.exists():
             await asyncio.sleep(RETRY_S)
 
+    def _lacks_room(self, error: Exception) -> bool:
+        """SQLite gives the same codes for a damaged header or a bad sector, which waiting never cures."""
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        with suppress(OSError):
+            if code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR):
+                return shutil.disk_usage(self._path.parent).free < _ROOM_BYTES
+        return False
+
     def _take(self, rounds: int, notes: int) -> tuple[int, int]:
-        ledger = self._open()
+        ledger, saved_rounds = self._open(), rounds
         first_note = ledger.progress.notes
         more = self._backend.notes(first_note, min(_BATCH, notes - first_note)) if notes > first_note else ()
         if first_note + len(more) < notes:
@@ -136,7 +145,7 @@ class Keeper:
         entries = self._backend.rounds(ledger.rounds, count) if count > 0 else ()
         sizes = accumulate(len(entry.body) for entry in entries)
         try:
-            ledger.take(entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)], more)
+            ledger.take(entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)], more, saved_rounds)
         except Exception:
             # Its memory is now ahead of its file, and a question may be waiting on this thread.
             self._close()
