@@ -33,6 +33,24 @@ Worse, catching up reads every row of another station, so it is the very thing t
 a damaged row is fetched again and replaced in place. Only a damaged structure costs the whole file, and a
 running station that can still write gives its file up only while all the others are sound.
 
+## Starting on a full disk
+
+A store in WAL mode needs a 32 KiB index file, even to be read. So a station that started on a full disk had no
+state to report and sent nothing. The others called it silent, and none of them could finish a start.
+
+| option | verdict |
+|---|---|
+| Keep a spare file, and delete it when the disk is full | Whatever filled the disk takes that room too. Not built |
+| Let a starting station go on without that answer | Unsafe: the full disk may hold the only other copy of a saved round |
+| Read the file as `immutable` | Unsafe: it ignores the write-ahead log, and so reports an old state after a kill |
+| **Read it with `locking_mode = EXCLUSIVE`** | SQLite then keeps the index in memory, and reads the log too |
+
+The state that it reads is the one that any starting station reports, so the protocol is unchanged. The lock
+shuts out readers, so it is held only for that read, and the station hands over no rounds until it has room.
+
+The test in which only the full disk holds the last rounds found another fault. The waiting station said
+"catching up" and named nobody, because it counted a peer that was level with it as a source.
+
 ## What flipping bits found
 
 The first version passed every test that damaged rows by SQL. Damaging the file's bytes found two more kinds:

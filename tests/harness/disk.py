@@ -91,11 +91,16 @@ class FakeStore:
     def open(self):
         if self.disk.corrupt:
             raise BrokenStoreError("file is not a database")
+        if self.disk.full:
+            raise StoreError("database or disk is full")
         image = self.disk.cached
         # From here on the log may grow apart from images that were kept, so it needs lists of its own.
         chains = {chain: links[: image.state.saved.length(chain)] for chain, links in image.chains.items()}
         self.disk.cached = replace(image, chains=chains)
         return image.identity, image.state
+
+    def peek(self):
+        return self.disk.synced.identity, self.disk.synced.state
 
     def write(self, write):
         disk, image = self.disk, self.disk.cached

@@ -9,7 +9,7 @@ import pytest
 from oddspan.errors import UserError
 from oddspan.station.decision import Decision, refused
 from oddspan.station.record import MAX_NOTE_BYTES, Identity, Tip
-from oddspan.station.replica_keeper import NOBODY_DECIDED
+from oddspan.station.replica_keeper import NOBODY_DECIDED, Keeper
 from oddspan.station.replica_messages import CHUNK_LINKS, MESSAGE_BYTES, Chunk, Message
 from oddspan.station.store import StoreError
 from tests.harness.disk import Image
@@ -234,6 +234,72 @@ def test_a_station_with_a_full_disk_says_so_and_still_lets_another_catch_up():
     assert saves_again(stations, rounds, 3)
     assert not stations.status("c").serving
     assert "disk is full" in stations.status("c").reason
+
+
+def test_a_station_that_starts_on_a_full_disk_lets_another_start_and_rejoins_by_itself():
+    stations, rounds = saving()
+    stations.kill("b", "c")
+    stations.machines["c"].disk.full = True
+    stations.start("c")
+    stations.run(3, rounds)
+    assert stations.status("a").reason == "no pair: b is silent; c cannot write to its disk"
+    assert stations.status("c").reason == "its store cannot be used: database or disk is full"
+    stations.start("b")
+    assert saves_again(stations, rounds, 3)
+    assert (sorted(stations.status("a").pair), stations.status("c").serving) == (["a", "b"], False)
+    stations.heal()
+    assert settles(stations, rounds)
+
+
+def test_a_full_disk_that_alone_holds_the_last_rounds_is_waited_for():
+    stations, rounds = saving()
+    old = stations.machines["a"].disk.synced
+    stations.isolate("c")
+    stations.run(5, rounds)
+    stations.kill("b")
+    stations.restore("a", old)
+    stations.machines["b"].disk.full, stations.cuts = True, set()
+    stations.start("a")
+    stations.start("b")
+    saved = len(stations.rounds)
+    stations.run(10, rounds)
+    assert (len(stations.rounds), stations.status("a").awaiting) == (saved, ("b",))
+    stations.heal()
+    assert settles(stations, rounds)
+
+
+def test_a_store_that_cannot_even_be_read_is_named_and_is_no_answer(monkeypatch):
+    def fail():
+        raise StoreError("disk I/O error")
+
+    stations, rounds = saving()
+    stations.kill("b", "c")
+    stations.machines["c"].disk.full = True
+    stations.start("c")
+    monkeypatch.setattr(stations.machines["c"].keeper._store, "peek", fail)
+    stations.start("b")
+    stations.run(5, rounds)
+    assert not stations.status("b").serving
+    assert stations.status("b").reason.endswith(": c cannot use its store")
+    stations.heal()
+    assert settles(stations, rounds)
+
+
+def test_stations_with_other_alarm_delays_are_named_and_go_on_saving():
+    delays = {"a": "on 3", "b": "on 3", "c": "on 2"}
+
+    def keeper(store, name, *names, **site):
+        return Keeper(store, name, *names, **site, delays=delays[name])
+
+    stations = Stations(keeper=keeper)
+    assert settles(stations, Rounds(stations, 1.0))
+    assert stations.status("a").warning.endswith("this one has on 3; c has on 2")
+    assert stations.status("c").warning.endswith("this one has on 2; a has on 3; b has on 3")
+    stations.kill("c")
+    delays["c"] = "on 3"
+    stations.start("c")
+    assert settles(stations)
+    assert [stations.status(name).warning for name in "abc"] == [None] * 3
 
 
 def test_an_old_disk_waits_while_the_only_other_holder_is_down():

@@ -283,6 +283,21 @@ def no_file_may_grow():
         signal.signal(signal.SIGXFSZ, handler)
 
 
+@pytest.mark.parametrize("ending", ["closed", "killed"])
+def test_a_store_that_cannot_be_opened_for_lack_of_room_still_tells_its_state(tmp_path, ending):
+    fill(tmp_path / "closed", 5)
+    with closing(Store(tmp_path / "closed")) as store:
+        state = State(9, store.open()[1].saved)
+        store.write(Write(IDENTITY, state))
+        shutil.copytree(tmp_path / "closed", tmp_path / "killed")
+    with closing(Store(tmp_path / ending)) as store:
+        with no_file_may_grow():
+            with pytest.raises(StoreError):
+                store.open()
+            peeked = store.peek()
+        assert peeked == store.open() == (IDENTITY, state)
+
+
 def test_stations_whose_writes_fail_save_nothing_and_go_on_afterwards(running, tmp_path):
     stations, rounds = running
     with no_file_may_grow():

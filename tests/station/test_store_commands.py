@@ -193,3 +193,9 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
             asyncio.run(replace_beside_survivors(cluster))
             assert "No saved round is lost" in capsys.readouterr().out
             assert Reader(tmp_path / "data" / "a").head()[0] == identity
+
+
+def test_no_station_is_replaced_while_another_cannot_read_its_store(tmp_path):
+    unread = Beat(None, Report(State(lost=True), Role.RECOVERING, 0, None), stalled=True)
+    with pytest.raises(UserError, match="b cannot use its store"):
+        prepare_replacement(tmp_path, "site", "abc", {"b": unread}, accept_loss=True)

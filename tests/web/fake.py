@@ -124,7 +124,7 @@ class FakeBackend:
     def __init__(self, log, name="a"):
         self.log, self.name, self.site = log, name, log.site
         self.serving = True
-        self.frozen = None
+        self.frozen = self.warning = None
         self.rounds_read = 0
 
     def status(self):
@@ -142,6 +142,7 @@ class FakeBackend:
             notes=tip.notes,
             awaiting=() if self.serving else ("b",),
             reason=None if self.serving and log.saving else "waiting to hear from b",
+            warning=self.warning,
         )
 
     def start_time(self):

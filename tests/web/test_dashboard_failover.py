@@ -24,6 +24,14 @@ def cluster(tmp_path):
         yield cluster
 
 
+def test_a_stations_warning_is_shown_for_as_long_as_it_lasts(cluster, visit):
+    page = visit(cluster.urls[0])
+    cluster.backends[0].warning = "the stations' [alarms] differ"
+    expect(page.locator("#banners")).to_contain_text("Check the settings. The stations' [alarms] differ.")
+    cluster.backends[0].warning = None
+    expect(page.locator("#banners")).not_to_contain_text("Check the settings")
+
+
 @contextmanager
 def dead(cluster):
     cluster.stop(0)

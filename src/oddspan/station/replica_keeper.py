@@ -4,8 +4,9 @@ Inputs only queue, and may come from any thread. `step` takes them in, makes at 
 only then returns the messages to send and updates `status`. It reads no clock and opens no socket.
 
 If a write fails the station *stalls*: it keeps that write, tries it again, and meanwhile acts as if paused,
-except that it tells its peers why and answers those that recover with its last synced state. A store whose
-structure is damaged is set aside and the station starts again empty, which is just another start.
+except that it tells its peers why and answers those that recover with its last synced state. It does the
+same while its store cannot be opened, with the state that it can read there, if any. A store whose structure
+is damaged is set aside and the station starts again empty, which is just another start.
 """
 
 import logging
@@ -22,11 +23,11 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.station.decision import Decision, refused
 from oddspan.station.record import MAX_NOTE_BYTES, Chain, Link, Tip
-from oddspan.station.replica import Replica, Report, Role
+from oddspan.station.replica import Replica, Report, Role, State
 from oddspan.station.replica_election import BEAT_S, Election
 from oddspan.station.replica_intake import Intake, draft_of
 from oddspan.station.replica_messages import Beat, Chunk, Fetch, Mend, Message, Patch
-from oddspan.station.replica_status import Status, hindrance
+from oddspan.station.replica_status import Status, disagreement, hindrance
 from oddspan.station.replica_transfer import Transfer
 from oddspan.station.store import BrokenStoreError, Store, StoreError, Write
 
@@ -41,7 +42,10 @@ NOBODY_DECIDED: Final = "no station that could be reached had decided this round
 
 
 class Keeper:
-    """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint."""
+    """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint.
+
+    `delays` describes the station's alarm delays, which are only compared with those of the others.
+    """
 
     def __init__(
         self,
@@ -52,6 +56,7 @@ class Keeper:
         site: str,
         sensors: int,
         channels: int,
+        delays: str = "",
         new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
         self.status = Status(name, reason="opening its store")
@@ -63,6 +68,7 @@ class Keeper:
         self._names = tuple(stations)
         self._index = self._names.index(name)
         self._site = site
+        self._delays = delays
         self._refusal = lambda number: refused(number, NOBODY_DECIDED, sensors, channels).encode()
         self._new_start = new_start
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
@@ -72,7 +78,11 @@ class Keeper:
         self._lags_s = deque([0.0] * 3, maxlen=3)
         self._wrote_s: float | None = None
         self._retry_s = float("-inf")
+        self._stuck: Write | None = None
         self._open = False
+        self._replica = Replica(self._index, len(self._names), State(), 0)
+        """Until the store is first open, it only remembers what to echo."""
+        self._sent: dict[int, tuple[Beat, float]] = {}
 
     def receive(self, peer: str, message: Message) -> None:
         self._messages.append((self._names.index(peer), message))
@@ -96,11 +106,9 @@ class Keeper:
         while self._submitted and self._submitted[0][2].done():
             self._submitted.popleft()
         try:
-            if not self._open:
-                if now_s < self._retry_s:
-                    return []
+            if not self._open and now_s >= self._retry_s:
                 self._start(now_s)
-            sends = self._wait_for_disk(now_s) if self._stuck else self._work(now_s)
+            sends = self._work(now_s) if self._open and not self._stuck else self._wait_for_disk(now_s)
         except StoreError as error:
             self._give_up(error, now_s)
             return []
@@ -115,7 +123,7 @@ class Keeper:
             raise UserError(f"{self._store.path.parent} {fault}")
         self._identity = identity
         self._synced = Write(identity, state)
-        self._stuck: Write | None = None
+        self._stuck = None
         self._replica = Replica(self._index, len(self._names), state, self._new_start())
         self._election = Election(self._replica, now_s)
         self._intake = Intake(self._store, self._refusal)
@@ -123,7 +131,6 @@ class Keeper:
         self._strangers: dict[int, str] = {}
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[Link] = []
-        self._sent: dict[int, tuple[Beat, float]] = {}
         self._backed_s = now_s
         self._open = True
 
@@ -133,9 +140,12 @@ class Keeper:
             log.error("%s", reason)
         self.status = Status(self.status.name, self.status.identity, reason=reason)
         self._open, self._retry_s = False, now_s + RETRY_S
-        if isinstance(error, BrokenStoreError):
-            with suppress(StoreError):
+        self._synced, self._stuck = Write(None, State(lost=True)), None
+        with suppress(StoreError):
+            if isinstance(error, BrokenStoreError):
                 self._store.set_aside()
+            else:
+                self._synced = Write(*self._store.peek())
 
     def _work(self, now_s: float) -> list[tuple[int, Message]]:
         replica, election, intake = self._replica, self._election, self._intake
@@ -205,7 +215,7 @@ class Keeper:
     def _strangeness(self, peer: int, beat: Beat) -> str | None:
         """Why nothing that this peer says may be believed."""
         if beat.identity is None:
-            return "holds no log"
+            return "cannot use its store" if beat.stalled else "holds no log"
         if beat.identity != self._identity:
             return beat.identity.mismatch(self._site, self._names) or (
                 "holds a log that was initialised apart from this one"
@@ -252,15 +262,18 @@ class Keeper:
         return True
 
     def _wait_for_disk(self, now_s: float) -> list[tuple[int, Message]]:
-        assert self._stuck is not None
-        if now_s >= self._retry_s and self._write(self._stuck, now_s):
+        if self._stuck and now_s >= self._retry_s and self._write(self._stuck, now_s):
             return []
         replica, sends = self._replica, []
         for _ in range(len(self._messages)):
             peer, message = self._messages.popleft()
             if isinstance(message, Beat):
                 replica.echoes[peer] = message.report.stamp
-            elif isinstance(message, Fetch | Mend) and (reply := self._take(peer, message, now_s)):
+            elif (
+                self._open
+                and isinstance(message, Fetch | Mend)
+                and (reply := self._take(peer, message, now_s))
+            ):
                 sends.append((peer, reply))
 
         def beat(peer: int) -> Beat:
@@ -295,6 +308,7 @@ class Keeper:
             lag_s=round(median(self._lags_s) * 4) / 4,
             offer=self._intake.offer(theirs.report.state.saved.rounds) if theirs and leads else None,
             notes=self._intake.notes,
+            delays=self._delays,
         )
 
     def _beats(self, make: Callable[[int], Beat], now_s: float) -> list[tuple[int, Message]]:
@@ -332,4 +346,5 @@ class Keeper:
             duty=election.duty,
             awaiting=tuple(names[station] for station in awaiting),
             reason=reason,
+            warning=disagreement(self._delays, election, names),
         )

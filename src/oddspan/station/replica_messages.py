@@ -54,6 +54,8 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     offer: Offer | None = None
     notes: tuple[tuple[str, bytes], ...] = ()
     """Notes that wait to be saved, as id and body."""
+    delays: Annotated[str, Meta(max_length=200)] = ""
+    """Its alarm delays, in words. Empty if it does not say."""
 
 
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):

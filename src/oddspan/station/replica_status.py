@@ -25,6 +25,8 @@ class Status(Struct, frozen=True):
     awaiting: tuple[str, ...] = ()
     reason: str | None = None
     """Why this station is not serving, or rounds are not being saved."""
+    warning: str | None = None
+    """What an operator should put right, though it holds nothing up."""
 
     @property
     def last_saved(self) -> int | None:
@@ -61,12 +63,30 @@ def hindrance(
             " put their folders back, or see `oddspan replace-station`"
         )
     saved = replica.state.saved
-    ahead = [peer for peer, state in replica.answers.items() if state.saved.size >= saved.size]
+    ahead = [
+        peer
+        for peer, state in replica.answers.items()
+        if state.saved.size >= saved.size and state.saved != saved
+    ]
     goal = max(state.saved.rounds for state in replica.answers.values())
     progress = f"catching up, at {saved.rounds:,} of {max(goal, saved.rounds):,} rounds"
-    if any(peer in election.linked for peer in ahead):
+    if not ahead or any(peer in election.linked for peer in ahead):
         return [], progress
     return ahead, f"{progress}: {explained(ahead)}"
+
+
+def disagreement(delays: str, election: Election, names: Sequence[str]) -> str | None:
+    """Names the stations whose alarm delays are not `delays`."""
+    others = [
+        f"{names[peer]} has {beat.delays}"
+        for peer, beat in sorted(election.beats.items())
+        if beat.delays not in ("", delays)
+    ]
+    if not others:
+        return None
+    return (
+        f"the stations' [alarms] differ, so their alarms may too: this one has {delays}; {'; '.join(others)}"
+    )
 
 
 def _trouble(election: Election, peer: int) -> str:

@@ -175,14 +175,17 @@ class Store(Reader):
                     set_head(db, None, State(lost=True))
                 sync(self.path.parent)
                 sync(self.path.parent.parent)
-            _check_format(db, self.path)
-            head = read_head(db)
+            head = self._durable_head(db)
             self._check_writable()
-            # A process that was killed while syncing leaves a commit that can be read but is not durable.
-            for path in self._files():
-                if path.name.endswith("-wal"):
-                    sync(path)
             return head
+
+    def peek(self) -> tuple[Identity | None, State]:
+        """What `open` would return, on a disk too full for that. It leaves the store closed."""
+        self.close()
+        with translated(), closing(connect(self.path, "rw")) as db:
+            # This keeps the index of the write-ahead log in memory, where it needs no file.
+            db.execute("PRAGMA locking_mode = EXCLUSIVE")
+            return self._durable_head(db)
 
     def write(self, write: Write) -> None:
         """Returns once it is synced. After an error the same write may be tried again."""
@@ -220,6 +223,15 @@ class Store(Reader):
         if self._db is not None:
             self._db.close()
             self._db = None
+
+    def _durable_head(self, db: sqlite3.Connection) -> tuple[Identity | None, State]:
+        _check_format(db, self.path)
+        head = read_head(db)
+        # A process that was killed while syncing leaves a commit that can be read but is not durable.
+        for path in self._files():
+            if path.name.endswith("-wal"):
+                sync(path)
+        return head
 
     def _check_writable(self) -> None:
         try:

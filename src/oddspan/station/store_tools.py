@@ -140,6 +140,11 @@ def prepare_replacement(
         own, state = store.open()
         if not state.lost:
             raise UserError(f"{folder} holds a station's own log: start that station, or use an empty folder")
+        for name, beat in survivors.items():
+            if beat.stalled and beat.identity is None:
+                raise UserError(
+                    f"{name} cannot use its store, which may hold saved rounds: see to its disk first"
+                )
         identity = _agreed({own, *(beat.identity for beat in survivors.values())}, site, stations)
         found = doubts(survivors)
         if found and not accept_loss:

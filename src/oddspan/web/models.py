@@ -29,6 +29,7 @@ class Status:
     `reason` says why either is false, and `awaiting` names the stations that it needs to hear from.
     `notes` counts the saved notes, and `pending` the rounds that are decided but not saved. By this
     station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
+    `warning` names the stations whose alarm delays differ from this one's.
     """
 
     name: str
@@ -42,6 +43,7 @@ class Status:
     notes: int = 0
     awaiting: tuple[str, ...] = ()
     reason: str | None = None
+    warning: str | None = None
     since_saved_s: float | None = None
     pace_s: float | None = None
 

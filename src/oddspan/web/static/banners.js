@@ -70,6 +70,11 @@ function aboutFailures({ stations, failures }) {
   );
 }
 
+function aboutSettings({ stations: { status } }) {
+  return status?.warning ? banner("warning", "Check the settings.", sentence(status.warning)) : null;
+}
+
 export function showBanners(state) {
-  fill(byId("banners"), aboutCluster(state), aboutFailures(state), aboutAddress(state), aboutVerdict(state));
+  const parts = [aboutCluster, aboutSettings, aboutFailures, aboutAddress, aboutVerdict];
+  fill(byId("banners"), ...parts.map((about) => about(state)));
 }
