@@ -20,7 +20,8 @@ PAGE_BYTES: Final = 8 * 2**20
 CACHE_BYTES: Final = 32 * 2**20
 KEEP_ALIVE_S: Final = 2.0
 _STREAM_ROUNDS: Final = 32
-_READ_ROUNDS: Final = 32
+_READ_ROUNDS: Final = 250
+"""Each read opens the store and changes threads. Other readers of history wait until it is rendered."""
 _WRITE_BYTES: Final = 64 * 1024
 """The server copies what a slow client has not taken, so a huge round is written in pieces."""
 
@@ -93,7 +94,7 @@ class Feed:
         return await asyncio.shield(self._rendering[key])
 
     async def _fill(self, first: int, limit: int) -> list[bytes]:
-        async with self._newest if first + _READ_ROUNDS >= self._pulse.rounds else self._older:
+        async with self._newest if first + _STREAM_ROUNDS >= self._pulse.rounds else self._older:
             if first in self._cache:
                 return [self._cache[first]]
             bodies = await asyncio.to_thread(self._read, first, limit)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from fractions import Fraction
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import islice
 from typing import Any, Final
 
@@ -26,6 +26,8 @@ VIEW_FLAGS: Final = 2_000
 ALARM_RANGES: Final = 1_000
 NAMED: Final = 20
 _NAMES_AT_ONCE: Final = 20_000
+_CACHED_NAMES: Final = 8192
+_NO_NAMES: Final = msgspec.Raw(b"[]")
 
 
 class Views:
@@ -34,6 +36,8 @@ class Views:
     def __init__(self, site: Site, start_time: Callable[[], datetime]) -> None:
         self._site = site
         self._start_time = start_time
+        # A generated site spells a name each time that it is asked, and the same few are flagged for hours.
+        self._flagged_name: Callable[[int], str] = lru_cache(_CACHED_NAMES)(lambda n: site.names[n])
         # Through the decimal, so that 4026 steps of 0.1 are 402.6 and not 402.60000000000002.
         self._steps = [Fraction(str(channel.resolution)).as_integer_ratio() for channel in site.channels]
 
@@ -179,14 +183,14 @@ class Views:
 
     def _record(self, decision: Decision) -> dict[str, Any]:
         """Plain dictionaries, which are quicker to make than the models. A page has thousands."""
-        names, channels = self._site.names, {}
+        name, channels = self._flagged_name, {}
         for index, channel in enumerate(self._site.channels):
             verdict, (times, over) = _verdict(decision, index), self._steps[index]
             channels[channel.name] = {
                 "too_few": verdict.too_few,
                 "threshold": [
                     {
-                        "sensor": names[n],
+                        "sensor": name(n),
                         "value": value * times / over,
                         "distance": gap * times / over,
                         "certain": sure,
@@ -194,7 +198,7 @@ class Views:
                     for n, value, gap, sure in verdict.threshold
                 ],
                 "top": [
-                    {"sensor": names[n], "value": value * times / over, "distance": gap * times / over}
+                    {"sensor": name(n), "value": value * times / over, "distance": gap * times / over}
                     for n, value, gap, _ in verdict.top
                 ],
             }
@@ -207,6 +211,8 @@ class Views:
 
     def _names(self, ranges: Ranges) -> msgspec.Raw:
         """Encoded in pieces: millions of names at once would hold the interpreter, and gigabytes."""
+        if not ranges:
+            return _NO_NAMES
         names = map(self._site.names.__getitem__, members(ranges))
         pieces = []
         while some := list(islice(names, _NAMES_AT_ONCE)):
