@@ -3,20 +3,33 @@
 Local moves cannot discover a long unbranched stretch of trunk, which is the cheapest kind for its relays, so
 the trunk is laid a whole path at a time. Each path runs to the farthest sensors that crowd a trunk node. It
 is cheap where it passes other crowded sensors, and dear where it forks from a trunk node with a limb.
+
+A small mesh also gets a tree with no trunk. The two are compared on time first, and then on cost.
 """
 
 import math
 
 import numpy as np
 
+from oddspan.mesh.routing.charge import Traffic
 from oddspan.mesh.routing.graph import Floats, Ints, Mask, attempts, climb, scatter
 from oddspan.mesh.routing.polish import Polisher
-from oddspan.mesh.routing.tree import DEEPEST_TWIG, GATEWAY_CHILDREN, LIMB_SLOTS, OUT, TWIG_DEPTH, Tree
+from oddspan.mesh.routing.schedule import Schedule
+from oddspan.mesh.routing.tree import (
+    DEEPEST_TWIG,
+    GATEWAY_CHILDREN,
+    LIMB_SLOTS,
+    OUT,
+    SHIPPING_DEPTH,
+    SHIPPING_SENSORS,
+    TWIG_DEPTH,
+    Tree,
+)
 
 CROWD = 140
 """A trunk node with more sensors nearest to it than this draws another path of trunk."""
-SHIPPING_SENSORS = 1500
-"""Up to this many sensors, a tree without a trunk is tried as well."""
+MOST_VALUES = 1200
+"""Two rounds of this many named values nearly fill a sensor's 16 KiB."""
 DEAR_HOPS = 6.0
 """How far a path goes round the dearest sensors."""
 FORK_HOPS = 5.0
@@ -27,33 +40,48 @@ DEPTH_HOPS = 1.15
 AIR_WEIGHT = 0.4
 """Between whole trees, 1% of air bytes is worth this many percent of the worst-off sensor's charge."""
 SLOW_WEIGHT = 0.1
-"""And each level too many, of twigs or of a trunk that the round has no time for, this share of it."""
+"""And each level of twigs too many, this share of it."""
+WARY = Traffic(passes=1.05, bulk=1.5)
+"""A trunk is judged by this. Unlike a twig's, its cost rises with restless readings and more channels."""
 
 
 def build(tree: Tree, crowd: int = CROWD) -> None:
-    layer = _Layer(tree)
-    sensors = int(tree.graph.survey.own.sum())
-    limits = [(tree.graph.count, tree.graph.count)]
-    if tree.may_count and tree.may_ship:
-        counting = crowd, DEEPEST_TWIG if tree.has_time else tree.graph.count
-        limits = [counting, *limits] if sensors <= SHIPPING_SENSORS else [counting]
-    trees = []
-    for limit in limits:
-        layer.plant(*limit)
+    layer, endless = _Layer(tree), tree.graph.count
+    small = tree.graph.survey.own.sum() <= SHIPPING_SENSORS
+
+    def grow(may_count: bool) -> None:
+        tree.may_count = may_count
+        if may_count and tree.may_ship:
+            # Crowds draw a large mesh's trunk far enough. More levels would only lengthen its passes.
+            layer.plant(crowd, DEEPEST_TWIG if tree.has_time or small else endless)
+        else:
+            layer.plant(endless, endless)
         Polisher(tree).polish()
-        trees.append((_score(tree), tree.parent, tree.trunk, tree.loss))
-    tree.plant(*min(trees)[1:])
+
+    grow(tree.could_count)
+    if tree.could_count and tree.may_ship and small:
+        score, counting = _score(tree), (tree.parent, tree.trunk, tree.loss)
+        grow(may_count=False)
+        if score < _score(tree):
+            tree.may_count = True
+            tree.plant(*counting)
+    tree.plant(tree.parent, tree.trunk, tree.loss)
 
 
-def _score(tree: Tree) -> float:
+def _score(tree: Tree) -> tuple[int, bool, bool, bool, float]:
+    """Lower is better. In turn: fit the round, fit in memory, be repairable, answer every query, be cheap."""
+    schedule, traffic, counts = Schedule(tree), tree.traffic, bool(tree.limbs(tree.root))
+    tree.traffic = WARY
+    tree.recount()
     sensors = tree.below(tree.root)[1:]
     worst_uc = max((tree.uc[node] for node in sensors), default=1.0)
     air = sum(tree.burden(node) - tree.strain(node) for node in sensors) + tree.burden(tree.root)
-    if tree.has_time:
-        slow = max(0, max(map(tree.depth, sensors), default=0) - DEEPEST_TWIG)
-    else:
-        slow = max(0, len(tree.trunk_levels(tree.root)) - tree.round_levels)
-    return math.log(worst_uc) + AIR_WEIGHT * math.log1p(air) + SLOW_WEIGHT * slow
+    tree.traffic = traffic
+    slow = max(0, max(map(tree.depth, sensors), default=0) - (DEEPEST_TWIG if counts else SHIPPING_DEPTH))
+    cost = math.log(worst_uc) + AIR_WEIGHT * math.log1p(air) + SLOW_WEIGHT * slow
+    cramped = not schedule.has_room_for_orders()
+    overfull = any(tree.kept[node] > MOST_VALUES for node in sensors)
+    return schedule.overrun_slots(), overfull, cramped, cramped and counts, cost
 
 
 class _Layer:

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Set
 
 from oddspan.mesh.routing.charge import RELAY_VALUE_UC
 from oddspan.mesh.routing.graft import LEVEL_BYTES, TALL_BYTES, Grafter, Orders, tallness, trim, unscheduled
-from oddspan.mesh.routing.tree import DEEPEST_TWIG, OUT, TWIG_DEPTH, Tree
+from oddspan.mesh.routing.tree import DEEPEST_TWIG, OUT, SHIPPING_DEPTH, TWIG_DEPTH, Tree
 
 SWEEPS = 12
 SETTLED_BYTES = 0.1
@@ -45,6 +45,8 @@ class Polisher:
         self.deepest = tree.tallest + 2
         if tree.may_count and tree.may_ship:
             self.deepest = TWIG_DEPTH if tree.limbs(tree.root) else DEEPEST_TWIG
+        elif tree.could_count and tree.may_ship and tree.has_time:
+            self.deepest = min(self.deepest, SHIPPING_DEPTH)
 
     def polish(self) -> None:
         tree = self.tree

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Set
 from contextlib import contextmanager
 
 from oddspan.mesh.routing.graft import Grafter, Orders, trim
-from oddspan.mesh.routing.tree import DEEPEST_TWIG, KEPT_VALUES, OUT, Tree
+from oddspan.mesh.routing.tree import DEEPEST_TWIG, KEPT_VALUES, OUT, SHIPPING_DEPTH, SHIPPING_SENSORS, Tree
 
 ORDER_BYTES = 100.0
 WAKE_BYTES = 400.0
@@ -17,6 +17,8 @@ LEVEL_BYTES = 600.0
 OVERLOAD = 1.08
 """A repair may load a relay this much above the usual level."""
 UPSET_ORDERS = 10
+DETOUR_LEVELS = 2
+"""Repairs may deepen a tree without a trunk by this much before it gets one."""
 ADOPTIONS = 256
 """The most guests taken in at once. Each needs an order by radio."""
 CHOICES = 24
@@ -121,10 +123,17 @@ class Repair:
     def _reinforce(self, node: int) -> None:
         """Run the trunk towards a node whose twig has grown too deep or too heavy."""
         tree = self.tree
-        if not (tree.may_count and tree.has_time) or tree.trunk[node] or tree.parent[node] == OUT:
+        if not (tree.could_count and tree.has_time) or tree.trunk[node] or tree.parent[node] == OUT:
             return
         twigs = tree.path(node)[: tree.depth(node)]
         depth = len(twigs) + tree.height(node)
+        if (
+            not tree.may_count
+            and depth <= SHIPPING_DEPTH + DETOUR_LEVELS
+            and tree.size[tree.root] <= SHIPPING_SENSORS + 1
+        ):
+            return
+        tree.may_count = True
         # Going well past the limit leaves room for the next few levels of guests.
         excess = depth - DEEPEST_TWIG // 2 if depth > DEEPEST_TWIG else 0
         heavy = sum(tree.size[twig] > KEPT_VALUES for twig in twigs)

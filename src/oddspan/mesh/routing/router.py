@@ -28,6 +28,7 @@ class _Saved(msgspec.Struct, array_like=True):
     plan: Plan
     measured: list[tuple[int, int, float]]
     ledger: Ledger
+    may_count: bool
 
 
 class Router:
@@ -45,9 +46,9 @@ class Router:
         else:
             for a, b, loss in state.measured:
                 self._graph.set_loss(a, b, loss)
-            self._tree.traffic = state.ledger.forecast
+            self._tree.traffic, self._tree.may_count = state.ledger.forecast, state.may_count
             self._tree.plant(state.parent, state.trunk, state.loss)
-        self._schedule = Schedule(self._tree, settings.round_slots, state.plan if state else None)
+        self._schedule = Schedule(self._tree, state.plan if state else None)
         self._repair = Repair(self._tree, self._schedule.orders)
         self._rotation = Rotation(self._tree, self._schedule.orders, state.ledger if state else None)
         self.own = frozenset(survey.nodes[survey.own].tolist()) - {survey.gateway}
@@ -141,9 +142,8 @@ class Router:
         if self._saved is None:
             tree = self._tree
             measured = [(a, b, loss) for (a, b), loss in self._graph.measured.items()]
-            state = _Saved(
-                tree.parent, tree.trunk, tree.loss, self._schedule.plan, measured, self._rotation.ledger
-            )
+            plan, ledger = self._schedule.plan, self._rotation.ledger
+            state = _Saved(tree.parent, tree.trunk, tree.loss, plan, measured, ledger, tree.may_count)
             self._saved = msgspec.msgpack.encode(state)
         return self._saved
 

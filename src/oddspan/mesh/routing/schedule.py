@@ -19,9 +19,10 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from oddspan.mesh.radio import FREQUENCIES
-from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS
+from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS, Route
 from oddspan.mesh.routing.charge import FRAME_PAYLOAD
 from oddspan.mesh.routing.tree import OUT, Tree
+from oddspan.mesh.timing import Shape
 
 GAP_SLOTS = (RETRY_PERIODS + 1) * PERIOD_SLOTS + 1
 FIRST_SLOT = 1
@@ -50,7 +51,7 @@ class Plan(Struct, array_like=True):
 
 
 class Schedule:
-    def __init__(self, tree: Tree, round_slots: int, plan: Plan | None = None) -> None:
+    def __init__(self, tree: Tree, plan: Plan | None = None) -> None:
         self.tree = tree
         count = tree.graph.count
         self.cell = [UNPLANNED] * count
@@ -61,7 +62,7 @@ class Schedule:
         first = tree.graph.survey.gateway % 2 * half
         self._border_frequencies = range(first, first + half)
         self._moved: set[int] = set()
-        plan = plan or self._plan(round_slots)
+        plan = plan or self._plan()
         self._senders.clear()
         for node in tree.below(tree.root):
             self._book(node, plan.cells[node])
@@ -73,6 +74,29 @@ class Schedule:
 
     def slot(self, node: int) -> int:
         return self.cell[node] // FREQUENCIES
+
+    def overrun_slots(self) -> int:
+        """By how much the round is too short for the twigs, the standing pass and the final call."""
+        ready_slot, shape = self._timing()
+        return max(0, ready_slot + shape.down_slots - self.tree.usable_slots)
+
+    def has_room_for_orders(self) -> bool:
+        """A trunk needs one more pass. Twigs pass orders down as slowly as values up, while bells last."""
+        tree, (ready_slot, shape) = self.tree, self._timing()
+        if tree.limbs(tree.root):
+            return ready_slot + shape.pass_slots <= tree.usable_slots
+        return 2 * ready_slot <= tree.last_bell_slot
+
+    def _timing(self) -> tuple[int, Shape]:
+        """When the standing pass can end, and the trunk's appointments. Cells may still count back from 0."""
+        tree = self.tree
+        start = min(0, min(map(self.slot, tree.below(tree.root))) - FIRST_SLOT)
+
+        def route(node: int) -> Route:
+            return Route(tree.parent[node], True, self.cell[node], 0, limbs=tuple(sorted(tree.limbs(node))))
+
+        shape = Shape.of(route, tree.root)
+        return shape.ready_slot - start, shape
 
     def settle(self, nodes: Iterable[int]) -> set[int]:
         """Restore the rules after these nodes changed parent, role or children. Returns who moved."""
@@ -130,12 +154,17 @@ class Schedule:
             sinking, last = sinking + len(level), last - LEVEL_SLOTS
         return sinking, lifting
 
-    def _plan(self, round_slots: int) -> Plan:
-        cells = self._plan_backwards(SPARE_SLOTS if round_slots >= 20 * SPARE_SLOTS else 0)
+    def _plan(self) -> Plan:
+        """A plan that does not fit the round gives up its slack."""
+        usable_slots = self.tree.usable_slots
+        cells = self._plan_backwards(SPARE_SLOTS if usable_slots >= 18 * SPARE_SLOTS else 0, SLACK_FRAMES)
+        for slack_frames in (SLACK_FRAMES, 1, 0):
+            if self.overrun_slots():
+                cells = self._plan_backwards(0, slack_frames)
         trunk_slot = FIRST_SLOT - min(cells) // FREQUENCIES
         return Plan([cell + trunk_slot * FREQUENCIES for cell in cells], trunk_slot)
 
-    def _plan_backwards(self, spare_slots: int) -> list[int]:
+    def _plan_backwards(self, spare_slots: int, slack_frames: int) -> list[int]:
         """Cells that end in slot 0."""
         tree = self.tree
         self._senders.clear()
@@ -151,7 +180,7 @@ class Schedule:
         for parent in queue:
             last = self.slot(parent) - GAP_SLOTS - spare_slots * tree.trunk[parent]
             for twig in sorted(tree.twigs(parent), key=lambda twig: (-height[twig], -tree.size[twig])):
-                slack = min(SLACK_FRAMES, int(tree.size[twig] * NAMED_VALUE_BYTES) // FRAME_PAYLOAD)
+                slack = min(slack_frames, int(tree.size[twig] * NAMED_VALUE_BYTES) // FRAME_PAYLOAD)
                 self._book(twig, self._search(twig, last - self._needs(twig) - slack, -1))
                 last = self.slot(twig)
                 queue.append(twig)

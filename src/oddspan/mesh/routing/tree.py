@@ -10,6 +10,7 @@ import math
 
 import numpy as np
 
+from oddspan.mesh.cells import bell_span
 from oddspan.mesh.radio import BATTERY_UC, SLOTS_PER_SECOND
 from oddspan.mesh.route import Settings
 from oddspan.mesh.routing.charge import FRAME_PAYLOAD, VALUE_BYTES, Cost, Traffic, idle_uc, twig_link
@@ -33,6 +34,12 @@ TWIG_DEPTH = 6
 """No move by choice makes a trunk node's twigs deeper. Each level adds about 30 slots to every round."""
 DEEPEST_TWIG = 8
 """Deeper twigs are slow to mend, so they draw a trunk if the round has time for one."""
+SHIPPING_DEPTH = 14
+"""The same, in a tree with no trunk at all, where no pass competes with a repair for time."""
+SHIPPING_SENSORS = 1500
+"""Up to this many sensors, a tree without a trunk can be the cheaper."""
+MARGIN_SLOTS = 100
+"""Kept free at the end of a round, for late frames and the verdict."""
 TRUNK_LEVEL_SLOTS = 90
 """What a level of trunk may need in a round: three passes."""
 PROMISED_SLOTS = 3 * 365 * 86_400 * SLOTS_PER_SECOND
@@ -44,7 +51,8 @@ NO_LINK: Cost = (0.0, 0.0, 0.0)
 class Tree:
     def __init__(self, graph: Graph, settings: Settings, traffic: Traffic) -> None:
         self.graph, self.root, self.traffic = graph, graph.root, traffic
-        self.may_count = settings.protocol != "packed"
+        self.could_count = self.may_count = settings.protocol != "packed"
+        """The protocol allows a trunk. `may_count` is off while the mesh does better without one."""
         self.may_ship = settings.protocol != "classic"
         count = graph.count
         self.parent = [OUT] * count
@@ -72,8 +80,9 @@ class Tree:
         self.strain_bytes = self._strain_bytes = STRAIN_BYTES * max(int(own.sum()), 200)
         self.tallest = 2 + round(1.15 * graph.hops)
         """The trunk may be this high for nothing."""
-        self.round_levels = settings.active_slots // TRUNK_LEVEL_SLOTS
-        self.has_time = graph.hops <= self.round_levels
+        self.usable_slots = settings.active_slots - min(MARGIN_SLOTS, settings.active_slots // 10)
+        self.last_bell_slot = bell_span(settings.active_slots)[2]
+        self.has_time = graph.hops <= settings.active_slots // TRUNK_LEVEL_SLOTS
         """For a trunk as long as the mesh. Twigs cross a level in a third of the time."""
         self._root_limbs = 0
         self.log: list[tuple[int, int, bool, float]] = []
