@@ -10,10 +10,10 @@ from unittest.mock import patch
 
 from msgspec import structs
 
+from oddspan.mesh.absence import Absence
 from oddspan.mesh.census import Census
 from oddspan.mesh.link import LinkLayer
 from oddspan.mesh.relay import Relay
-from oddspan.mesh.upkeep import Upkeep
 from oddspan.station import replica_keeper
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Case
@@ -96,7 +96,7 @@ def always_certain():
 
 def gives_up_on_the_absent():
     """Every verdict stays right, but the mesh never recovers."""
-    return patch.object(Upkeep, "_retry_due", lambda upkeep, due: None)
+    return patch.object(Absence, "retry_due", lambda absence, round_: None)
 
 
 def skipped_sync():

@@ -73,7 +73,9 @@ class Gateway(Relay):
         self.spoken_to: int | None = None
 
     def flash(self) -> bytes:
-        flash = Flash(self.router.save(), sorted(self.upkeep.owed), self.reply_slot, self.first_call_slot)
+        flash = Flash(
+            self.router.save(), sorted(self.upkeep.orders.owed), self.reply_slot, self.first_call_slot
+        )
         return msgspec.msgpack.encode(flash)
 
     def run(self, slot: int | None) -> Steps[None]:

@@ -1,0 +1,133 @@
+"""The sensors in a gateway's tree that do not answer, and when to call each again.
+
+An absent sensor is called through one neighbour after another, ever more rarely, or at once when it knocks.
+A stranger that the gateway adopts begins as absent, and so does an own sensor that another gateway covers.
+"""
+
+from collections.abc import Iterable
+from itertools import islice
+from typing import Final, NamedTuple
+
+from oddspan.mesh.routing.router import Router
+from oddspan.site.survey import Survey
+
+_MAX_CALLS: Final = 48
+_LONGEST_WAIT_ROUNDS: Final = 64
+_HOSTED_WAIT_ROUNDS: Final = 4
+_WAKE_FROM_TRY: Final = 3
+"""By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
+_LAST_GUEST_TRY: Final = _WAKE_FROM_TRY + 3
+_OFFER_ROUNDS: Final = 4
+"""How long it keeps trying for the sensors that a station has offered."""
+
+
+class Attempt(NamedTuple):
+    round: int
+    tries: int
+    """Those made so far."""
+
+
+class Absence:
+    def __init__(self, router: Router, survey: Survey) -> None:
+        self._router, self._survey = router, survey
+        self.nodes: dict[int, Attempt] = {}
+        """Each absent node's next attempt."""
+        self.calling: set[int] = set()
+        """Those to try in the next mail."""
+        self.hosted: frozenset[int] = frozenset()
+        """Own sensors that another gateway covers. They are taken back from the leaves of its tree inward."""
+        self._knocked: set[int] = set()
+        self._offered: dict[int, int] = {}
+
+    def add(self, nodes: Iterable[int], round_: int) -> None:
+        for node in nodes:
+            self.nodes.setdefault(node, Attempt(round_ + 1, 1))
+
+    def remove(self, node: int) -> None:
+        self.nodes.pop(node, None)
+        self.calling.discard(node)
+
+    def knocked(self, node: int, round_: int) -> None:
+        if node in self.nodes:
+            self.nodes[node] = Attempt(round_, 1)
+            self._knocked.add(node)
+
+    def answered(self, node: int) -> None:
+        """What hung below it gets a fresh chance too."""
+        self._offered.pop(node, None)
+        self._knocked.discard(node)
+        if node in self.nodes:
+            for returned in {node, *set(subtree(self._router, node)) - self.hosted}:
+                self.nodes.pop(returned, None)
+
+    def is_astray(self, node: int) -> bool:
+        """Whether to ring it as a stranger, in case the gateway has lost track of its route."""
+        attempt = self.nodes.get(node)
+        return attempt is not None and (
+            node in self._knocked or (attempt.tries > 1 and attempt.tries % 2 == 1)
+        )
+
+    def may_be_scanning(self, node: int, after_outage: bool) -> bool:
+        return node not in self.hosted and (after_outage or self.nodes[node].tries >= _WAKE_FROM_TRY)
+
+    def hopeless_guests(self, round_: int) -> list[int]:
+        due = (node for node, attempt in self.nodes.items() if attempt.round <= round_)
+        return [
+            node for node in due if node not in self._router.own and self.nodes[node].tries > _LAST_GUEST_TRY
+        ]
+
+    def retry_due(self, round_: int) -> None:
+        nodes, parent = self.nodes, self._router.parent
+        due = sorted((node for node in nodes if nodes[node].round <= round_), key=lambda n: (nodes[n], n))
+        if not due:
+            return
+        chosen = list(islice(filter(self._has_present_neighbour, due), _MAX_CALLS))
+        for node in chosen if len(chosen) == _MAX_CALLS else due:
+            tries = nodes[node].tries
+            wait = min(1 << tries - 1, self._longest_wait(node))
+            if node in chosen and wait > 2 and round_ % wait == 0:
+                # A try ends with a wake-up, so it is repeated while the woken sensor still has the clock.
+                nodes[node] = Attempt(round_ + 1, tries)
+            else:
+                # Retries fall in rounds that are multiples of their wait, so that many share one call.
+                nodes[node] = Attempt((round_ // wait + 1) * wait, tries + (node in chosen))
+        in_place = [node for node in chosen if nodes[node].tries % 2 and parent[node] not in nodes]
+        self.calling.update(in_place)
+        self.retry([node for node in chosen if node not in in_place], set())
+
+    def retry(self, nodes: list[int], shunned: set[int]) -> None:
+        self._router.retry(nodes, self.nodes.keys() | shunned)
+        self.calling.update(nodes)
+
+    def adopt(self, offered: list[int], round_: int) -> None:
+        """One hop a round: a stranger can be rung only at its door bells."""
+        router = self._router
+        if offered:
+            self._offered = dict.fromkeys(self._survey.known(offered), round_ + _OFFER_ROUNDS)
+        if not self._offered:
+            return
+        self._offered = {node: until for node, until in self._offered.items() if until >= round_}
+        strangers = (node for node in self._offered if node not in router.parent)
+        guests = list(islice(filter(self._has_present_neighbour, strangers), _MAX_CALLS))
+        router.adopt(guests, self.nodes.keys() | set(guests))
+        for guest in router.parent.keys() & guests:
+            self.nodes[guest] = Attempt(round_ + 1, _WAKE_FROM_TRY)
+            self.calling.add(guest)
+
+    def _longest_wait(self, node: int) -> int:
+        if node in self.hosted:
+            return _HOSTED_WAIT_ROUNDS
+        return _LONGEST_WAIT_ROUNDS if node in self._router.own else 1
+
+    def _has_present_neighbour(self, node: int) -> bool:
+        parent, gateway = self._router.parent, self._survey.gateway
+        peers = self._survey.neighbours(node)
+        return any(peer == gateway or (peer in parent and peer not in self.nodes) for peer in peers)
+
+
+def subtree(router: Router, node: int) -> list[int]:
+    nodes = [node]
+    for above in nodes:
+        route = router.route(above)
+        nodes += [*route.limbs, *(twig for twig, _ in route.twigs)]
+    return nodes
