@@ -1,0 +1,110 @@
+# The fault simulation
+
+## The problem
+Each part had tests for its own faults. Nothing tried them together, or asked whether the whole comes back
+afterwards. The promises most at risk span the parts: a subtree that changes parent while the station changes
+too, or a host that returns with an old checkpoint to a mesh whose other half has moved on.
+
+## What runs
+`tests/soak` runs the real firmware on the real medium, inside the real `PacedHost`. Each station is the real
+desk, conductor and keeper. Only time, threads, sockets and disks are replaced. The host's main loop is a
+coroutine that the simulation resumes, so none of its logic is written a second time.
+
+A seed picks a mesh of 2 to 150 sensors and 1 to 3 gateways, its readings and queries, 1 to 3 hosts, 2 or 3
+stations, and 20 to 80 rounds of faults. Each seed leaves out some kinds of fault, so that the others go deeper.
+
+| where | faults |
+|---|---|
+| mesh | a sensor, a relay, a region, a gateway or everything off and on, at any slot; mass reboots; links, nodes or the whole mesh lossy or dead; the mesh cut in two; bursts |
+| readings | gaps, steps, ties, stuck gauges, wild values, the 32-bit limits |
+| hosts | killed, paused, cut off both ways or one, back with an old checkpoint or none; a slow network |
+| stations | killed, paused, cut off both ways or one, two leaders, power lost in a write or everywhere; a full, slow, old, empty or corrupt disk, within the fault bound |
+
+Every Decision, saved or not, is checked by brute force that shares no code with the product: the verdict over
+the listed coverage, `certain`, that each listed sensor had power at second 0, and the counts of the stored
+histogram. The histogram shows a miscount even where no verdict turns on it. Answers that do not add up are a
+failure too, although the station would set them aside. The stations' harness checks that there is one gapless
+log, synced on two disks.
+
+Then the faults stop. Saving must resume within 15 s plus three rounds (of at least 5 s each). Within 150 rounds
+there must be five complete rounds in a row, with every station caught up. The bound covers two turns of the
+gateway's slowest retry, which is 64 rounds. The same bound applies to the baselines `classic` and `packed`.
+
+## Making a small mesh behave like a large one
+A mesh of 100 sensors ships its values to the gateway and decides in one pass, which would leave most of the
+protocol untested. The simulation changes prices and limits, on which no verdict may depend.
+
+| price of a value | trunk height, strip of 40 / 120 | disc of 40 / 120 |
+|---|---|---|
+| as in the product | 0 / 0 | 0 / 0 |
+| 10 times | 4 / 10 | 2 / 4 |
+| 30 times | 5 / 13 | 3 / 6 |
+
+With only that, 5% of rounds took more than one query (245 of 4,921). With cheaper passes and tighter limits in
+the planner, 22% do. Some seeds keep the product's prices.
+
+## Planted bugs
+Seeds 0 to 35; `python benchmarks/soak.py --planted 36`. With no bug planted, none of them failed.
+
+| bug | seeds that fail | first seen by |
+|---|---|---|
+| a summary sent again is counted twice | 22 | counts against coverage |
+| a subtree is counted under both parents | 1 | counts against coverage |
+| a sensor is counted by two gateways | 10 | the lists against the roster |
+| a plan's version number wraps | 5 | counts against coverage |
+| a silent subtree is listed as covered | 16 | counts against coverage |
+| silence means "unchanged" | 25 | a wrong verdict |
+| every outlier is `certain` | 28 | `certain` |
+| absent sensors are never called again | 16 | no recovery |
+| a skipped sync | 36 | served without two syncs |
+| a vote before catching up | 2 | too few disks hold a saved round |
+
+The rare ones show how weak a short run is: the 14 seeds among the tests would probably miss both. The tests
+look for seven of the ten on scenarios that favour them.
+
+## What it found
+We expected double counts. It found no wrong verdict, and no lost or changed round. Every real bug was a crash
+or a mesh that never came back, and the first run failed on 24 of 99 seeds. Requiring recovery found far more
+than checking verdicts did.
+
+| symptom | cause |
+|---|---|
+| a sensor's firmware took a step in the past, on 8% of seeds | a wake-up was left over from the round of rejoining, and began at a stale slot |
+| the gateway crashed | it released guests between listing the missing sensors and looking up their parents |
+| with 120 s rounds, sensors lost the clock every round | a relay's tick and its parent's fell in one slot, so it only ever did one of them |
+| two neighbours stayed unreached for ever at 2% loss | they chose the same doors to knock at in every round, and always collided |
+| a woken sensor was never collected | the wake-up follows the call, the clock lasts four rounds, and the next call came 64 later |
+| a tall trunk never got its orders | no repair fitted the round, and trunk stranded below absent nodes set everyone's times |
+| every round was `incomplete` | the Finish came after the gateway had stopped waiting, so no plan was ever installed |
+| a lost sensor was never woken | the last call named a reply slot beyond the round, and the wake-up follows the reply |
+| `classic` on a star of 100 or more was always `incomplete` | siblings' replies were spaced so widely that a second pass did not fit |
+| every round was refused after a storm | repairs had grown the trunk to 33 levels, so no pass fitted, not even one to shorten it |
+
+Most of these are one kind: a rule that does the same in every round, so that what fails once fails for ever.
+`classic` found five of them first. All its nodes are trunk, so it reaches limits with 100 sensors that the
+detector would reach only with thousands.
+
+## The long run
+`python benchmarks/soak.py --rounds 100000 --first-seed N --jobs 11` takes about 750 s on a shared Intel Xeon.
+`--seed N` replays one seed. Rounds are those of the seeds that passed; the failed ones played more.
+
+| commit | seeds | saved rounds | complete / partial / incomplete / refused | wrong, or crashed | not recovered | rounds to recover: median / p99 / most |
+|---|---|---|---|---|---|---|
+| d3cbaf6 | 10000 to 11832 | 99,702 | 38,247 / 46,317 / 1,065 / 14,073 | 0 | 8 seeds | 1 / 24 / 71 |
+| aaded89 | 20000 to 21847 | 99,819 | 37,713 / 37,207 / 964 / 23,935 | 0 | 3 seeds | 1 / 20 / 80 |
+
+Three seeds in five had a trunk of three levels or more. Between the two commits, a round that reaches no sensor
+became `refused` in place of `partial`. The first run's eight failures pass at aaded89. The second run's three
+were open at that commit:
+
+- 21286 (`detector`): 35 sensors stay unreached. Two relays hold other routes than the gateway believes, and it
+  owes them no order. It calls their children again and again, but never the relays themselves. A host that
+  returned with an old checkpoint is the likely cause.
+- 21042 and 21362 (`classic`, trunks of 19 and 32 levels): one sensor never regains the clock. The verdict comes
+  after slot 1,600, so the likely cause is that the retry's wake-up finds no time in the round.
+
+## What it does not show
+- Sockets, TLS, SQLite, threads and the web are not in it. Computing takes no time, so no station is ever late
+  because it is busy.
+- While faults last it checks that rounds are right, not how much they cover.
+- Batteries do not run out, and meshes have at most 150 sensors.
