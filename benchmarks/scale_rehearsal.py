@@ -26,7 +26,8 @@ import numpy as np
 from benchmarks import scale
 from benchmarks.paper_mesh import FIRST_SLOT, PASS_SLOTS
 from oddspan.cluster.config import host_name, load_cluster
-from oddspan.cluster.hostlink import REPORT_S, Pulse, Report
+from oddspan.cluster.hostlink import Pulse, Report
+from oddspan.cluster.hostpaced import next_turn_s
 from oddspan.cluster.process import raise_open_file_limit
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.detect.query import Query
@@ -44,6 +45,7 @@ FAULT_S = 5
 class StandIn:
     def __init__(self, cluster, site, row, computing):
         self._site, self._row, self._stations = site, row, cluster.station_names
+        self._cluster = cluster
         self._computing, self._sensors = computing, site.members(row)
         self._readings = site.readings(self._sensors)
         self._started = asyncio.get_running_loop().create_future()
@@ -76,10 +78,9 @@ class StandIn:
         self._endpoint.send_all(self._stations, Report(slot, self._started.done(), list(told), pace=slot))
 
     async def _beat(self):
-        await asyncio.sleep(self._row / self._site.gateways * REPORT_S)
         while True:
+            await asyncio.sleep(next_turn_s(self._cluster, self._row, time.monotonic()))
             self._report()
-            await asyncio.sleep(REPORT_S)
 
     async def _play(self):
         slots = self._site.round_slots

@@ -1,10 +1,13 @@
 """A station's side of paced hosts, on a made-up clock."""
 
+import numpy as np
 import pytest
 
 from oddspan.cluster.config import Cluster, Hosts, Station
 from oddspan.cluster.hostdesk import GATHER_S, REGATHER_S, gateway_desk
 from oddspan.cluster.hostlink import Report
+from oddspan.cluster.hostpaced import next_turn_s
+from oddspan.cluster.transport import HOSTS_PER_S
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
 from oddspan.sim.medium import Outage
@@ -43,6 +46,22 @@ def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot, patience_s)
     tell(desk, 0, 0, slot, running=False)
     assert tell(desk, 0, patience_s - 0.1, slot, running=False)[0][0].clock is None
     assert tell(desk, 0, patience_s + 0.1, slot, running=False)[0][0].clock == slot
+
+
+def test_a_host_that_never_came_does_not_delay_the_first_query(desk):
+    tell(desk, 0, 0, 0, running=False)
+    tell(desk, 0, GATHER_S + 1, 0, running=False)
+    pulses, _ = tell(desk, 0, GATHER_S + 2, 300, told=[answer(0, 0)])
+    assert [gateway for gateway, _, _ in pulses[0].words] == [0]
+
+
+@pytest.mark.parametrize("hosts", [3, 1000, 10_000])
+def test_idle_hosts_report_in_even_turns_at_a_bounded_rate(hosts):
+    stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
+    cluster = Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:7410",)))
+    turns_s = sorted(next_turn_s(cluster, index, 5.4321) for index in range(0, hosts, 1 + hosts // 1000))
+    assert turns_s[-1] == pytest.approx(max(1, hosts / HOSTS_PER_S), abs=max(1 / hosts, 0.05))
+    assert np.diff(turns_s).max() <= max(1 / hosts, 0.05) + 1e-9
 
 
 def test_a_station_that_does_not_conduct_starts_nobody(desk):

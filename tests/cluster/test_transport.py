@@ -127,18 +127,20 @@ def test_a_silent_connection_is_dropped_on_both_sides_and_dialled_again(cluster,
     play(scenario)
 
 
-def test_heartbeats_go_only_where_nothing_else_is_said(cluster, monkeypatch):
+@pytest.mark.parametrize(("name", "stretch"), [("a", 1), ("host-0", 4)])
+def test_heartbeats_go_only_where_nothing_else_is_said(cluster, monkeypatch, name, stretch):
     monkeypatch.setattr(transport, "BEAT_S", 3600)
+    monkeypatch.setattr(transport, "HOSTS_PER_S", 1 / 4)
 
     async def scenario(start):
         b = await start(cluster, "b")
-        a = await start(cluster, "a", dial="b")
+        a = await start(cluster, name, dial="b")
         await until(lambda: a.events and b.events)
         (connection,), written = a.endpoint._connections, []
         monkeypatch.setattr(connection.transport, "write", written.append)
         for _ in range(2):
             a.endpoint.send("b", Note(b"report"))
-            for _ in range(transport.TICKS_A_BEAT):
+            for _ in range(stretch * transport.TICKS_A_BEAT):
                 connection.tick()
         assert len(written) == 2
         connection.tick()

@@ -233,7 +233,9 @@ class PacedDesk(GatewayDesk):
                 self._start = known + -known % self._round_slots
                 self._due.update(self._ready)
                 self._ticked = False
-                for host in self._ready:
-                    for gateway in self._gateways_of[host]:
+                for host, gateways in self._gateways_of.items():
+                    if host not in self._ready:
+                        self._review(host)
+                    for gateway in gateways if host in self._ready else ():
                         self._expect(gateway)
         return self._start

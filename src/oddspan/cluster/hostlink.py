@@ -15,7 +15,7 @@ from oddspan.sim.medium import Outage
 from oddspan.station.health import HostHealth
 
 REPORT_S: Final = 1.0
-"""A paced host reports at least this often, and each station answers."""
+"""A paced host reports at least this often, times `transport.stretch`, and each station answers."""
 
 
 class Report(Struct, tag="report", omit_defaults=True):

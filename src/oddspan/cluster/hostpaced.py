@@ -19,6 +19,7 @@ from oddspan.cluster.host import Host
 from oddspan.cluster.hostcheckpoint import Checkpoint, Checkpoints
 from oddspan.cluster.hostlink import REPORT_S, Pulse, Report
 from oddspan.cluster.hostpace import Pace
+from oddspan.cluster.transport import stretch
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.medium import Medium
@@ -33,8 +34,15 @@ CHECKPOINT_S: Final = 5.0
 """A checkpoint follows the end of a round, but no sooner than this after the last."""
 
 
+def next_turn_s(cluster: Cluster, index: int, running_s: float) -> float:
+    """How long until a host's next report. Hosts take turns, as their reports drive the stations' clock."""
+    period_s = REPORT_S * stretch(cluster)
+    return period_s - (running_s - period_s * index / len(cluster.host_addresses)) % period_s
+
+
 class PacedHost(Host):
     _pace: Pace
+    _started_s: float
 
     def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
         nodes = site.share(len(cluster.host_addresses), index, cluster.hosts.cut_across)
@@ -50,7 +58,7 @@ class PacedHost(Host):
         self._pulses: dict[str, Pulse] = {}
         self._unheeded: dict[str, dict[int, tuple[int, Ask | Finish]]] = {}
         self._answers: dict[int, Answer] = {}
-        self._reported_s = self._saved_s = -math.inf
+        self._report_due_s = self._saved_s = -math.inf
         self._saving: asyncio.Future[None] | None = None
 
     async def _play(self) -> None:
@@ -83,8 +91,8 @@ class PacedHost(Host):
             now_s = time.monotonic()
             if clocks := [pulse.clock for pulse in self._pulses.values() if pulse.clock is not None]:
                 return max(*clocks, self._saved_slot)
-            if (now_s > meet_until_s or self._neighbours_up()) and now_s > self._reported_s + REPORT_S:
-                self._reported_s = now_s
+            if (now_s > meet_until_s or self._neighbours_up()) and now_s >= self._report_due_s:
+                self._report_due_s = now_s + REPORT_S * stretch(self._cluster)
                 self._report(Report(self._saved_slot, running=False))
             await self._change(REPORT_S / 4)
 
@@ -102,8 +110,8 @@ class PacedHost(Host):
             neighbour.silent = not self._endpoint.is_up(host_name(host))
         slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
         self._pace = Pace(self._medium, slots_per_s, started_s)
-        self._running = True
-        self._reported_s = -math.inf
+        self._running, self._started_s = True, started_s
+        self._report_due_s = -math.inf
 
     def _step(self) -> float:
         """Simulate what is due and tell the stations. Returns how long there is nothing to do."""
@@ -111,15 +119,15 @@ class PacedHost(Host):
         pace.update(now_s, self._grant())
         more = self._advance(pace.target)
         report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
-        if report or now_s >= self._reported_s + REPORT_S:
+        if report or now_s >= self._report_due_s:
             report = self._dress(report or Report(medium.now, waiting=self._reported.waiting))
             self._answers.update((told.gateway, told) for told in report.told if isinstance(told, Answer))
-            self._reported_s = now_s
+            self._report_due_s = now_s + next_turn_s(self._cluster, self._index, now_s - self._started_s)
             self._report(report)
         if closed:
             pace.turn_round()
             self._checkpoint(now_s)
-        beat_s = self._reported_s + REPORT_S - now_s
+        beat_s = self._report_due_s - now_s
         return 0 if more else beat_s if medium.finished else min(beat_s, pace.sleep_s())
 
     def _dress(self, report: Report) -> Report:
@@ -168,7 +176,7 @@ class PacedHost(Host):
             report = Report(self._medium.now, told=[*self._answers.values()], waiting=self._reported.waiting)
             self._endpoint.send(station, self._dress(report))
         else:
-            self._reported_s = -math.inf
+            self._report_due_s = -math.inf
         self._wake.set()
 
     def _station_down(self, station: str) -> None:

@@ -13,6 +13,7 @@ blame its peers.
 
 import asyncio
 import logging
+import math
 import os
 import random
 import socket
@@ -45,11 +46,16 @@ HANDSHAKE_S: Final = 10.0
 REDIAL_S: Final = (0.05, 0.5)
 """The first pause between attempts, and the longest."""
 HOSTS_PER_S: Final = 250
-"""Hosts of a large cluster pause for longer, so that a station that comes back is not met by all at once."""
+"""How many hosts may dial a station, or report to it with no news, in a second."""
 
 _VERSION: Final = b"oddspan 1 "
 _HEARTBEAT: Final = bytes(4)
 _encode: Final = msgspec.msgpack.Encoder().encode
+
+
+def stretch(cluster: Cluster) -> float:
+    """How many times longer a beat is between hosts and stations, so that idle hosts cannot swamp one."""
+    return max(1.0, len(cluster.host_addresses) / HOSTS_PER_S)
 
 
 @dataclass(frozen=True)
@@ -242,6 +248,7 @@ class _Connection(asyncio.Protocol):
         self._endpoint = endpoint
         self._dialled = dialled
         self._buffer = bytearray()
+        self._beat_ticks = TICKS_A_BEAT
         self._silent_ticks = self._idle_ticks = 0
         self._refused = False
 
@@ -259,6 +266,8 @@ class _Connection(asyncio.Protocol):
         ):
             self.refuse(f"is no peer of {endpoint.name} in the cluster file")
         else:
+            if role_of(self.peer) != role_of(endpoint.name):
+                self._beat_ticks = math.ceil(TICKS_A_BEAT * stretch(endpoint._cluster))
             self.write(_framed(endpoint._greeting))
 
     def data_received(self, data: bytes) -> None:
@@ -307,9 +316,9 @@ class _Connection(asyncio.Protocol):
     def tick(self) -> None:
         self._silent_ticks += 1
         self._idle_ticks += 1
-        if self._silent_ticks > SILENT_BEATS * TICKS_A_BEAT + 2:
+        if self._silent_ticks > SILENT_BEATS * self._beat_ticks + 2:
             self.refuse("is silent")
-        elif self._idle_ticks > TICKS_A_BEAT:
+        elif self._idle_ticks > self._beat_ticks:
             self.write(_HEARTBEAT)
 
     def refuse(self, complaint: str) -> None:
