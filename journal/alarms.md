@@ -59,12 +59,38 @@ enough to store with every round, which is what makes a restart instant, and the
 ## A sensor's history
 A row for each sensor in each run of absence would be 6,000,000 rows for one refused round. A row for each range
 cannot be found by sensor without a scan. So a range is filed under the aligned power-of-two blocks that tile it: at
-most 46 rows on the largest site, and a lookup is 23 index seeks.
-
-With 3,200,000 rounds (60 real rounds of the built-in bridge, repeated), a page of history takes 2.4 ms, and the file
-holds 96 bytes a round. Alarms are served 0.04 s after the server starts. Without the snapshot, every start would be a
-rebuild: 479 s.
+most 46 rows on the largest site, and a lookup visits 23 blocks.
 
 The first rebuild ran at about 1,700 rounds a second. The timers and SQLite's inserts took only 93 µs a round. Most of
 the time went on decoding each round's histograms, which alarms never read.
 Skipping them gave 6,700 rounds a second.
+
+## Trusting the file
+The first version kept all this in SQL tables, and rebuilt them when a read failed. Its test overwrote the whole
+file, which always makes a read fail. Then a live run wrote 640 random bytes into a stopped station's file. The
+station answered 200 with three confirmed acknowledgements missing: a search of a damaged index just finds less.
+
+| option | misses |
+|---|---|
+| A checksum in each row | A row that is gone, and a page that has gone back to an older state |
+| `integrity_check` and a digest of all rows, at each start | Damage after the start. It also reads the whole file first |
+| A digest of the file, made at each stop | Any kill would cost a rebuild |
+| **A hash tree over keys, checked on each read** | Nothing but a whole older file, which is brought up to date |
+
+Only the last was built. Its price is that nothing may be found by a search, so each index became a value: the
+listed alarms, each sensor's latest alarm with a link to the one before, and pages of runs and of deliveries.
+With 3,200,000 rounds (60 real rounds of the built-in bridge, repeated), measured under different loads:
+
+| | SQL tables | hash tree |
+|---|---|---|
+| alarms are served after a start | 0.04 s | 0.05 to 0.12 s |
+| a page of history | 2.4 ms | 3.3 to 5.5 ms |
+| bytes a round | 96 | 54 |
+| a rebuild | 479 s | 545 s |
+
+A repeated log flags few sensors, which flatters the last two rows. Both versions gave the same lists, histories and
+deliveries on 12 random logs of 480 rounds. `tests/web/test_damage.py` damages the file in 300 ways.
+
+Two more holes of the same kind were closed with it. A file from a log with the same rounds but without its notes
+passed the check of the last digests. And an I/O error was always waited out as a full disk, though a bad sector
+never heals.

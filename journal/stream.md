@@ -32,9 +32,22 @@ A refused round on a site of 6,000,000 sensors names them all: 113 MB, and 6.2 s
 - The dashboard reads a *view*, which has ranges in place of names: 842 bytes for that round.
 
 ## The size of a page
-A round costs about 0.13 ms to read and render, so a page of 100 takes 16 ms and one of 1,000 takes 131 ms. A cap of
-about 300 would keep every page under 50 ms. The cap stays at 1,000 and the default at 100: a client that takes a short
-page for the last one loses rounds silently, which is worse than a slow answer that it asked for.
+The target is 50 ms for any page. A page of 1,000 misses it. CPU time for 1,000 of the built-in bridge's rounds:
+
+| step | first version | now |
+|---|---|---|
+| reading and checking | 11 ms, 32 at a time | 2.5 ms if read at once; 250 are read at a time |
+| decoding the stored bits | 58 ms | unchanged |
+| names, units and JSON | 30 ms | 15 ms, with the flagged sensors' names remembered |
+
+Over HTTP, in alternate runs on a busy machine, the median fell from 195 and 210 ms to 104 and 94 ms. (The first
+version took 131 ms on a quieter one.) The rendered bytes are the same. Decoding alone is over the target, and the
+ways past it cost more than they give, so none was built:
+
+- Storing the JSON adds 1.6 KB to a round of 536 bytes, past the limit of 2 KB.
+- A pool of processes needs the site in each, and idle cores.
+- A cap of about 400 would do. But a client that takes a short page for the last one loses rounds silently, which is
+  worse than a slow answer that it asked for.
 
 ## A station that is up, but cut off
 Its stream is alive and its keep-alives arrive, so a client that fails over only on silence would wait there for ever.
