@@ -6,6 +6,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from msgspec import structs
+
 from oddspan.cluster.config import Cluster
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.cluster.worker import Worker
@@ -27,6 +29,7 @@ class PairThread(Worker):
             site=site.fingerprint,
             sensors=site.sensors,
             channels=len(site.channels),
+            delays=", ".join(f"{key} = {rounds}" for key, rounds in structs.asdict(site.alarms).items()),
         )
         self.handler = Handler(Message, self._receive)
         self.subscribers: list[Callable[[], None]] = [self._log_standing]

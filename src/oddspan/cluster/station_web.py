@@ -54,6 +54,7 @@ class StationBackend:
             notes=status.notes,
             awaiting=status.awaiting,
             reason=status.reason,
+            warning=status.warning,
         )
 
     def start_time(self) -> datetime:
