@@ -11,13 +11,14 @@ acknowledgement from that neighbour. Each host promises past a half before it wa
 the host that is furthest behind can always go on. While the border sleeps, hosts run freely.
 
 That alone costs a message for each slot in which a border node listens, even if the whole mesh is idle. So a
-host also names the slot until which it is quiet: none of its nodes will send, unless the neighbour's own
-frames make them. This is the earliest of its nodes' next steps, and of what its other neighbours have left
-open. The claim lapses once the neighbour sends a frame that it did not take into account.
+host also names the slot until which it is quiet: none of its border nodes will send, unless the neighbour's
+own frames make them. News travels at most one hop a slot. So this is the earliest of each node's next step
+plus its hops to a border, and of what the other neighbours have left open plus the hops from one border to
+another. The claim lapses once the neighbour sends a frame that it did not take into account.
 """
 
-from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from heapq import heappop, heappush
 from typing import Annotated, Final
 
@@ -86,11 +87,29 @@ class Border:
         self.frames: dict[int, list[Transmission]] = {}
         self.acks: set[tuple[int, int]] = set()
         self._send = send
+        self._width = 0
+        """The fewest hops between the borders with two different neighbours."""
 
     def sides(self, peers: Iterable[int]) -> tuple[Neighbour, ...]:
         """The neighbours that a node with these peers borders on."""
         across = self.across
         return tuple(dict.fromkeys([across[peer] for peer in peers if peer in across]))
+
+    def sound(self, peers: Mapping[int, Sequence[int]]) -> dict[int, int]:
+        """Returns the hops from each of this host's nodes to a border, if it has a way there."""
+        nearest: dict[int, Neighbour] = {}
+        depths = dict.fromkeys(self.across, -1)
+        self._width, queue = NEVER, deque(self.across)
+        while queue:
+            node = queue.popleft()
+            side, depth = nearest.get(node) or self.across[node], depths[node] + 1
+            for peer in peers.get(node, ()):
+                if peer not in depths:
+                    nearest[peer], depths[peer] = side, depth
+                    queue.append(peer)
+                elif nearest.get(peer, side) is not side:
+                    self._width = min(self._width, depth + depths[peer])
+        return {node: depths[node] for node in nearest}
 
     def receive(self, host: int, crossing: Crossing, now: int) -> None:
         """Frames of slots before `now` are dropped: nobody was listening, or nobody waited."""
@@ -118,10 +137,10 @@ class Border:
         """The neighbours whose frames of this slot may be heard here."""
         return [neighbour for neighbour in self.neighbours.values() if 2 * slot + 1 in neighbour.halves]
 
-    def publish(self, done: int, idle_until: int, patient: bool = False) -> None:
+    def publish(self, done: int, quiet_until: int, patient: bool = False) -> None:
         """Tell the neighbours that every half before `done` is over, if that is news to them.
 
-        No node here acts before slot `idle_until` unless it hears another host's frame. `patient` keeps
+        No border node sends before slot `quiet_until` unless another host's frame is heard. `patient` keeps
         back a promise that only reaches `done`, when a better one is about to follow.
         """
         now = done >> 1
@@ -129,10 +148,11 @@ class Border:
             heap = neighbour.heap
             while heap[0] < done:
                 neighbour.halves.remove(heappop(heap))
-            quiet = idle_until
+            quiet = quiet_until
             for other in self.neighbours.values() if quiet > now else ():
                 if other is not neighbour and not other.silent:
-                    quiet = min(quiet, now if other.last_frame_from >= now else other.horizon // 2 + 1)
+                    stirred = now if other.last_frame_from >= now else other.horizon // 2 + 1
+                    quiet = min(quiet, stirred + self._width)
             crossing = Crossing(min(heap[0], neighbour.cap), now, quiet, neighbour.frames, neighbour.acks)
             known = max(_horizon(neighbour.told, neighbour.last_frame_from), done if patient else 0)
             if crossing.frames or crossing.acks or _horizon(crossing, neighbour.last_frame_from) > known:

@@ -12,7 +12,8 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from heapq import heappop
-from typing import Any
+from operator import attrgetter
+from typing import Any, Final
 
 import numpy as np
 from msgspec import Struct
@@ -26,6 +27,8 @@ from oddspan.sim.node import WAKES, Node
 from oddspan.sim.radios import Radios
 from oddspan.sim.trace import Trace
 from oddspan.site.model import Event
+
+_DEPTH: Final = attrgetter("depth")
 
 
 class Outage(Struct, frozen=True, tag="outage"):
@@ -105,8 +108,8 @@ class Medium:
         self._empty = world.meters.empty()
         self._events = deque(world.events)
         self._limit = 0
-        self._idle = 0
-        """Nothing was due before this slot when the agenda was last searched. 0 once a node has acted."""
+        self._quiet = self._renew_quiet = 0
+        """Each new claim costs messages, so one is renewed only when half spent, or when frames come in."""
         self._started = self._wires_from = self.now
         self._power_up(installed=start is None)
         self._slots = self._run()
@@ -156,9 +159,10 @@ class Medium:
                 off.add(event.a)
             elif event.a not in dead:
                 off.discard(event.a)
+        for number, depth in self.border.sound(self.world.links.peers).items():
+            self._nodes[number].depth = depth
+            self._nodes[number].sides = self.border.sides(self.world.links.peers[number])
         for number, node in self._nodes.items():
-            if self.border.neighbours:
-                node.sides = self.border.sides(self.world.links.peers.get(number, ()))
             if number not in off:
                 self._boot(node, self.now, installed)
         for event in self._events:
@@ -215,10 +219,10 @@ class Medium:
             frames, owing = radios.transmit(slot, senders) if senders else ([], [])
             if border.neighbours:
                 yield from self._await(border.hearing(slot), 2 * slot)
-                frames += border.frames.pop(slot, ())
-            acknowledged: set[int] = set()
-            if frames:
-                acknowledged, self._idle = radios.hear(slot, frames), 0
+                if slot in border.frames:
+                    frames += border.frames.pop(slot)
+                    self._renew_quiet = 0
+            acknowledged = radios.hear(slot, frames) if frames else set()
             if ends:
                 radios.end_listens(slot, ends)
             if border.neighbours:
@@ -248,17 +252,21 @@ class Medium:
 
     def _publish(self, done: int, patient: bool = False) -> None:
         if self.border.neighbours:
-            self.border.publish(done, self.now if self._waiting else self._idle_until(), patient)
+            self.border.publish(done, self._quiet_until(), patient)
 
-    def _idle_until(self) -> int:
-        """The first slot in which a step, an event or a round is due."""
-        agenda, slot = self._radios.agenda, max(self.now, self._idle)
-        stop = self.now + -self.now % self.world.round_slots
-        stop = min(stop, self._events[0].slot) if self._events else stop
-        while slot < stop and not (slot in agenda and any(agenda[slot])):
-            slot += 1
-        self._idle = slot
-        return slot
+    def _quiet_until(self) -> int:
+        """The first slot in which a border node could send, unless another host's frame is heard."""
+        agenda, slot = self._radios.agenda, self.now
+        if slot >= self._renew_quiet:
+            quiet = slot + -slot % self.world.round_slots
+            quiet = min(quiet, self._events[0].slot) if self._events else quiet
+            quiet = min([quiet, *(slot + node.depth for node in self._waiting)])
+            while slot < quiet:
+                for due in filter(None, agenda.get(slot, ())):
+                    quiet = min(quiet, slot + min(map(_DEPTH, due)))
+                slot += 1
+            self._quiet, self._renew_quiet = quiet, (self.now + quiet + 1) // 2
+        return self._quiet
 
     def _watch_restless(self, slot: int) -> None:
         if sides := [neighbour for neighbour, count in self.border.restless.items() if count]:
@@ -358,7 +366,6 @@ class Medium:
 
     def _wake(self, node: Node, slot: int) -> None:
         self._stop_waiting(node)
-        self._idle = 0
         node.queue = self._radios.agenda[slot][WAKES]
         node.queue[node] = None
         Border.watch(node.sides, 2 * slot)

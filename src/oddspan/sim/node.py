@@ -21,6 +21,7 @@ class Node:
         "charge",
         "charged",
         "clock_until",
+        "depth",
         "entered",
         "entered_before",
         "firmware",
@@ -48,6 +49,8 @@ class Node:
         self.clock_until = NEVER if gateway else -1
         self.inbox: deque[tuple[int, object]] | None = deque(maxlen=INBOX_MESSAGES) if gateway else None
         self.sides: Sequence[Neighbour] = ()
+        self.depth = NEVER
+        """Hops to the nearest node that borders on another host."""
         self.step: tuple[Any, ...] = (None,)
         self.queue: dict[Node, None] = {}
         """The list in the agenda on which it stands."""
