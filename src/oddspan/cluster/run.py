@@ -26,6 +26,8 @@ from oddspan.station.store import Reader
 START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
 """Fixed, so that a repeated run repeats its files byte for byte."""
 WARMUP_ROUNDS: Final = 20
+PROGRESS_S: Final = 1.0
+"""How often the station is asked while the hosts play."""
 STALLED_S: Final = 60.0
 """A run is given up when its stations have been unable to save for this long."""
 
@@ -79,7 +81,7 @@ def run_site(
 def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -> list[Part]:
     hosts = [child for child in running.children if role_of(child.name) == "host"]
     parts: dict[str, Part] = {}
-    saved, sound_s = 0, None
+    saved, sound_s, ask_s = 0, None, 0.0
     for now_s in polling():
         require_alive(running.children, hosts_finish=True)
         for host in hosts:
@@ -89,7 +91,9 @@ def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -
                 except FileNotFoundError:
                     raise UserError(host.obituary()) from None
         playing = len(parts) < len(hosts)
-        status = running.status(running.cluster.stations[0])
+        if playing and now_s < ask_s:
+            continue
+        status, ask_s = running.status(running.cluster.stations[0]), now_s + PROGRESS_S
         if status is not None:
             before, saved = saved, 0 if status.last_saved is None else status.last_saved + 1
             progress(saved)

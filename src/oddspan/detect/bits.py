@@ -126,8 +126,10 @@ class Reader:
         width = one - self._at + order + 1
         if one < 0 or width > _MAX_BITS:
             raise DecodeError("a number is cut off or too long")
-        self._at = one
-        return self.fixed(width) - (1 << order)
+        self._at = end = one + width
+        if end > len(self._bits):
+            raise DecodeError("the message ends early")
+        return int(self._bits[one:end], 2) - (1 << order)
 
     def signed(self, order: int = 0) -> int:
         return unzigzag(self.number(order))

@@ -5,6 +5,7 @@ reference is always the report of the round just before on the same link. The sl
 round that is, so there is no version number to wrap, and a parent that lacks the reference knows it.
 """
 
+from functools import lru_cache
 from operator import add, sub
 from typing import Final
 
@@ -18,6 +19,10 @@ NO_READING: Final = 2**31
 
 Values = tuple[list[int], list[int]]
 """Keys, and a value for each."""
+
+# Changes are nearly always small, and a look-up is quicker than a call.
+_code_of: Final = lru_cache(4096)(zigzag)
+_change_of: Final = lru_cache(4096)(unzigzag)
 
 
 class Edits(Struct, frozen=True):
@@ -38,7 +43,7 @@ def encode_changes(values: list[int], before: list[int]) -> bytes:
         return code.to_bytes(code.bit_length() // 8 + 1)
     writer = Writer()
     writer.flag(False)
-    writer.rice(list(map(zigzag, map(sub, values, before))))
+    writer.rice(list(map(_code_of, map(sub, values, before))))
     return writer.to_bytes()
 
 
@@ -48,7 +53,7 @@ def decode_changes(body: bytes, before: list[int]) -> list[int]:
         return [value] if -NO_READING <= value <= NO_READING else checked([value])
     reader = Reader(body)
     reader.flag()
-    return checked(list(map(add, before, map(unzigzag, reader.rice(len(before))))))
+    return checked(list(map(add, before, map(_change_of, reader.rice(len(before))))))
 
 
 def checked(values: list[int]) -> list[int]:
