@@ -149,6 +149,19 @@ def test_sensors_move_to_another_gateway_and_back(tmp_path):
     assert counts[-3:] == [0, 0, 0]
 
 
+def test_a_whole_span_that_dies_and_returns_costs_its_neighbours_nothing(tmp_path):
+    site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=30, degree=20)
+    span = site.share(3, 1).tolist()
+    events = [
+        event(site, number, 7, f"{'sensor' if node < site.sensors else 'gateway'}_{state}", node)
+        for number, state in ((3, "off"), (12, "on"))
+        for node in span
+    ]
+    decisions = played(site, *events).decisions
+    assert all(unreached(decision) <= set(span) for decision in decisions)
+    assert [decision.status for decision in decisions[15:]] == ["complete"] * 15
+
+
 def test_sensors_without_a_reading_are_listed_apart(tmp_path):
     readings = random_readings(SENSORS, 6)
     readings[np.random.default_rng(0).random(readings.shape) < 0.1] = np.nan

@@ -71,9 +71,12 @@ class Absence:
         return node not in self.hosted and (after_outage or self.nodes[node].tries >= _WAKE_FROM_TRY)
 
     def hopeless_guests(self, round_: int) -> list[int]:
-        due = (node for node, attempt in self.nodes.items() if attempt.round <= round_)
+        """Those that never answer, and those no longer offered, whose own gateway may be back."""
+        guests = ((node, attempt) for node, attempt in self.nodes.items() if node not in self._router.own)
         return [
-            node for node in due if node not in self._router.own and self.nodes[node].tries > _LAST_GUEST_TRY
+            node
+            for node, attempt in guests
+            if attempt.round <= round_ and (attempt.tries > _LAST_GUEST_TRY or node not in self._offered)
         ]
 
     def retry_due(self, round_: int) -> None:

@@ -26,9 +26,9 @@ WAKE_SLOTS: Final = 200
 _TREE_BELLS: Final = 6
 """Each bell costs every twig 22 µC a round. The slots below are those of a 3,000-slot round."""
 _BELL_START: Final = 592
-_BELL_GAP: Final = 192
-_DOOR_STARTS: Final = (1180, 1860)
-_STRAY_DOOR_STARTS: Final = (700, 940, 1420, 1640, 2100)
+_BELL_GAP: Final = 256
+_DOOR_STARTS: Final = (1180, 2100)
+_STRAY_DOOR_STARTS: Final = (700, 940, 1450, 1750, 2400)
 _DOOR_SPREAD: Final = 200
 BELLS: Final = _TREE_BELLS + len(_DOOR_STARTS)
 

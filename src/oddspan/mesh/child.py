@@ -12,7 +12,7 @@ from oddspan.detect.summary import encode_summary
 from oddspan.errors import DecodeError
 from oddspan.mesh import cells, frames, messages
 from oddspan.mesh.link import BURST_FRAMES, QUIET_SLOTS
-from oddspan.mesh.messages import Call, News, Reply, Roll
+from oddspan.mesh.messages import Call, Mail, News, Reply, Roll
 from oddspan.mesh.radio import CLOCK_SLOTS, LISTEN, Frame, Steps
 from oddspan.mesh.relay import Outcome, Relay
 from oddspan.mesh.route import PERIOD_SLOTS, Route, Settings
@@ -26,13 +26,13 @@ _CELLS_AT_ONCE: Final = 4
 class Child(Relay):
     __slots__ = (
         "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "gateway",
-        "incoming", "offer", "parent_round", "reported", "sent_roll", "served", "unsure", "wake_due",
+        "incoming", "loyal_until", "offer", "parent_round", "reported", "sent_roll", "served", "unsure", "wake_due",
     )  # fmt: skip
 
     def __init__(self, node: int, route: Route, settings: Settings, reply_slot: int, call_slot: int) -> None:
         super().__init__(node, route, settings, reply_slot, call_slot)
         self.bells: tuple[int, ...] = ()
-        self.parent_round = self.called_round = 0
+        self.parent_round = self.called_round = self.loyal_until = 0
         self.unsure = False
         """It has been away, and its parent may have stopped listening for it."""
         self.reported: Values | None = None
@@ -182,10 +182,13 @@ class Child(Relay):
         except DecodeError:
             self.incoming = None
             return
-        order = call.mail is not None and call.mail.route is not None
-        needed = call.mail is not None and call.mail.polite and bool(self.parts or self.limbs)
-        if sender == self.route.parent or (order and not needed):
+        if sender == self.route.parent or (call.mail is not None and self._takes(call.mail)):
             yield from self._serve(call, number, queries, frame)
+
+    def _takes(self, mail: Mail) -> bool:
+        """Whether to leave its parent for the sender of this mail."""
+        needed = mail.polite and (self.parts or self.limbs)
+        return mail.route is not None and not needed and not (mail.stranger and self.round < self.loyal_until)
 
     def _serve(self, call: Call, number: int, queries: list[Query], frame: Frame) -> Steps[None]:
         if frame[1] == self.route.parent:

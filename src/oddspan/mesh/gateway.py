@@ -28,11 +28,15 @@ from oddspan.site.survey import Survey
 
 _CLOSING_SLOTS: Final = 4 * EXCHANGE_SLOTS
 """Kept free at the end of a round, for the last Answer and the verdict."""
-_LONGEST_LAG_SLOTS: Final = 300
+_LONGEST_LAG_SLOTS: Final = 150
+_LATER_LAG_SLOTS: Final = 40
+"""After the first query all gateways start together, so none waits long for the rest."""
 _SLOW_HOP_SLOTS: Final = 16
 """What a hop adds to a call that comes too late for the trunk's closely spaced cells."""
 _LARGE_PART: Final = 50
-"""More than one sensor in this many is worth the round's last spare pass."""
+"""More than one sensor in this many is worth another pass."""
+_RISKED_PART: Final = 12
+"""More than one in this many is worth a repair that leaves time for only one more."""
 _CRAMPED_ROUNDS: Final = 8
 _NOBODY: Final = Coverage(frozenset(), frozenset(), {}, {})
 
@@ -189,10 +193,12 @@ class Gateway(Relay):
         """The last slot for waking twigs in a repair, if the next pass is to be one."""
         if self.number == frames.STANDING_PASS and self.upkeep.starved():
             return self._mending_until(large=True) or self.active_slots * 3 // 4
-        at_stake = self.upkeep.at_stake()
-        large = at_stake * _LARGE_PART > len(coverage.heard)
+        at_stake, heard = self.upkeep.at_stake(), len(coverage.heard)
         # Once a station is asking, other gateways are waiting too.
-        return self._mending_until(large) if large or (at_stake and self.spoken_to is None) else None
+        first = self.spoken_to is None and self.number == frames.STANDING_PASS
+        if at_stake * _LARGE_PART > heard or (first and self.upkeep.is_pressing()):
+            return self._mending_until(large=at_stake * _RISKED_PART > heard)
+        return None
 
     def _mending_until(self, large: bool) -> int | None:
         """The last slot for waking twigs in a repair, or None if a repair is not worth its time.
@@ -205,7 +211,7 @@ class Gateway(Relay):
         spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
         soonest = max(self.now + self.shape.down_slots // 2, first_bell)
         hurried = self.route.limbs and not large
-        until = min(spare, last_bell - 2 * gap if hurried else self.active_slots * 2 // 3)
+        until = min(spare, last_bell - 3 * gap if hurried else self.active_slots * 2 // 3)
         return until if min(until, last_bell) > soonest + gap else None
 
     def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
@@ -229,7 +235,7 @@ class Gateway(Relay):
             max(self.now, self.call_slot) + self._nominal_slots() + call_frames * self.router.trunk_height
         )
         valid = self.coverage is not None
-        next_call_slot = timing.call_after(reply_slot, median_low(self.lags))
+        next_call_slot = timing.call_after(reply_slot, min(median_low(self.lags), _LATER_LAG_SLOTS))
         return Call(self.row, reply_slot, next_call_slot, None, valid, False, not valid, queries, mail=mail)
 
     def _file(self, queries: list[bytes], outcome: Outcome) -> None:
@@ -293,7 +299,7 @@ class Gateway(Relay):
             self.upkeep.note_hosted(finish.hosted)
         mail = None
         _, gap, last_bell = cells.bell_span(self.active_slots)
-        if self.now + self.shape.down_slots + 2 * gap < last_bell:
+        if self.now + self.shape.down_slots + gap < last_bell:
             self.upkeep.plan_ahead([] if finish is None else finish.adopt, self.roomy)
             mail = self.upkeep.mail(final=True)
         call = self._begin_call(mail, [])

@@ -74,6 +74,8 @@ class Mail(Struct):
     """The node is probably dead, so its caller gives up soon."""
     polite: bool = False
     """The node is serving another gateway, and should take the route only if nobody depends on it."""
+    stranger: bool = False
+    """The node belongs to another gateway, for which it should wait if it has only just rebooted."""
     planned_slot: int | None = None
     """Of the route that the node is thought to have, which gives its bells."""
     below: dict[int, "Mail"] = {}
@@ -230,6 +232,7 @@ def _write_mail(writer: Writer, mail: Mail, node: int) -> None:
     writer.flag(mail.waiting)
     writer.flag(mail.absent)
     writer.flag(mail.polite)
+    writer.flag(mail.stranger)
     _write_slot(writer, mail.planned_slot, 7)
     writer.flag(mail.route is not None)
     if (route := mail.route) is not None:
@@ -253,6 +256,7 @@ def _read_mail(reader: Reader, node: int, parent: int, depth: int) -> Mail:
     if not depth:
         raise DecodeError("mail is nested too deeply")
     mail = Mail(wake=reader.flag(), waiting=reader.flag(), absent=reader.flag(), polite=reader.flag())
+    mail.stranger = reader.flag()
     mail.planned_slot = _read_slot(reader, 7)
     if reader.flag():
         trunk, cell, parent_cell = reader.flag(), reader.number(11), reader.number(11)

@@ -111,9 +111,11 @@ class Orders:
             mail = root
             for depth, node in enumerate(path, 1):
                 caller, mail = mail, mail.below.setdefault(node, self._envelope(node))
-                if node in self.owed or node in absence.calling:
+                # An absent node's parent may have come back with an older route than it confirmed.
+                if node in self.owed or not absence.calling.isdisjoint(path[depth - 1 : depth + 1]):
                     mail.route, mail.absent = self._router.route(node), node in absence.nodes
-                    mail.polite, self._sent[node] = node in absence.hosted, path[:depth]
+                    mail.polite, mail.stranger = node in absence.hosted, node not in self._router.own
+                    self._sent[node] = path[:depth]
             if mail.absent and absence.may_be_scanning(node, after_outage) and wakes < _MAX_WAKES:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None

@@ -23,6 +23,8 @@ from oddspan.mesh.values import NO_READING, edit, encode_changes
 _KNOCKS: Final = 4
 _UNHEARD_ROUNDS: Final = 3
 """A sensor knocks when it has not heard its parent for this long."""
+_LOYAL_ROUNDS: Final = 8
+"""After a reboot, a sensor gives its own gateway this long to find it before it goes to another."""
 _BEACONS: Final = 5
 """Sent on regaining the clock, for children that rebooted at the same time and are scanning."""
 
@@ -134,8 +136,11 @@ class Sensor(Child):
         if not on_time:
             cell = cells.next_cell(self.node, max(self.now, (late_cell >> 4) - 1)) + 16
             yield from self.burst(range(len(self.offer))[:BURST_FRAMES], cell)
-        elif len(self.offer) > 1 or short_of_time or self.unsure or slot >= self.end:
-            yield from self.burst(range(len(self.offer)), route.cell, short_of_time or self.unsure)
+        elif short_of_time and not self.unsure:
+            # It waits to be polled, which gives the clock and, unlike an acknowledgement, is repeated.
+            self.now = slot
+        elif len(self.offer) > 1 or self.unsure or slot >= self.end:
+            yield from self.burst(range(len(self.offer)), route.cell, self.unsure)
         else:
             yield SEND, base + slot, route.cell & 15, route.parent, self.offer[0], False
             self.now = slot + 1
@@ -203,6 +208,8 @@ class Sensor(Child):
         sources, self.time_sources = self.time_sources, Anyone()
         slot, _, _, payload = yield from find_clock(sources, route.parent_cell, round_slots, base)
         self.time_sources, self.synced, self.unsure = sources, slot, True
+        if base is None:
+            self.loyal_until = slot // round_slots + _LOYAL_ROUNDS
         self._open(slot)
         self.now = 1
         if route.twigs or route.limbs:

@@ -28,7 +28,7 @@ _GRACE_ROUNDS: Final = 3
 """After the gateway's own reboot, sensors that rebooted with it get this long to find the clock."""
 _RESTART_ROUNDS: Final = 16
 """For this long after that, any absent sensor may have lost the clock."""
-_OVERDUE_ROUNDS: Final = 3
+_OVERDUE_ROUNDS: Final = 6
 _IMPROVE_ROUNDS: Final = 16
 _CRAMPED_IMPROVE_ROUNDS: Final = 240
 _IMPROVE_ORDERS: Final = 40
@@ -43,12 +43,13 @@ class Upkeep:
         self._suspected: set[int] = set()
         self._streaks: dict[int, int] = {}
         """For how many rounds in a row, before this one, a node has been the highest one missing."""
-        self._false_alarms = 0.0
+        self._false_alarms, self._fresh_until = 0.0, 0
         self._round = self._blame_from = self._blamed = self._planned_round = self._mailed_round = 0
         self._improve_round = _IMPROVE_ROUNDS - 1
 
     def rebooted(self, round_: int) -> None:
-        self._blame_from = self._planned_round = round_ + _GRACE_ROUNDS
+        self._blame_from = self._planned_round = self._mailed_round = round_ + _GRACE_ROUNDS
+        self.release(self.orders.owed.keys() - self._router.own)
 
     def open_round(self, round_: int) -> None:
         self._round, self._blamed = round_, 0
@@ -109,6 +110,7 @@ class Upkeep:
         """Nothing is hung below a `spared` node, which is missing too."""
         router, absence = self._router, self._absence
         self._blamed += len(blamed)
+        self._fresh_until = self._round + 2 if blamed else self._fresh_until
         if any(router.route(node).trunk for node in blamed):
             self._improve_round = min(self._improve_round, self._round + _IMPROVE_ROUNDS // 2)
         router.bypass(blamed, absence.nodes.keys() | spared)
@@ -156,9 +158,13 @@ class Upkeep:
 
     def at_stake(self) -> int:
         """How many sensors a pass with mail might bring into this round."""
-        paths, missing = self.orders.paths(), self._missing
-        helpful = missing and any(self.orders.is_urgent(path[-1], missing) for path in paths)
-        return len(missing) if helpful else self._overdue(paths)
+        missing = self._missing if self._round >= self._blame_from else set()
+        helpful = missing and any(self.orders.is_urgent(path[-1], missing) for path in self.orders.paths())
+        return len(missing) if helpful else 0
+
+    def is_pressing(self) -> bool:
+        """Whether a few sensors are worth a pass, which every other gateway would have to wait for."""
+        return (self._round < self._fresh_until and self.at_stake() > 0) or self._overdue(self.orders.paths())
 
     def mail(self, final: bool) -> Mail | None:
         """The orders owed. Before the verdict, only those that it needs."""
