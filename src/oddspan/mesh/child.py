@@ -26,7 +26,8 @@ _CELLS_AT_ONCE: Final = 4
 class Child(Relay):
     __slots__ = (
         "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "gateway",
-        "incoming", "loyal_until", "offer", "parent_round", "reported", "sent_roll", "served", "unsure", "wake_due",
+        "incoming", "loyal_until", "offer", "parent_round", "reported", "sent_roll", "served", "unsure",
+        "wake_due",
     )  # fmt: skip
 
     def __init__(self, node: int, route: Route, settings: Settings, reply_slot: int, call_slot: int) -> None:

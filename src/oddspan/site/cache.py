@@ -38,7 +38,7 @@ def cached(tables: list[Path], settings: object, build: Callable[[IO[bytes]], No
             file.close()
             raise
     except OSError as error:
-        raise UserError(f"no scratch file in {tempfile.gettempdir()}: {error.strerror}; set TMPDIR") from None
+        raise UserError(f"no scratch file: {error.strerror}; set TMPDIR to a folder with room") from None
     return file
 
 
