@@ -17,6 +17,8 @@ TICK_SLOTS: Final = 1500
 _POLLS: Final = 14
 _MOST_POLLS: Final = 48
 _SPELLS_OUTWAITED: Final = 7
+_LONG_REPORT_SENSORS: Final = 8000
+"""Shipping more values than this keeps a relay busy with one report for longer than _POLLS periods."""
 
 
 class Route(Struct, frozen=True, array_like=True):
@@ -48,6 +50,8 @@ class Settings(Struct, frozen=True):
     @property
     def patience(self) -> int:
         """Polls, one a period, before a child counts as silent: 1 in 12,000 live ones at 30% loss."""
+        if self.protocol == "packed" and self.sensors > _LONG_REPORT_SENSORS:
+            return _MOST_POLLS
         polls = round(_SPELLS_OUTWAITED * self.burst_slots / PERIOD_SLOTS)
         # Spells so long that no round could outwait them are left to repair.
         return _POLLS if polls > 2 * _MOST_POLLS else min(_MOST_POLLS, max(_POLLS, polls))
