@@ -62,6 +62,10 @@ def test_idle_hosts_report_in_even_turns_at_a_bounded_rate(hosts):
     turns_s = sorted(next_turn_s(cluster, index, 5.4321) for index in range(0, hosts, 1 + hosts // 1000))
     assert turns_s[-1] == pytest.approx(max(1, hosts / HOSTS_PER_S), abs=max(1 / hosts, 0.05))
     assert np.diff(turns_s).max() <= max(1 / hosts, 0.05) + 1e-9
+    waits_s = [next_turn_s(cluster, 1, 0.1)]
+    for _ in range(1000):
+        waits_s.append(next_turn_s(cluster, 1, 0.1 + sum(waits_s)))
+    assert waits_s[1:] == pytest.approx([max(1, hosts / HOSTS_PER_S)] * 1000)
 
 
 def test_a_station_that_does_not_conduct_starts_nobody(desk):

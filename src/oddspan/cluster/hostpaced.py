@@ -32,12 +32,15 @@ MEET_S: Final = 3.0
 CATCH_UP_ROUNDS: Final = 20
 CHECKPOINT_S: Final = 5.0
 """A checkpoint follows the end of a round, but no sooner than this after the last."""
+SAME_TURN_S: Final = 0.001
+"""A report this near its turn has taken it, or a rounding error could make it due again at once."""
 
 
 def next_turn_s(cluster: Cluster, index: int, running_s: float) -> float:
     """How long until a host's next report. Hosts take turns, as their reports drive the stations' clock."""
     period_s = REPORT_S * stretch(cluster)
-    return period_s - (running_s - period_s * index / len(cluster.host_addresses)) % period_s
+    turn_s = period_s * index / len(cluster.host_addresses)
+    return SAME_TURN_S + (turn_s - running_s - SAME_TURN_S) % period_s
 
 
 class PacedHost(Host):
