@@ -68,7 +68,7 @@ def alarms(page, state):
     return page.locator(f".group.{state} li")
 
 
-def send_note(page, button, comment, operator="Ines"):
+def send_note(page, button, comment, operator="day shift"):
     page.get_by_role("button", name=button, exact=True).click()
     page.fill("#note-operator", operator)
     page.fill("#note-comment", comment)

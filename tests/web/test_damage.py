@@ -129,7 +129,7 @@ def test_a_sound_copy_from_another_time_or_log_leads_to_the_true_answers(cluster
     other = Log(cluster.site)
     for log in (cluster, other):
         log.save(outliers=[4], times=3)
-    cluster.save_note(encode_note(Act(b"n", ("outlier-4-2",), "Ines", "", 12)))
+    cluster.save_note(encode_note(Act(b"n", ("outlier-4-2",), "day shift", "", 12)))
     catch_up(tmp_path / "older", cluster)
     for log in (cluster, other):
         log.save(outliers=[4], times=30)

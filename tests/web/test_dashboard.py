@@ -162,11 +162,11 @@ def test_alarms_are_acknowledged_and_shelved_for_every_operator(cluster, visit):
     expect(page).to_have_title("(5 new) Test site · oddspan")
 
     send_note(page, "Acknowledge S3", "Inspection booked")
-    expect(alarms(colleague, "standing")).to_contain_text("Acknowledged by Ines: Inspection booked")
+    expect(alarms(colleague, "standing")).to_contain_text("Acknowledged by day shift: Inspection booked")
 
     send_note(page, "Shelve 10 sensors unreached", "Painting")
     expect(alarms(colleague, "shelved")).to_contain_text(
-        "Shelved until 2027-03-02 16:34:30 UTC by Ines: Painting"
+        "Shelved until 2027-03-02 16:34:30 UTC by day shift: Painting"
     )
     send_note(page, "Acknowledge all 3", "")
     expect(figure(colleague, "New alarms")).to_contain_text("04 standing · 1 shelved")
