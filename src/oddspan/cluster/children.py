@@ -1,7 +1,6 @@
 """The processes of a cluster on one machine: started together, watched, and never left behind."""
 
 import os
-import platform
 import signal
 import subprocess
 import sys
@@ -18,9 +17,6 @@ from oddspan.errors import UserError
 
 STOP_S: Final = 8.0
 """How long the processes get to end by themselves before they are killed."""
-HUGE_PAGES: Final = {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
-"""Puts a host's objects on huge pages. It visits thousands of sensors in turn, each on pages of its own."""
-HUGE_PAGE_MODE: Final = Path("/sys/kernel/mm/transparent_hugepage/enabled")
 
 
 @dataclass(frozen=True)
@@ -49,14 +45,6 @@ def argv(cluster_file: Path, name: str) -> list[str]:
     return [sys.executable, "-P", "-m", "oddspan", role_of(name), "--cluster", str(cluster_file), *which]
 
 
-def tuning(name: str) -> dict[str, str]:
-    """Defaults for a process's environment. Without huge pages, malloc is slower than Python's allocator."""
-    library, version = platform.libc_ver()
-    able = library == "glibc" and tuple(map(int, version.split(".")[:2])) >= (2, 35)
-    offered = HUGE_PAGE_MODE.exists() and "[madvise]" in HUGE_PAGE_MODE.read_text()
-    return HUGE_PAGES if role_of(name) == "host" and able and offered else {}
-
-
 @contextmanager
 def started(cluster: Cluster, cluster_file: Path, logs: Path) -> Iterator[list[Child]]:
     """Start every process of the cluster, and stop them all on the way out."""
@@ -73,7 +61,7 @@ def started(cluster: Cluster, cluster_file: Path, logs: Path) -> Iterator[list[C
                     stdout=output,
                     stderr=output,
                     pass_fds=[reading],
-                    env=tuning(name) | os.environ | {lifeline.VARIABLE: str(reading)},
+                    env=os.environ | {lifeline.VARIABLE: str(reading)},
                     # Ctrl-C then reaches only the launcher, and a paused child is woken if the launcher dies.
                     process_group=0,
                 )

@@ -11,6 +11,7 @@ import numpy as np
 
 from oddspan.cluster.config import Address, Cluster, host_index, host_name
 from oddspan.cluster.hostlink import Pulse, Report
+from oddspan.cluster.hostpages import gather_pages
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.errors import DecodeError, UserError
 from oddspan.mesh.radio import EXCHANGE_SLOTS
@@ -176,6 +177,7 @@ class LockstepHost(Host):
         self._medium = Medium(self._world, self._border, trace=start_part(folder, cluster.trace))
         self._end = self._world.rounds * self._world.round_slots
         self._lost: str | None = None
+        gather_pages()
 
     async def _play(self) -> None:
         airtime = []
