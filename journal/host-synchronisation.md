@@ -52,6 +52,11 @@ The rest of the rise is unexplained; the mesh is bound by memory, which ten host
 slots where all hosts work, every slot is an exchange, and each takes as long as its busiest host. Letting a
 host's interior run ahead of its border, by its distance in hops, would remove that. It is not built.
 
+Half of that idea is built (commit 87b0bd4): a quiet claim adds each node's hops to the border. A middle host then
+sends 934 messages a round in place of 1,232. The gain in time is within the noise: on an idle EPYC, 14 rounds took
+25.3 to 28.1 s against 24.8 to 29.3. In slots 50 to 300 the border's own nodes are busy, and 330 messages fall in
+slots 1,800 to 2,200, where their last bells end and the medium cannot know that they will only go to sleep.
+
 As a model of an idle machine, the ten media were run in one process, each on a virtual clock that advanced by
 its own CPU time, plus an assumed 60 µs to send or receive a message and 100 µs on the way. The critical path was
 1.0 to 1.2 s a round.

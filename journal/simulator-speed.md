@@ -34,7 +34,7 @@ generator and a few tuples that were last touched thousands of steps ago. In the
 than read one attribute of a node stand out. Two checks agree with that reading:
 
 - With the heap on huge pages (`PYTHONMALLOC=malloc GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), a round took about
-  0.43 against 0.50, side by side. This is not the default: it was measured once, and only for glibc.
+  0.43 against 0.50, side by side. See "Huge pages" below.
 - 60,000 sensors in one process took 6.3 s a round, against 0.55 for 6,000.
 
 So a native medium would not remove this cost: the firmware's objects would be as cold.
@@ -53,3 +53,64 @@ Each node's neighbours are a tuple of shared integers and an array of 32-bit los
 60,000 sensors and 16 links each held 776 MiB, 13 KB a sensor with the interpreter and libraries included. With
 512 links a node, 6,000 sensors peaked at 471 MiB, loading and commissioning included, so the 20 KB aim holds
 for sparse meshes only.
+
+## Measuring on a noisy machine
+
+The same code took from 0.33 to 0.60 a round within two minutes, and six processes side by side disagreed by a
+third. Rivals pinned to one and the same core (`taskset`) share its luck, and agreed to within 3%. The figures
+in the next two sections were taken so, on `steady`, in one process.
+
+## Huge pages
+
+| heap | Xeon, median round on three cores | EPYC |
+|---|---|---|
+| Python's allocator | 0.47, 0.52, 0.49 | 39.5 and 35.8 CPU-s for a run of 60 rounds |
+| malloc on huge pages, by environment (commit 5381050) | 0.36, 0.39, 0.36 | 45.4 and 38.6 |
+| **Python's allocator, moved to huge pages after boot** | 0.40, 0.43, 0.40 | not measured |
+
+The EPYC's runs were in turn, not pinned, and beside one other busy process. A third pair there, side by side,
+also favoured Python's allocator: 0.364 against 0.385. Without huge pages malloc is the slower allocator (0.49
+against 0.435, side by side on the Xeon), which may be why. So the best design on one processor was a loss on
+the other, and it took 14% more memory at 60,000 sensors.
+
+`cluster/hostpages.py` keeps the allocator, and asks Linux once to collapse the heap. Whole runs of 30 rounds fell
+from 23.5, 26.0 and 25.3 CPU-seconds to 21.6, 23.8 and 22.7. Only lockstep hosts do it, as the kernel may stall to
+find the pages, and a paced host owes heartbeats.
+
+## What else was tried
+
+| change | effect on a round | kept |
+|---|---|---|
+| zigzag codes from a cache, and one call fewer in `Reader.number` | 1% less | yes |
+| remembering four recent LISTENs by value, in place of two by identity | 3% less to 2% more | no |
+| prefetching a slot's nodes and firmware with `gc.get_referents` | 10 to 14% more | no |
+| malloc's `tcache_count=0` or `mxfast=160` | under 3% | no |
+| no collector; clearing the cells every 64 rounds (side by side on the EPYC) | none | no |
+
+The guess behind prefetching was that a tight C loop would overlap its cache misses. It only added work. What
+remains is flat: no line of the medium has over 5% of the samples, and about 31,000 steps cost 10 µs each.
+
+## Against `first-working`
+
+`oddspan run` on `steady` (seed 62), 120 rounds, one host, all processes and start-up included. The commits ran
+in turn on an idle 32-core EPYC.
+
+| commit | CPU-seconds a round, three runs |
+|---|---|
+| `first-working` | 0.657, 0.618, 0.643 |
+| f185f7f, with malloc on huge pages | 0.538, 0.563, 0.590 |
+
+With the present heap (fc01cb5), two runs on the Xeon at a load of 25 took 0.563 and 0.567. It has not been timed
+on an idle machine. No run has reached the target of 0.5. The host takes 85% of a run, and building the tree 4 s
+of that; the leading station takes 9%, and the launcher and the other two stations 2% each.
+
+For 60,000 sensors of the built-in bridge, at f185f7f, by `measure` in `benchmarks/one_machine.py`:
+
+| machine | rounds | one host | ten hosts | times as fast |
+|---|---|---|---|---|
+| EPYC; one other run beside the single host | 20 | 173 s | 34.3 s | 5.05 |
+| Xeon at a load of about 20 | 30 | 211 and 259 s | 46.3, 48.6 and 54.9 s | 3.8 to 5.6 |
+
+Start-up was wrongly suspected: ten hosts build their trees at once, in about 10 s against 60, which flatters
+short runs. Rounds alone took 5.7 s against 1.2 on the EPYC, or 4.8 times, so a long run misses the aim of 5.
+At fc01cb5 the one-host run peaks at 939 MB over all its processes in four rounds, or 15.7 KB a sensor.
