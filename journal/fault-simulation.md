@@ -92,8 +92,9 @@ detector would reach only with thousands.
 |---|---|---|---|---|---|---|
 | d3cbaf6 | 10000 to 11832 | 99,702 | 38,247 / 46,317 / 1,065 / 14,073 | 0 | 8 seeds | 1 / 24 / 71 |
 | aaded89 | 20000 to 21847 | 99,819 | 37,713 / 37,207 / 964 / 23,935 | 0 | 3 seeds | 1 / 20 / 80 |
+| adf9137 | 30000 to 31842 | 100,015 | 38,297 / 36,222 / 935 / 24,561 | 0 | 0 | 1 / 23 / 82 |
 
-Three seeds in five had a trunk of three levels or more. Between the two commits, a round that reaches no sensor
+Three seeds in five had a trunk of three levels or more. Between the first two commits, a round that reaches no sensor
 became `refused` in place of `partial`. The first run's eight failures pass at aaded89. The second run's three
 were open at that commit:
 
@@ -102,6 +103,10 @@ were open at that commit:
   returned with an old checkpoint is the likely cause.
 - 21042 and 21362 (`classic`, trunks of 19 and 32 levels): one sensor never regains the clock. The verdict comes
   after slot 1,600, so the likely cause is that the retry's wake-up finds no time in the round.
+
+All three pass at the third commit. A call to an absent sensor now also repeats its parent's route, and bells
+reach later into the round. A run of the third row's seeds at 16dc27f was stopped after 49 failures, all of one
+kind: a host and a station kept answering each other while no time passed. Commit 4b1b6f7 fixed that.
 
 ## What it does not show
 - Sockets, TLS, SQLite, threads and the web are not in it. Computing takes no time, so no station is ever late

@@ -62,3 +62,15 @@ Long outages on every link would need a second parent for each limb, which is no
 A rebooted sensor does not know the time, and all planned frames fall in 2 s of each 30, so it scans for half
 a round on average: 100,000 µC or more. That sets the worst-off life on `faults` at 1 to 2 years over 100 rounds.
 It is 0.002% of a battery for each reboot, so I did not trade steady bytes for it.
+
+## Many gateways
+
+All gateways wait for the slowest, and I had tuned on one. With three, a span that died and returned twice left
+verdicts at 20 to 30 s for the 12 rounds that remained, with two incomplete and one mesh dropped. It fed itself:
+one gateway's repair made everyone late, a late last call cannot carry orders, and overdue orders made everyone
+repair. Neighbours also went on adopting sensors that had just come back, and stole their relays.
+
+Now a few sensors are worth a pass only if their loss is fresh, bells reach to slot 2,100 in place of 1,750, a
+rebooted sensor waits 8 rounds for its own gateway, and a returning gateway takes back only sensors on which
+nobody depends. The same scenario then had every round complete from the first after each return, at 14 s and
+then 8 s. On `faults`, seeds 2 to 9, coverage of the roster stayed at 0.9971 to 0.9991.

@@ -100,8 +100,10 @@ in turn on an idle 32-core EPYC.
 | `first-working` | 0.657, 0.618, 0.643 |
 | f185f7f, with malloc on huge pages | 0.538, 0.563, 0.590 |
 
-With the present heap (fc01cb5), two runs on the Xeon at a load of 25 took 0.563 and 0.567. It has not been timed
-on an idle machine. No run has reached the target of 0.5. The host takes 85% of a run, and building the tree 4 s
+With the present heap (adf9137; seed 63, on another idle EPYC, again in turn), `first-working` took 0.684, 0.607
+and 0.589, and the new code 0.530, 0.521 and 0.469. So the median misses the target of 0.5 by 4%. An earlier pair
+(ff05175, seed 61) gave 0.719, 0.712 and 0.714 against 0.537, 0.560 and 0.526: these machines differ by as much
+as the gains do. On the Xeon at a load of 25, two runs took 0.563 and 0.567. The host takes 85% of a run, and building the tree 4 s
 of that; the leading station takes 9%, and the launcher and the other two stations 2% each.
 
 For 60,000 sensors of the built-in bridge, at f185f7f, by `measure` in `benchmarks/one_machine.py`:
