@@ -106,7 +106,7 @@ were open at that commit:
 
 All three pass at the third commit. A call to an absent sensor now also repeats its parent's route, and bells
 reach later into the round. A run of the third row's seeds at 16dc27f was stopped after 49 failures, all of one
-kind: a host and a station kept answering each other while no time passed. Commit 4b1b6f7 fixed that.
+kind: a rounding error left a host's next report no time away, which stalled the clock. Commit 4b1b6f7 fixed that.
 
 ## What it does not show
 - Sockets, TLS, SQLite, threads and the web are not in it. Computing takes no time, so no station is ever late
