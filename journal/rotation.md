@@ -48,3 +48,18 @@ improves nothing while an order is owed. Whatever holds orders up, a design that
 of relieving them must survive that promise being broken. So rotation now never puts a relay above the charge
 that three years allow, unless one is there already. That costs about a tenth of the life under a busy trunk.
 The rows above were metered before the ceiling.
+
+## Whole days with the ceiling
+
+The gateway now also improves the tree past an order that is 16 rounds overdue. `oddspan run`, 2,880 rounds, every
+verdict checked; the charge is the busiest radio's.
+
+| site | seed, commit | of raw | worst round | µC a round | life, years |
+|---|---|---|---|---|---|
+| `steady` | 71, aaded89 | 8.40% | 10.0% | 500 | 11.41 |
+| `steady` | 72, 16dc27f | 8.61% | 10.5% | 514 | 11.16 |
+| `drift` | 71, aaded89 | 10.22% | **20.4%** | 1,042 | 6.00 |
+| `drift` | 72, 16dc27f | 10.83% | 14.6% | 1,132 | 5.56 |
+
+So rotation takes `drift` from about 4.5 years in its first hour to 5.6 or 6 over a day. The 20.4% was round 2,486,
+which was complete and took 26 s. The next dearest was 14.9%. Its cause was not found.
