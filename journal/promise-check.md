@@ -53,7 +53,7 @@ No verdict of these 1,082 rounds was wrong; 16 were `incomplete`. No round was c
 1. **A damaged alarm cache was believed.** Ten runs of 64 random bytes went into each file of a station. Its log
    came back whole, but it answered 200 with no alarms for a sensor whose alarm had been acknowledged and
    confirmed. It rebuilt `derived.sqlite` only when a later read met bytes that did not decode. The file has no
-   checksums. This showed in one of three runs with corrupt disks, and is open at 882faf3.
+   checksums. This showed in one of three runs with corrupt disks, and was open at 882faf3. 6dd2aac checks every read.
 2. **A dead host cost healthy hosts' sensors.** In two of four host losses at real time, the first round
    lacked 2,232 and 2,035 sensors of other hosts. Both came a few rounds after another host had returned.
    Neighbours had adopted some of its border sensors, handing them back made every round need a repair, and a
@@ -64,7 +64,48 @@ No verdict of these 1,082 rounds was wrong; 16 were `incomplete`. No round was c
    rounds still take up to 29.3 s.
 3. **A round that reached nobody was `partial`,** with nothing covered and no reason. It is now `refused`.
 4. **Power loss everywhere, at real time** (079b3fe): one round refused, one with nothing covered, then three of
-   four `incomplete`. At speed 6 none was. It has not been run again at real time.
+   four `incomplete`. At speed 6 none was. See the repeat below.
+
+## The repeat on the final code
+
+The same scenarios and rules, on fresh seeds, each run once. All have 6,000 sensors and 50 followers. The four on
+one machine ran side by side, at a load of 17 to 35 on 32 cores. The three on seven machines shared those machines
+and met the same faults. The commits differ only in how a host asks for huge pages.
+
+| commit | site | scenarios | speed | seed | rounds | breaches |
+|---|---|---|---|---|---|---|
+| 4b1b6f7 | `drift` | `failover one_host` | 1 | 9101 | 23 | none |
+| 4b1b6f7 | `drift` | `disks outages` | 6 | 9102 | 119 | none |
+| 4b1b6f7 | `drift` | `hosts` | 6 | 9103 | 95 | none |
+| 4b1b6f7 | `steady`, no spare | `outages disks` | 5 | 9104 | 90 | none |
+| 0f4823e | `drift`, seven machines | partitions, power, clocks, full disks | 1 | 9105 | 39 | finding 5, two rounds |
+| 0f4823e | the same | the same | 6 | 9106 | 230 | none |
+| 0f4823e | the same, no spare | the same | 3 | 9107 | 115 | finding 5, one round |
+
+No verdict of these 711 rounds was wrong, and none was changed, repeated or lost. The worst failover was 2.05 s.
+
+- Finding 1 did not recur with six corrupt disks. The stations logged the damage and rebuilt the file.
+- Finding 2's loss of a whole mesh did not recur in 13 returns of a host. Verdicts after one took up to 27.7 s.
+- Finding 4: power loss everywhere at real time cost two refused rounds, and the next was complete.
+
+5. **A dead host still costs some of a healthy host's sensors. This is open.** Host 2 lost power 60 s after host 1
+   had come back from a partition. At real time, both rounds of the outage lacked 98 of host 1's sensors. At speed 3
+   the first lacked 45, the second 3 and the third none. At speed 6, where 60 s is 12 rounds, none was lost. Of the
+   98, 94 have a link to host 2, as do all of the 45. So host 2's gateway had probably adopted them and not yet
+   handed them back; this was not traced. The runbook allows for sensors that a host relayed for, but the checker
+   allows 1% of the others, and its limit was left alone.
+6. **The first verdict after all stations were down** was `incomplete` and lacked about a whole mesh (1,964 and
+   2,068 sensors) in two of five such restarts. These were the only `incomplete` rounds. No promise is broken.
+7. A full disk or a damaged note fills a station's log with tracebacks, up to 11 in one run. No process died of it.
+
+Not checked in the repeat:
+
+- The bridge, or any mesh cut across hosts, on losing a host. Earlier, such a host took up to 10 rounds to rejoin.
+- New readings: the seeds change the radio's losses and, on one machine, the faults' timing and damage.
+- More than 6,000 sensors, and slow or lossy networks between machines.
+- Every promise without a ✓ in [the list](../docs/guarantees.md), such as radio bytes, battery life and the webhook.
+- That the full disks stopped the log's own writes. SQLite reported a full disk, but the record does not say for
+  which file. Failing writes were forced on one machine.
 
 ## Wrong guesses
 
