@@ -16,12 +16,6 @@ def router_of(site, protocol="detector", gateway=0):
     return Router(site.survey(gateway), settings_for(site, protocol))
 
 
-def subtree(router, node):
-    route = router.route(node)
-    children = [*route.limbs, *(twig for twig, _ in route.twigs)]
-    return {node}.union(*(subtree(router, child) for child in children))
-
-
 def event(site, number, second, action, a=-1, b=-1, value=0.0):
     return Event(number * site.round_slots + round(second * 100), action, a, b, value)
 

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
+from oddspan.mesh.absence import subtree
 from oddspan.mesh.radio import SCAN_UC
-from tests.mesh.scenes import event, played, router_of, subtree, unreached
+from tests.mesh.scenes import event, played, router_of, unreached
 from tests.sites import random_readings, random_site
 
 SENSORS = 700

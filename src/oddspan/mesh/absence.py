@@ -131,6 +131,5 @@ class Absence:
 def subtree(router: Router, node: int) -> list[int]:
     nodes = [node]
     for above in nodes:
-        route = router.route(above)
-        nodes += [*route.limbs, *(twig for twig, _ in route.twigs)]
+        nodes += router.route(above).children
     return nodes

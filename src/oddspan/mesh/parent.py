@@ -59,7 +59,7 @@ class Parent(LinkLayer):
     def install(self, route: Route) -> None:
         self.route = route
         self.parts = {child: self.parts[child] for child, _ in route.twigs if child in self.parts}
-        self.quiet = self.quiet.intersection([*route.limbs, *(child for child, _ in route.twigs)])
+        self.quiet = self.quiet.intersection(route.children)
 
     def gather(self, busy: tuple[int, int] | None) -> Steps[bool]:
         """The twig pass. Returns whether it ended in time for this node's own cell."""

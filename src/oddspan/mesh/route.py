@@ -4,6 +4,8 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
+from oddspan.site.limits import WORKING_SLOTS
+
 Protocol = Literal["detector", "classic", "packed", "raw"]
 
 PERIOD_SLOTS: Final = 8
@@ -35,6 +37,10 @@ class Route(Struct, frozen=True, array_like=True):
     limbs: tuple[int, ...] = ()
     """The trunk children."""
 
+    @property
+    def children(self) -> list[int]:
+        return [*self.limbs, *(twig for twig, _ in self.twigs)]
+
 
 class Settings(Struct, frozen=True):
     """What every node is told at installation."""
@@ -64,4 +70,4 @@ class Settings(Struct, frozen=True):
     @property
     def active_slots(self) -> int:
         """A round's work is done in these. The rest of a long round only keeps the clock."""
-        return min(self.round_slots, max(3000, self.round_slots - TICK_SLOTS), 6000)
+        return min(self.round_slots, max(3000, self.round_slots - TICK_SLOTS), WORKING_SLOTS)

@@ -3,13 +3,14 @@
 import numpy as np
 import pytest
 
+from oddspan.mesh.absence import subtree
 from oddspan.mesh.routing.router import Router
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from tests.mesh.routing import meshes
 from tests.mesh.routing.meshes import check, settings_for
-from tests.mesh.scenes import event, played, router_of, subtree, unreached
+from tests.mesh.scenes import event, played, router_of, unreached
 from tests.sites import random_site
 
 
