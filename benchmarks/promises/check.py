@@ -8,9 +8,10 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.promises import alarms, webhook
 from benchmarks.promises import history as rules
 from benchmarks.promises.history import History
-from benchmarks.promises.outages import outages
+from benchmarks.promises.outages import MOST_OF_RAW, outages, steady_shares
 from benchmarks.promises.truth import EXACT, Truth
 
 PROMISES = {
@@ -31,12 +32,16 @@ PROMISES = {
     "refused": "rounds with no station up are refused",
     "host": "a lost host's sensors are listed, and the others' rounds go on in time",
     "rejoin": "a host that returns rejoins",
+    "alarms": "every station lists the alarms that the rounds and the confirmed actions imply",
+    "webhook": "the webhook gets every change, in order, at least once",
+    "radio": "steady rounds send under 20% of raw collection's bytes",
     "evidence": "the record holds exact rounds, stream events and confirmed acknowledgements",
 }
 
 
 def judge(truth, history, faults, speed):
     """Returns the breaches of each broken promise, and each fault with its figures."""
+    episodes, rounds = alarms.episodes(history, truth)
     found = [
         *rules.verdicts(history, truth),
         *rules.one_log(history, truth.round_seconds),
@@ -44,7 +49,12 @@ def judge(truth, history, faults, speed):
         *rules.caught_up(history, faults),
         *rules.answers(history),
         *rules.nothing_lost(history),
+        *alarms.listings(history, episodes, rounds),
+        *webhook.breaches(history, episodes),
     ]
+    for number, share in steady_shares(faults, history, truth).items():
+        if share >= MOST_OF_RAW:
+            found.append(("radio", f"round {number} sent {share:.1%} of raw"))
     exact = [round for round in history.rounds.values() if round["status"] in EXACT and round["covered"]]
     if not (exact and history.events["event"] and history.confirmed):
         found.append(("evidence", "too little happened for the record to show anything"))
@@ -61,22 +71,33 @@ def judge(truth, history, faults, speed):
 def report(site, record, faults_file, speed):
     history = History.load(record)
     faults = [json.loads(line) for line in faults_file.read_text().splitlines()] if faults_file else []
-    broken, costs = judge(Truth(site), history, faults, speed)
+    truth = Truth(site)
+    broken, costs = judge(truth, history, faults, speed)
     statuses = Counter(round["status"] for round in history.rounds.values())
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
     print(f"{len(history.rounds)} rounds {dict(statuses)}, served {len(history.served):,} times")
     print(f"{len(history.events['follower'])} followers had {len(history.events['event']):,} events")
     print(f"{len(history.confirmed):,} of {len(history.events['act']):,} acknowledgements were confirmed")
     print(f"{refusals:,} reads were answered with 503")
+    print(f"{sum(event['code'] == 200 for event in history.events['alarms']):,} lists of alarms were read")
+    if deliveries := history.events["delivery"]:
+        bodies, accepted = list(webhook.handled(history)), sum(each["accepted"] for each in deliveries)
+        changes = Counter(change["change"] for body in bodies for change in body["changes"])
+        others = f"{len(deliveries) - accepted:,} more were refused and {accepted - len(bodies):,} repeated"
+        print(f"The webhook had {len(bodies):,} deliveries {dict(changes)}; {others}")
+    if shares := steady_shares(faults, history, truth):
+        print(f"{len(shares)} steady rounds sent at most {max(shares.values()):.1%} of raw")
     if delays_s := rules.stream_delays_s(history):
         median, p99, worst = np.quantile(delays_s, [0.5, 0.99, 1])
         print(f"Prompt followers lagged the first by {median:.2f} s (p99 {p99:.2f}, worst {worst:.2f})")
     for outage in costs:
         figures = (f"{k}={v:.2f}" if isinstance(v, float) else f"{k}={v}" for k, v in outage.figures.items())
         print(f"  after round {outage.before:3}, {outage.fault['what']}:", *figures)
+    judged = {"alarms": history.events["alarms"], "webhook": deliveries, "radio": shares}
     for promise, text in PROMISES.items():
         breaches = broken.get(promise, [])
-        print(f"BROKEN ({len(breaches)})" if breaches else "no breach ", text)
+        clear = "no breach " if judged.get(promise, True) else "not judged"
+        print(f"BROKEN ({len(breaches)})" if breaches else clear, text)
         for breach in breaches[:8]:
             print("    ", breach[:300])
     return bool(broken)

@@ -14,6 +14,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import httpx
@@ -21,6 +22,7 @@ import numpy as np
 
 from benchmarks.promises import check
 from benchmarks.promises.outages import REJOIN_ROUNDS
+from oddspan.cluster.ports import Ports
 from oddspan.site.load import load_site
 
 ODDSPAN = [sys.executable, "-m", "oddspan"]
@@ -133,12 +135,17 @@ class Driver:
     def keep_copy(self, station):
         shutil.copytree(self.disk(station), self.folder / f"old-{station}")
 
-    def old(self, station):
+    def old(self, station, copy="old"):
         shutil.rmtree(self.disk(station))
-        shutil.copytree(self.folder / f"old-{station}", self.disk(station))
+        shutil.copytree(self.folder / f"{copy}-{station}", self.disk(station))
 
     def empty(self, station):
         shutil.rmtree(self.disk(station))
+
+    def replace(self, station):
+        self.empty(station)
+        command = "replace-station", self.processes[station]["name"]
+        subprocess.run([*ODDSPAN, *command, "--cluster", self.folder / "data/cluster.toml"], check=True)
 
     def corrupt(self, station):
         """Noise in ten places of every file."""
@@ -199,6 +206,17 @@ def outages(d):
     d.settle(3)
 
 
+def runbook(d):
+    """The leader is backed up as it runs, and later restored. Then a leader is lost for good and replaced."""
+    leader = d.roles()["leader"]
+    subprocess.run([*ODDSPAN, "backup", d.disk(leader), d.folder / f"backup-{leader}"], check=True)
+    d.settle(1)
+    d.crash("kill the leader; restore its backup", [leader], meanwhile=partial(d.old, copy="backup"))
+    d.settle()
+    d.crash("kill the leader; replace it", [d.roles()["leader"]], meanwhile=d.replace)
+    d.settle()
+
+
 def one_host(d):
     """A pause and a death, short enough for real time."""
     d.pause("pause a host", d.hosts[:1], 3 * d.pace_s)
@@ -217,7 +235,44 @@ def hosts(d):
     d.settle(REJOIN_ROUNDS)
 
 
-SCENARIOS = {scenario.__name__: scenario for scenario in (failover, disks, outages, one_host, hosts)}
+def _return_then_lose_a_neighbour(d, what, how, rounds):
+    """While the middle host is away its neighbours adopt its border, and must not take that with them."""
+    middle = len(d.hosts) // 2
+    neighbour = d.dice.choice(d.hosts[middle - 1 : middle + 2 : 2])
+    how(f"{what} a host for {rounds:g} rounds", [d.hosts[middle]], rounds * d.pace_s)
+    later = d.dice.uniform(1, 3)
+    time.sleep(later * d.pace_s)
+    d.crash(f"kill its neighbour {later:.1f} rounds later", [neighbour], 3 * d.pace_s)
+    d.settle(5)
+
+
+def after_pause(d):
+    """A host pauses for 2.5 rounds, and its neighbour dies 1 to 3 rounds after it resumes."""
+    _return_then_lose_a_neighbour(d, "pause", d.pause, 2.5)
+
+
+def after_long_pause(d):
+    """The same, with a pause of 10 rounds."""
+    _return_then_lose_a_neighbour(d, "pause", d.pause, 10)
+
+
+def after_kill(d):
+    """The same, but the first host is dead for 2.5 rounds."""
+    _return_then_lose_a_neighbour(d, "kill", d.crash, 2.5)
+
+
+def after_long_kill(d):
+    """The same, but it is dead for 10 rounds."""
+    _return_then_lose_a_neighbour(d, "kill", d.crash, 10)
+
+
+SCENARIOS = {
+    scenario.__name__: scenario
+    for scenario in (
+        *(failover, disks, outages, runbook, one_host, hosts),
+        *(after_pause, after_long_pause, after_kill, after_long_kill),
+    )
+}
 
 
 def play(options, scenarios):
@@ -234,7 +289,8 @@ def play(options, scenarios):
             return child
 
         log = stack.enter_context((options.out / "driver.log").open("a"))
-        launcher = spawn(*up)
+        webhook = stack.enter_context(Ports()).prefer("127.0.0.1")
+        launcher = spawn(*up, "--webhook", f"http://{webhook}/")
         while not (options.out / "data/cluster.json").exists():
             if launcher.poll() is not None:
                 sys.exit(f"`oddspan up` ended; see {log.name}")
@@ -242,7 +298,7 @@ def play(options, scenarios):
         driver = Driver(options, log, stack.enter_context((options.out / "faults.jsonl").open("w")))
         stack.callback(driver.stop_restarted)
         record = ["--out", options.out / "record.jsonl.gz", "--clients", options.clients, "--seconds", 86400]
-        spawn(sys.executable, "-m", "benchmarks.promises.record", *driver.urls, *record)
+        spawn(sys.executable, "-m", "benchmarks.promises.record", *driver.urls, *record, "--webhook", webhook)
         # The recorder times saving by acknowledging alarms, and the first ones rise in the third round.
         driver.settle(3)
         for scenario in scenarios:

@@ -105,7 +105,7 @@ def caught_up(history, faults):
 
 
 def answers(history):
-    for kind in ("open", "page", "single", "pending", "status", "ack"):
+    for kind in ("open", "page", "single", "pending", "status", "ack", "shelved", "alarms", "health"):
         allowed = (None, 200, 503, 404) if kind == "single" else (None, 200, 503)
         for event in history.events[kind]:
             status = event.get("status")

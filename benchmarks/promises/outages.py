@@ -10,6 +10,7 @@ A fault is an object with `what`, `start` and `end` (Unix time, by the recorder'
     free              it overlaps another fault, so nothing is promised about its cost
 """
 
+from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
@@ -22,6 +23,8 @@ REJOIN_ROUNDS = 30
 ENOUGH = 0.99
 IN_FLIGHT_S = 2.0
 """What was saved just before a fault may reach a client this much later."""
+WARMUP_ROUNDS = 20
+MOST_OF_RAW = 0.2
 RANK = {"refused": 0, "incomplete": 1, "partial": 2, "complete": 2}
 
 
@@ -152,10 +155,30 @@ class Outage:
             yield "rejoin", f"{REJOIN_ROUNDS} rounds after the return, {share:.1%} of its sensors are reached"
 
 
-def outages(faults, history, truth, speed):
-    blinding_s = [
-        f["start"] for f in faults if f.get("hosts") or len(f.get("stations", ())) == history.stations
+def _blinding(faults, history):
+    return [f for f in faults if f.get("hosts") or len(f.get("stations", ())) == history.stations]
+
+
+def steady_shares(faults, history, truth):
+    """Each steady round's share of raw, by the hosts' own meters. Losing some stations is no excuse."""
+    shares = defaultdict(dict)
+    for event in history.events["health"]:
+        for number, share in event["shares"]:
+            shares[number][event["station"]] = share
+    unsteady = [
+        range(history.newest_before(f["start"]), history.newest_before(f["end"]) + REJOIN_ROUNDS)
+        for f in _blinding(faults, history)
     ]
+    # A station that has just started may have heard from only some of the hosts.
+    return {
+        number: min(by_station.values())
+        for number, by_station in sorted(shares.items())
+        if number >= WARMUP_ROUNDS and not truth.eventful and not any(number in span for span in unsteady)
+    }
+
+
+def outages(faults, history, truth, speed):
+    blinding_s = [fault["start"] for fault in _blinding(faults, history)]
     for fault in sorted(faults, key=lambda fault: fault["start"]):
         until_s = min((t for t in blinding_s if t > fault["start"]), default=np.inf)
         yield Outage(fault, history, truth, speed, until_s)

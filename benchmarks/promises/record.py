@@ -14,15 +14,19 @@ import os
 import random
 import signal
 import time
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
+from itertools import count
 from pathlib import Path
 
 import httpx
+
+from benchmarks.promises.receiver import Receiver
 
 SILENCE_S = 5.0
 """docs/interface.md: a stream that is silent for this long is dead."""
 STATUS_S = 0.1
 OPERATOR_S = 0.2
+WATCH_S = 1.0
 SETTLE_S = 60.0
 """How long, at the end, the stations and followers have to reach the last round that anyone was served."""
 
@@ -34,6 +38,7 @@ class Recorder:
         self.newest = -1
         self.followed = {}
         self.acknowledged = set()
+        self.last_alarm = None
 
     def log(self, kind, **fields):
         self.out.write(json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n")
@@ -124,20 +129,55 @@ class Recorder:
     async def operate(self, station):
         """Acknowledges without pause, the same alarm again if none is new. This also times saving."""
         listed = None
-        for count in range(2**62):
+        for turn in count():
             await asyncio.sleep(OPERATOR_S)
             if not listed or not listed["alarms"]:
                 _, listed = await self.ask(station, "/api/alarms")
                 continue
             alarm = min(listed["alarms"], key=lambda alarm: (bool(alarm["acknowledged"]), not alarm["place"]))
             sensor = alarm["place"] and alarm["place"]["name"]
-            request = {"alarms": [alarm["id"]], "operator": "recorder", "comment": f"{station}-{count}"}
-            self.log("act", alarm=alarm["id"], comment=request["comment"])
+            request = {"alarms": [alarm["id"]], "operator": "recorder", "comment": f"{station}-{turn}"}
+            named = {"alarm": alarm["id"], "comment": request["comment"]}
+            self.log("act", **named)
             fields, answer = await self.ask(station, "/api/alarms/acknowledge", request)
-            self.log("ack", **fields, alarm=alarm["id"], sensor=sensor, notes=answer and answer["notes"])
+            self.log("ack", **fields, **named, sensor=sensor, notes=answer and answer["notes"])
             if answer and sensor:
                 self.acknowledged.add(sensor)
-            listed = answer or listed
+            self.last_alarm, listed = alarm["id"], answer or listed
+
+    async def watch(self, station):
+        """Reads all alarms and the radio's figures, and now and then shelves an alarm for a few rounds."""
+        dice = random.Random(station)
+        for turn in count():
+            await asyncio.sleep(WATCH_S)
+            fields, health = await self.ask(station, "/api/health")
+            # The last share still changes as hosts report.
+            self.log("health", **fields, shares=health["recent_shares"][-3:-1] if health else [])
+            fields, listed = await self.ask(station, "/api/alarms?limit=1000")
+            self.log("alarms", **fields, **(_in_brief(listed) if listed else {"round": None}))
+            if listed and listed["alarms"] and dice.random() < 0.1:
+                alarm, rounds = dice.choice(listed["alarms"])["id"], dice.randint(1, 5)
+                await self.shelve(station, alarm, f"shelf-{station}-{turn}", rounds)
+
+    async def shelve(self, station, alarm, comment, rounds):
+        """Returns whether that was confirmed."""
+        if not (site := (await self.ask(station, "/api/site"))[1]):
+            return False
+        request = {"alarms": [alarm], "comment": comment, "seconds": (rounds - 0.5) * site["round_seconds"]}
+        self.log("shelving", alarm=alarm, comment=comment, rounds=rounds)
+        fields, _ = await self.ask(station, "/api/alarms/shelve", request)
+        self.log("shelved", **fields, comment=comment)
+        return fields["code"] == 200
+
+    async def drain(self, receiver, until_s):
+        """Deliveries come in order, so all are in once that of one last action is."""
+        last = None
+        for turn in count():
+            if not self.last_alarm or last in receiver.comments or time.time() > until_s:
+                return
+            if not last and await self.shelve(turn % len(self.urls), self.last_alarm, f"last-{turn}", 1):
+                last = f"last-{turn}"
+            await asyncio.sleep(0.1)
 
     async def audit(self, station, last, until_s):
         """Reads one station's whole log, and the alarms whose acknowledgement was confirmed."""
@@ -156,7 +196,18 @@ class Recorder:
         self.log("audit", station=station, last=after, notes=listed and listed["notes"], alarms=alarms)
 
 
-async def record(urls, path, clients, seconds, token=None):
+def _in_brief(listed):
+    alarms = listed["alarms"]
+    return {
+        "round": listed["round"],
+        "notes": listed["notes"],
+        "whole": len(alarms) == sum(listed["counts"].values()),
+        "states": {alarm["id"]: alarm["state"] for alarm in alarms},
+        "shelves": {alarm["id"]: alarm["shelved"] for alarm in alarms if alarm["shelved"]},
+    }
+
+
+async def record(urls, path, clients, seconds, token=None, webhook=None):
     """Records for `seconds`, or until SIGTERM, and then audits every station."""
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
@@ -168,10 +219,11 @@ async def record(urls, path, clients, seconds, token=None):
     )
     with gzip.open(path, "wt", compresslevel=3) as out:
         recorder, stations = Recorder(urls, out, http), range(len(urls))
-        recorder.log("start", stations=len(urls), clients=clients)
-        async with http, asyncio.TaskGroup() as group:
+        recorder.log("start", stations=len(urls), clients=clients, webhook=bool(webhook))
+        async with http, AsyncExitStack() as stack, asyncio.TaskGroup() as group:
+            receiver = webhook and await stack.enter_async_context(Receiver(recorder.log).listening(webhook))
             followers = [group.create_task(recorder.follow(client)) for client in range(clients)]
-            jobs = recorder.read, recorder.poll, recorder.operate
+            jobs = recorder.read, recorder.poll, recorder.operate, recorder.watch
             others = [group.create_task(job(station)) for job in jobs for station in stations]
             with suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), seconds)
@@ -182,6 +234,8 @@ async def record(urls, path, clients, seconds, token=None):
             while min(recorder.followed.values(), default=last) < last and time.time() < until_s:
                 await asyncio.sleep(0.1)
             await _end(followers)
+            if receiver:
+                await recorder.drain(receiver, until_s)
         recorder.log("end")
 
 
@@ -197,9 +251,13 @@ def main():
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--clients", type=int, default=50, help="followers of the stream")
     parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument(
+        "--webhook", metavar="IP:PORT", help="listen here; the cluster's webhook must name it"
+    )
     options = parser.parse_args()
     urls = [url.rstrip("/") for url in options.urls]
-    asyncio.run(record(urls, options.out, options.clients, options.seconds, os.environ.get("ODDSPAN_TOKEN")))
+    token = os.environ.get("ODDSPAN_TOKEN")
+    asyncio.run(record(urls, options.out, options.clients, options.seconds, token, options.webhook))
 
 
 if __name__ == "__main__":

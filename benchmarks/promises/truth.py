@@ -27,6 +27,8 @@ class Truth:
     def __init__(self, folder):
         settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
         self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
+        self.alarms = {"on_rounds": 3, "off_rounds": 10, "unreached_rounds": 10} | settings.get("alarms", {})
+        self.eventful = (folder / "events.csv").exists()
         with (folder / "sensors.csv").open(encoding="utf-8", newline="") as file:
             roster = list(csv.DictReader(file))
         self.names = [row["sensor"] for row in roster]
@@ -46,7 +48,7 @@ class Truth:
 
     def mask(self, names):
         mask = np.zeros(len(self.names), bool)
-        mask[[self.number[name] for name in names]] = True
+        mask[[self.number[name] for name in names if name in self.number]] = True
         return mask
 
     def faults_of(self, round):

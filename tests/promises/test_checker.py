@@ -9,6 +9,7 @@ import sys
 import numpy as np
 import pytest
 
+from benchmarks.promises.alarms import episodes
 from benchmarks.promises.check import PROMISES, judge
 from benchmarks.promises.history import History
 from benchmarks.promises.truth import Truth, kth_gaps
@@ -46,6 +47,11 @@ def saved_round(number, unreached=()):
     }
 
 
+def change(what, alarm, number, comment=None):
+    fields = {"change": what, "alarm": alarm, "round": number, "shelved": what == "shelved"}
+    return fields | {"sensors": {"count": 1}, "action": comment and {"comment": comment}}
+
+
 class Run:
     """At real time: round r is served at 30 r + 9, and an acknowledgement is confirmed each second."""
 
@@ -54,7 +60,7 @@ class Run:
         self.served_s = [30 * number + 9 for number in range(ROUNDS)]
         self.followed = list(range(ROUNDS))
         self.confirmed_s = list(range(30 * ROUNDS))
-        self.stations, self.extra, self.audit = 3, [], {}
+        self.stations, self.extra, self.audit, self.deliveries = 3, [], {}, []
         host = {"hosts": [1], "sensors": [10, 11], "whole_meshes": True, "start": 115, "end": 205}
         station = {"stations": [0], "restart": True, "start": 300, "end": 400}
         self.faults = [{"what": "a host", **host}, {"what": "a station", **station}]
@@ -94,19 +100,43 @@ class Run:
         }
         self.add("pending", 350, station=1, rounds=[self.name(draft)])
 
+    def list_alarms(self, number, notes=0, t=0, shelves=None, **states):
+        """S6 to S8 are always outliers, so their alarms rise in round 2. Only one is acknowledged."""
+        states = {"S6": "new", "S7": "new", "S8": "standing" if notes else "new"} | states
+        ids = {f"outlier-{name[1:]}-2": state for name, state in states.items() if state}
+        blank = {"no_reading-9": "new"} if number >= 9 else {}
+        self.add(
+            "alarms", t, round=number, notes=notes, whole=True, states=ids | blank, shelves=shelves or {}
+        )
+
+    def deliver(self):
+        """All that a webhook is due. S6 is shelved for two rounds, and S9 never has a reading."""
+        self.add("shelving", 70, alarm="outlier-6-2", comment="later", rounds=2)
+        self.add("shelved", 70.5, comment="later")
+        timed = [(69, change("raised", f"outlier-{sensor}-2", 2)) for sensor in (6, 7, 8)]
+        timed += [(70.5, change("shelved", "outlier-6-2", 2, "later"))]
+        timed += [(129, change("unshelved", "outlier-6-2", 4)), (279, change("raised", "no_reading-9", 9))]
+        for t in self.confirmed_s:
+            timed.append((max(t, 69.5), change("acknowledged", "outlier-8-2", max(2, (t - 9) // 30), str(t))))
+        timed.sort(key=lambda pair: pair[0])
+        self.deliveries = [{"sequence": 2 * n, "changes": [each]} for n, (_, each) in enumerate(timed)]
+        return self.deliveries
+
     def history(self):
-        self.add("start", 0, stations=self.stations)
+        self.add("start", 0, stations=self.stations, webhook=bool(self.deliveries))
+        for body in self.deliveries:
+            self.add("delivery", 0, accepted=not body.pop("refused", False), body=body)
         self.add("follower", 0, client=0, habit="prompt")
         for number in self.followed:
             content = self.name(self.rounds[number])[1]
             self.add(
                 "event", self.served_s[number], station=1, client=0, id=number, round=number, hash=content
             )
-        self.add("act", 0, alarm="outlier-8", comment="seen")
         for notes, t in enumerate(self.confirmed_s, 1):
-            self.add("ack", t, alarm="outlier-8", sensor="S8", notes=notes)
+            self.add("act", t, alarm="outlier-8-2", comment=str(t))
+            self.add("ack", t, alarm="outlier-8-2", comment=str(t), sensor="S8", notes=notes)
         self.add("stop", 1200, last=ROUNDS - 1)
-        whole = {"last": ROUNDS - 1, "notes": 10_000, "alarms": {"S8": {"outlier-8": {"comment": "seen"}}}}
+        whole = {"last": ROUNDS - 1, "notes": 10_000, "alarms": {"S8": {"outlier-8-2": {"comment": "0"}}}}
         for station in range(self.stations):
             self.add("audit", 1201, station=station, **(whole | self.audit))
         return History(self.extra)
@@ -138,6 +168,39 @@ def pending_then_refused(run):
 
 def stop_saving(run, seconds):
     run.confirmed_s = [t for t in run.confirmed_s if not 300 < t < 300 + seconds]
+
+
+def delivery_of(run, what):
+    return next(body for body in run.deliveries or run.deliver() if body["changes"][0]["change"] == what)
+
+
+def lose_delivery(what):
+    return lambda run: delivery_of(run, what).update(refused=True)
+
+
+def swap_deliveries(run, first, second, keys):
+    deliveries = run.deliver()
+    for key in keys:
+        deliveries[first][key], deliveries[second][key] = deliveries[second][key], deliveries[first][key]
+
+
+def deliver_again(run, count, **other):
+    deliveries = run.deliveries or run.deliver()
+    deliveries[100:100] = [body | other for body in deliveries[100 - count : 100]]
+
+
+def deliver_late(run):
+    late = delivery_of(run, "raised")["changes"].pop()
+    run.deliveries[-1]["changes"].append(late)
+
+
+def shelve_too_long(run):
+    run.add("shelving", 70, alarm="outlier-6-2", comment="later", rounds=2)
+    run.list_alarms(4, S6="shelved", shelves={"outlier-6-2": {"comment": "later", "until_round": 4}})
+
+
+def send_a_fifth(run):
+    run.add("health", 1100, shares=[(36, 0.2)])
 
 
 DOCTORED = {
@@ -204,6 +267,37 @@ DOCTORED = {
     "a dead host costs others' sensors": ("host", miss_others),
     "a dead host makes a round late": ("host", late_without_host),
     "a host never rejoins": ("rejoin", never_rejoin),
+    "an alarm is not listed": ("alarms", lambda run: run.list_alarms(5, S7=None)),
+    "an alarm rises a round early": ("alarms", lambda run: run.list_alarms(1)),
+    "an alarm clears while its outlier stays": ("alarms", lambda run: run.list_alarms(20, S7="returned")),
+    "a confirmed acknowledgement does not show": ("alarms", lambda run: run.list_alarms(5, 9, 99, S8="new")),
+    "an alarm is acknowledged by nobody": ("alarms", lambda run: run.list_alarms(5, 9, 99, S7="standing")),
+    "a shelf outlasts its time": ("alarms", shelve_too_long),
+    "a raised alarm is not delivered": ("webhook", lose_delivery("raised")),
+    "a confirmed action is not delivered": ("webhook", lose_delivery("acknowledged")),
+    "the end of a shelf is not delivered": ("webhook", lose_delivery("unshelved")),
+    "a shelf ends that never began": (
+        "webhook",
+        lambda run: run.deliver()[80]["changes"].append(change("unshelved", "outlier-7-2", 2)),
+    ),
+    "a shelved change does not say so": (
+        "webhook",
+        lambda run: delivery_of(run, "shelved")["changes"][0].update(shelved=False),
+    ),
+    "an alarm is cleared without cause": (
+        "webhook",
+        lambda run: run.deliver()[-1]["changes"].append(change("cleared", "outlier-7-2", 39)),
+    ),
+    "an action comes under two numbers": (
+        "webhook",
+        lambda run: run.deliver().append(run.deliveries[-1] | {"sequence": 9999}),
+    ),
+    "a delivery overtakes another": ("webhook", lambda run: swap_deliveries(run, 50, 51, ["sequence"])),
+    "two actions change places": ("webhook", lambda run: swap_deliveries(run, 50, 51, ["changes"])),
+    "a round's change comes after a later round's": ("webhook", deliver_late),
+    "21 deliveries come again": ("webhook", lambda run: deliver_again(run, 21)),
+    "a repeat has other content": ("webhook", lambda run: deliver_again(run, 1, changes=[])),
+    "a steady round sends a fifth of raw": ("radio", send_a_fifth),
     "nothing was ever confirmed": ("evidence", lambda run: (run.confirmed_s.clear(), run.faults.pop())),
 }
 
@@ -228,9 +322,36 @@ def test_a_record_that_keeps_every_promise_passes(truth):
     run.give_up(2, threshold=entries((7, 400), certain=True), top=entries((8, 405)))
     run.refuse(10)
     stop_saving(run, 5)
+    run.add("health", 1100, shares=[(19, 0.9), (34, 0.5), (36, 0.199)])
     run.add("single", 200, asked=6, rounds=[])
     run.add("page", 401, code=503, after=3, limit=5, rounds=[])
     assert broken(truth, run) == {}
+
+
+def test_true_alarms_and_a_webhook_with_refusals_and_twenty_repeats_pass(truth):
+    run = Run()
+    deliver_again(run, 20)
+    run.deliveries.insert(50, run.deliveries[50] | {"refused": True})
+    run.list_alarms(2)
+    run.list_alarms(3, 9, 99, S6="shelved", shelves={"outlier-6-2": {"comment": "later", "until_round": 4}})
+    run.list_alarms(20, 600, 610)
+    assert broken(truth, run) == {}
+
+
+def test_the_checkers_alarms_skip_missing_data_and_share_one_for_lost_sensors(truth):
+    run = Run()
+    run.rounds[3:15] = [saved_round(number, ["S8", "S10"]) for number in range(3, 15)]
+    for number in range(3, ROUNDS):
+        run.lists(number)["threshold"] = entries((7, 400)) if number != 20 and number < 23 else []
+    run.give_up(16)
+    found, _ = episodes(run.history(), truth)
+    assert {alarm: (each.raised, each.cleared, each.sensors) for alarm, each in found.items()} == {
+        "outlier-6-2": (2, 12, 1),
+        "outlier-7-2": (2, 32, 1),
+        "outlier-8-2": (2, 25, 1),
+        "no_reading-9": (9, np.inf, 1),
+        "unreached-12": (12, 25, 2),
+    }
 
 
 @pytest.mark.parametrize("case", DOCTORED)

@@ -25,4 +25,5 @@ def test_clients_see_one_true_log_while_the_leader_loses_its_disk(tmp_path, monk
     fault = json.loads((out / "faults.jsonl").read_text()) | {"free": True}
     history = History.load(out / "record.jsonl.gz")
     assert judge(Truth(site), history, [fault], options.speed)[0] == {}
+    assert history.events["delivery"]
     assert history.newest_before(fault["end"]) < max(history.rounds)

@@ -1,0 +1,97 @@
+"""The webhook's promise, judged as by a receiver that ignores what is not above its last `sequence`."""
+
+from collections import Counter
+from itertools import chain, pairwise
+
+from benchmarks.promises.alarms import tag
+from benchmarks.promises.history import Peak
+
+MOST_REPEATS = 20
+
+
+def handled(history):
+    last = -1
+    for delivery in history.events["delivery"]:
+        if delivery["accepted"] and delivery["body"]["sequence"] > last:
+            last = delivery["body"]["sequence"]
+            yield delivery["body"]
+
+
+def breaches(history, found):
+    """`found` holds the alarms that the rounds imply."""
+    if not history.events["start"][0].get("webhook"):
+        return
+    changes = [change for body in handled(history) for change in body["changes"]]
+    rules = _of_rounds(history, changes, found), _of_actions(history, changes), _shelves(history, changes)
+    for text in chain(_repeats(history), *rules):
+        yield "webhook", text
+
+
+def _repeats(history):
+    bodies, accepted, again = {}, set(), set()
+    for delivery in history.events["delivery"]:
+        sequence = delivery["body"]["sequence"]
+        if bodies.setdefault(sequence, delivery["body"]) != delivery["body"]:
+            yield f"delivery {sequence} came again with other content"
+        again = again | {sequence} if sequence in accepted else set()
+        if len(again) > MOST_REPEATS:
+            yield f"more than {MOST_REPEATS} deliveries came again, from {min(again)} on"
+            again = set()
+        if delivery["accepted"]:
+            accepted.add(sequence)
+
+
+def _of_rounds(history, changes, found):
+    last = max((stop["last"] for stop in history.events["stop"]), default=-1)
+    due = Counter()
+    for alarm, episode in found.items():
+        for change, number in (("raised", episode.raised), ("cleared", episode.cleared)):
+            due[number, change, alarm, episode.sensors] = int(number <= last)
+    given = Counter(
+        (change["round"], change["change"], change["alarm"], change["sensors"]["count"])
+        for change in changes
+        if change["change"] in ("raised", "cleared") and change["round"] <= last
+    )
+    for what, wrong in (("never came", due - given), ("came unfounded", given - due)):
+        for number, change, alarm, sensors in sorted(wrong):
+            yield f"{what}: {alarm} of {sensors} sensors was {change} in round {number}"
+    for before, change in pairwise(changes):
+        if change["round"] < before["round"]:
+            yield f"a change of round {change['round']} came after one of round {before['round']}"
+
+
+def _of_actions(history, changes):
+    """Each action has a comment of its own. One that was confirmed before another was sent comes first."""
+    sent = {act["comment"]: ("acknowledged", act["alarm"]) for act in history.events["act"]}
+    sent |= {act["comment"]: ("shelved", act["alarm"]) for act in history.events["shelving"]}
+    places = {}
+    for place, change in enumerate(change for change in changes if change["action"]):
+        comment = change["action"]["comment"]
+        if comment in places or sent.get(comment) != (change["change"], change["alarm"]):
+            yield f"nobody asked for this, or it came under two numbers: {change['change']} {comment}"
+        places[comment] = place
+    confirmed = history.confirmed + [event for event in history.events["shelved"] if event["code"] == 200]
+    came = [event for event in confirmed if event["comment"] in places]
+    for comment in sorted({event["comment"] for event in confirmed} - places.keys()):
+        yield f"never came: the confirmed action {comment}"
+    earlier = Peak((event["t"], places[event["comment"]]) for event in came)
+    for event in came:
+        if places[event["comment"]] < earlier.before(event["sent"]):
+            yield f"action {event['comment']} came before one that was confirmed before it was sent"
+
+
+def _shelves(history, changes):
+    rounds = {act["comment"]: act["rounds"] for act in history.events["shelving"]}
+    until = {}
+    for change in changes:
+        shelf, number = tag(change["alarm"]), change["round"]
+        if change["change"] == "unshelved":
+            if until.pop(shelf, None) != number:
+                yield f"{change['alarm']} was unshelved in round {number}, when no shelving of it ran out"
+            continue
+        for overdue in [each for each, end in until.items() if end <= number]:
+            yield f"never came: {overdue} was unshelved in round {until.pop(overdue)}"
+        if change["change"] == "shelved":
+            until[shelf] = number + rounds.get(change["action"]["comment"], 0)
+        if change["shelved"] != (shelf in until):
+            yield f"{change['alarm']} was {change['change']} in round {number}, with a wrong `shelved`"
