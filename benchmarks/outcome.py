@@ -9,8 +9,7 @@ from benchmarks.oracle import Oracle
 from oddspan.mesh.frames import purpose
 from oddspan.mesh.radio import BATTERY_UC, SLOTS_PER_SECOND
 from oddspan.sim.local import play
-
-YEAR_S = 365 * 86_400
+from oddspan.web.views import YEAR_S
 
 
 @dataclass(frozen=True)
