@@ -72,3 +72,21 @@ Three stations, 20 sensors, a round every 0.5 s, four times each. No round was l
 
 A kill closes the sockets at once, and the election does not use that: silence is the one signal that every fault
 gives, so there is one path to test.
+
+## What the log says of a lasting trouble
+
+Every retry logged its failure: the derived file's keeper with a traceback each 2 s, the scrub each second, the
+webhook at each try. A repair logged a line for each link, inside a transaction that a full disk repeats. A damaged
+link that could not be repaired yet was not logged at all by the part that knew of it, and nothing named the end.
+
+| option | why not |
+|---|---|
+| A filter on the logger that drops repeats for a while | It cannot say when the trouble is over, and hides a second one |
+| Log when the message changes | The cause varies within one trouble: the first damaged round moves on with each patch, and a full disk is "disk is full" to a write but "disk I/O error" to an opening |
+| **Log when the station's response changes, and when all is well** | Chosen: `Trouble` |
+
+The derived file's keeper says nothing of a fault in the log, as the log's keeper reports it. On a real 8 MB file
+system, a start with one damaged note went from 33 lines with a traceback to 7 without, five of them about the pair.
+
+Following each failed read turned up a worse fault. If a stream's client left while its round was being read, and
+the read then failed, nobody looked at the exception, which ends a station. A test now holds that.

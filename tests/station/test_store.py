@@ -298,6 +298,60 @@ def test_a_store_that_cannot_be_opened_for_lack_of_room_still_tells_its_state(tm
         assert peeked == store.open() == (IDENTITY, state)
 
 
+@pytest.fixture
+def said(caplog):
+    caplog.set_level("INFO", "oddspan")
+    return lambda: [record.getMessage() for record in caplog.records]
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_each_time_that_the_disk_is_full_is_logged_once_and_so_is_its_end(running, tmp_path, said, restarted):
+    stations, rounds = running
+    for _ in range(2):
+        with no_file_may_grow():
+            if restarted:
+                stations.kill("a")
+                stations.start("a")
+            stations.run(5, rounds)
+        stations.run(5, rounds)
+    path = tmp_path / "a" / FILE
+    began, ended, *again = (line for line in said() if str(path) in line)
+    assert began.startswith(f"cannot write {path}: disk I/O error")
+    assert (ended, again) == (f"{path} can be written again", [began, ended])
+
+
+def test_damage_that_must_wait_for_its_repair_is_logged_once_and_so_is_its_end(running, tmp_path, said):
+    stations, rounds = running
+    stations.isolate("c")
+    execute(tmp_path / "c", "UPDATE rounds SET body = x'00' WHERE number BETWEEN 2 AND 15")
+    stations.run(10, rounds)
+    path = tmp_path / "c" / FILE
+    began = f"{path}: round 2 is damaged or missing; asking the other stations for a sound copy"
+    assert said() == [began]
+    stations.heal()
+    stations.run(5, rounds)
+    assert all_sound(stations, rounds, tmp_path)
+    assert said() == [began, f"{path} has no known damage any more"]
+
+
+def test_a_round_that_cannot_be_read_is_logged_once_and_so_is_its_end(running, tmp_path, said, monkeypatch):
+    stations, rounds = running
+    links, path, bad = Store.links, tmp_path / "c" / FILE, {5}
+
+    def past_a_bad_sector(store, *arguments):
+        for link in links(store, *arguments):
+            if store.path == path and link.number in bad:
+                raise StoreError("disk I/O error")
+            yield link
+
+    monkeypatch.setattr(Store, "links", past_a_bad_sector)
+    stations.run(15, rounds)
+    assert said() == [f"cannot read {path}: disk I/O error; trying again"]
+    bad.clear()
+    stations.run(2, rounds)
+    assert said()[1:] == [f"{path} can be read again"]
+
+
 def test_stations_whose_writes_fail_save_nothing_and_go_on_afterwards(running, tmp_path):
     stations, rounds = running
     with no_file_may_grow():

@@ -180,7 +180,7 @@ def test_a_full_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(keeper, "PATIENCE_S", 0.2)
         patch.setattr(Ledger, "_take_round", full)
-        patch.setattr(keeper, "_ROOM_BYTES", 2**62)
+        patch.setattr("oddspan.station.trouble.ROOM_BYTES", 2**62)
         patch.setattr(Ledger, "delete", deleted.append)
         cluster.save(outliers=[4, 6], times=3)
         assert http.get(f"{url}/api/alarms").status_code == 503
@@ -328,12 +328,15 @@ def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_pa
     assert list(first) == expected
 
 
-def test_the_webhooks_url_is_never_logged(tmp_path, hook, caplog):
+def test_a_failing_webhook_is_logged_once_and_never_with_its_url(tmp_path, hook, caplog):
     caplog.set_level("INFO")
     hook.status = 500
     with served(small_site(tmp_path), tmp_path, webhook=f"{hook.url}secret") as cluster:
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: "the webhook failed" in caplog.text)
+        eventually(lambda: len(hook.refused) > 3)
+        hook.status = 204
+        eventually(lambda: "no longer failing" in caplog.text)
+    assert caplog.text.count("the webhook failed: <Response [500") == 1
     assert "secret" not in caplog.text
 
 

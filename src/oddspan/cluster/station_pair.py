@@ -58,4 +58,5 @@ class PairThread(Worker):
         # Catching up changes the figures in the reason many times a second.
         if (gist := "".join(char for char in standing if char not in "0123456789,")) != self._logged:
             self._logged = gist
-            log.info("%s", standing)
+            if not status.stalled:
+                log.info("%s", standing)

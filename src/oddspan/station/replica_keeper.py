@@ -9,7 +9,6 @@ same while its store cannot be opened, with the state that it can read there, if
 is damaged is set aside and the station starts again empty, which is just another start.
 """
 
-import logging
 import secrets
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -29,9 +28,8 @@ from oddspan.station.replica_intake import Intake, draft_of
 from oddspan.station.replica_messages import Beat, Chunk, Fetch, Mend, Message, Patch
 from oddspan.station.replica_status import Status, disagreement, hindrance
 from oddspan.station.replica_transfer import Transfer
-from oddspan.station.store import BrokenStoreError, Store, StoreError, Write
-
-log = logging.getLogger(__name__)
+from oddspan.station.store import BrokenStoreError, DamagedLinkError, Store, StoreError, Write
+from oddspan.station.trouble import Trouble, failed_write
 
 TICK_S: Final = 0.05
 """Call `step` at least this often, and soon after any input."""
@@ -39,6 +37,8 @@ RETRY_S: Final = 0.5
 MAX_QUEUED: Final = 1024
 MAX_LAG_S: Final = 10.0
 NOBODY_DECIDED: Final = "no station that could be reached had decided this round"
+_STALLING: Final = "this station takes no part, and keeps trying"
+_REPLACING: Final = "it will be set aside, and the log copied from the other stations"
 
 
 class Keeper:
@@ -83,6 +83,9 @@ class Keeper:
         self._replica = Replica(self._index, len(self._names), State(), 0)
         """Until the store is first open, it only remembers what to echo."""
         self._sent: dict[int, tuple[Beat, float]] = {}
+        self._stall = Trouble(f"{store.path} can be written again")
+        self._damage = Trouble(f"{store.path} has no known damage any more")
+        self._blindness = Trouble(f"{store.path} can be read again")
 
     def receive(self, peer: str, message: Message) -> None:
         self._messages.append((self._names.index(peer), message))
@@ -136,16 +139,18 @@ class Keeper:
 
     def _give_up(self, error: StoreError, now_s: float) -> None:
         reason = f"its store cannot be used: {error}"
-        if reason != self.status.reason:
-            log.error("%s", reason)
-        self.status = Status(self.status.name, self.status.identity, reason=reason)
+        self.status = Status(self.status.name, self.status.identity, reason=reason, stalled=True)
         self._open, self._retry_s = False, now_s + RETRY_S
         self._synced, self._stuck = Write(None, State(lost=True)), None
-        with suppress(StoreError):
+        try:
             if isinstance(error, BrokenStoreError):
+                self._damage.report(f"{self._store.path}: {error}", _REPLACING)
                 self._store.set_aside()
             else:
+                self._stall.report(failed_write(self._store.path, error), _STALLING)
                 self._synced = Write(*self._store.peek())
+        except StoreError as further:
+            self._stall.report(failed_write(self._store.path, further), _STALLING)
 
     def _work(self, now_s: float) -> list[tuple[int, Message]]:
         replica, election, intake = self._replica, self._election, self._intake
@@ -174,6 +179,7 @@ class Keeper:
         self._look_for_damage(now_s)
         self._publish()
         self._follow_notes()
+        self._stall.end()
         sends += self._transfer.requests(replica.state.saved, election.beats, now_s)
         return self._beats(self._beat, now_s) + sends
 
@@ -247,13 +253,17 @@ class Keeper:
         except BrokenStoreError:
             raise
         except StoreError as error:
-            reason = f"it cannot write to its store: {error}"
-            if self._stuck is None:
-                log.error("%s", reason)
+            self._stall.report(failed_write(self._store.path, error), _STALLING)
             self._stuck, self._retry_s = write, now_s + RETRY_S
             was = self.status
             self.status = Status(
-                was.name, was.identity, was.term, rounds=was.rounds, notes=was.notes, reason=reason
+                was.name,
+                was.identity,
+                was.term,
+                rounds=was.rounds,
+                notes=was.notes,
+                reason=f"it cannot write to its store: {error}",
+                stalled=True,
             )
             return False
         self._synced, self._stuck, self._wrote_s = Write(write.identity, write.state), None, now_s
@@ -287,12 +297,27 @@ class Keeper:
         for chain, number in {self._complaints.popleft() for _ in range(len(self._complaints))}:
             transfer.check(chain, number)
         transfer.scrub(self._replica.state.saved, now_s)
+        self._log_damage()
         # A file that still takes writes is given up only while all the others are sound, as emptying it
         # is a loss of data. The waits differ so that two stations do not give up theirs together.
         if transfer.broken is None or len(self._election.voters) < len(self._replica.peers):
             self._backed_s = now_s
         elif now_s - self._backed_s > self._index:
             raise BrokenStoreError(transfer.broken)
+
+    def _log_damage(self) -> None:
+        transfer, path = self._transfer, self._store.path
+        if transfer.broken:
+            self._damage.report(f"{path}: {transfer.broken}", _REPLACING)
+        elif transfer.damaged:
+            first = DamagedLinkError(*min(transfer.damaged))
+            self._damage.report(f"{path}: {first}", "asking the other stations for a sound copy")
+        else:
+            self._damage.end()
+        if transfer.unreadable:
+            self._blindness.report(f"cannot read {path}: {transfer.unreadable}", "trying again")
+        else:
+            self._blindness.end()
 
     def _beat(self, peer: int) -> Beat:
         election, theirs = self._election, self._election.beats.get(peer)

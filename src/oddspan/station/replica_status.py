@@ -25,6 +25,8 @@ class Status(Struct, frozen=True):
     awaiting: tuple[str, ...] = ()
     reason: str | None = None
     """Why this station is not serving, or rounds are not being saved."""
+    stalled: bool = False
+    """The reason lies with its own store, and has been logged."""
     warning: str | None = None
     """What an operator should put right, though it holds nothing up."""
 

@@ -4,8 +4,8 @@ The station in need asks, one bounded chunk at a time, so a sender keeps nothing
 long. A peer that does not answer, or whose own copy is damaged, is passed over for the other.
 """
 
-import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from heapq import merge
 from itertools import islice
 from typing import Final
@@ -16,14 +16,13 @@ from oddspan.station.replica_intake import bounded
 from oddspan.station.replica_messages import CHUNK_LINKS, Beat, Fetch, Mend, Message
 from oddspan.station.store import BrokenStoreError, DamagedLinkError, Reader, StoreError
 
-log = logging.getLogger(__name__)
-
 RETRY_S: Final = 1.0
 PATCH_LINKS: Final = 64
 SCRUB_S: Final = 1.0
 SCRUB_LINKS: Final = 64
 """Links checked each `SCRUB_S`, to find damage that nobody reads: three years of rounds in 14 hours."""
 MAX_DAMAGED: Final = 1024
+_Read = Callable[[], Iterator[Link]]
 
 
 class Transfer:
@@ -37,20 +36,27 @@ class Transfer:
         self.damaged: set[tuple[Chain, int]] = set()
         self.broken: str | None = None
         """Why the file as a whole must be replaced."""
+        self.unreadable: str | None = None
+        """Why a read failed that found no damage. Each scrub repeats that read, until it works."""
+        self._failed_read: _Read | None = None
 
     def check(self, chain: Chain, first: int, limit: int = 2) -> int:
         """Notes any damage in these links, and returns how many before it are sound."""
-        return len(self._sound(self._store.links(chain, first, limit)))
+        return len(self._sound(partial(self._store.links, chain, first, limit)))
 
     def chunk(self, after: Tip) -> tuple[Link, ...]:
         """What follows `after`, rounds and notes in their one order, up to any damage."""
-        notes = self._store.links("note", after.notes, CHUNK_LINKS + 1)
-        rounds = self._store.links("round", after.rounds, CHUNK_LINKS)
-        # Merging reads one note ahead, so no round is sent past a damaged note whose place is unknown.
-        return self._sound(islice(merge(notes, rounds, key=_place), CHUNK_LINKS))
+
+        def read() -> Iterator[Link]:
+            notes = self._store.links("note", after.notes, CHUNK_LINKS + 1)
+            rounds = self._store.links("round", after.rounds, CHUNK_LINKS)
+            # Merging reads one note ahead, so no round is sent past a damaged note whose place is unknown.
+            return islice(merge(notes, rounds, key=_place), CHUNK_LINKS)
+
+        return self._sound(read)
 
     def patch(self, mend: Mend) -> tuple[Link, ...]:
-        return self._sound(self._store.links(mend.chain, mend.first, PATCH_LINKS))
+        return self._sound(partial(self._store.links, mend.chain, mend.first, PATCH_LINKS))
 
     def recheck(self) -> None:
         """After a repair. Damage that runs on past the patch is asked for next."""
@@ -77,14 +83,17 @@ class Transfer:
     def scrub(self, saved: Tip, now_s: float) -> None:
         if now_s - self._scrubbed_s >= SCRUB_S:
             self._scrubbed_s = now_s
+            if read := self._failed_read:
+                self.unreadable = self._failed_read = None
+                self._sound(read)
             for chain, first in self._scrubbed.items():
                 first += max(self.check(chain, first, SCRUB_LINKS), 1)
                 self._scrubbed[chain] = first if first < saved.length(chain) else 0
 
-    def _sound(self, links: Iterator[Link]) -> tuple[Link, ...]:
+    def _sound(self, read: _Read) -> tuple[Link, ...]:
         sound = []
         try:
-            for link in bounded(links):
+            for link in bounded(read()):
                 sound.append(link)
         except DamagedLinkError as error:
             if len(self.damaged) < MAX_DAMAGED:
@@ -92,7 +101,7 @@ class Transfer:
         except BrokenStoreError as error:
             self.broken = str(error)
         except StoreError as error:
-            log.warning("the store cannot be read: %s", error)
+            self.unreadable, self._failed_read = str(error), read
         return tuple(sound)
 
 

@@ -355,4 +355,3 @@ def _mend(db: sqlite3.Connection, link: Link, saved: Tip) -> None:
         db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", (chain, *row[:4]))
         db.execute(f"DELETE FROM {table} WHERE number = ?", (link.number,))
     _insert(db, (link,))
-    log.warning("%s %d was damaged, and is repaired from another station", chain, link.number)

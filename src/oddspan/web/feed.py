@@ -8,6 +8,7 @@ threads, with one kept for the newest rounds, so that a reader of history never 
 import asyncio
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterator
+from functools import partial
 from typing import Final
 
 from oddspan.station.record import Entry
@@ -90,8 +91,16 @@ class Feed:
         key = (first, limit)
         if key not in self._rendering:
             task = self._rendering[key] = asyncio.create_task(self._fill(first, limit))
-            task.add_done_callback(lambda _: self._rendering.pop(key))
-        return await asyncio.shield(self._rendering[key])
+            task.add_done_callback(partial(self._forget, key))
+        task = self._rendering[key]
+        await asyncio.wait([task])
+        return task.result()
+
+    def _forget(self, key: tuple[int, int], task: asyncio.Task[list[bytes]]) -> None:
+        del self._rendering[key]
+        # Its readers may all have left, and an exception that nobody has looked at ends the process.
+        if not task.cancelled():
+            task.exception()
 
     async def _fill(self, first: int, limit: int) -> list[bytes]:
         async with self._newest if first + _STREAM_ROUNDS >= self._pulse.rounds else self._older:

@@ -5,10 +5,8 @@ disk is waited out. Meanwhile questions about alarms are refused, since an old l
 """
 
 import asyncio
-import logging
-import shutil
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -16,13 +14,14 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Final, TypeVar
 
+from oddspan.station.store import StoreError
+from oddspan.station.trouble import Trouble, failed_write, lacks_room
 from oddspan.web.backend import Backend, Unavailable
 from oddspan.web.ledger import Ledger
 from oddspan.web.pulse import Pulse, Signal
 from oddspan.web.vault import Untrusted
 
 T = TypeVar("T")
-log = logging.getLogger(__name__)
 
 PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
@@ -31,7 +30,8 @@ _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
 _DAMAGE: Final = (Untrusted, sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 """The last two are how `sqlite3` reports a damaged schema, and a row with an absurd length."""
-_ROOM_BYTES: Final = 64 * 2**20
+_NO_ROOM: Final = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
+"""SQLite gives the same codes for a damaged header or a bad sector, which waiting never cures."""
 
 
 class Keeper:
@@ -41,7 +41,8 @@ class Keeper:
         self._path = folder / "derived.sqlite"
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._ledger: Ledger | None = None
-        self._trouble: Exception | None = None
+        self._damage: Exception | None = None
+        self._trouble = Trouble(f"{self._path} is up to date again, and alarms are served")
         self._advanced = Signal()
         self.rounds = 0
         self.notes = 0
@@ -61,7 +62,7 @@ class Keeper:
         try:
             return await self._on_thread(lambda: question(self._open()))
         except _DAMAGE as error:
-            self._trouble = error
+            self._damage = error
             self._pulse.changed.fire()
             raise Unavailable("the alarms could not be read, and are being worked out again") from error
 
@@ -81,13 +82,15 @@ class Keeper:
             await self._pulse.changed.wait()
         await self._start()
         while True:
-            if self._trouble:
-                raise self._trouble
+            if self._damage:
+                raise self._damage
             rounds, notes = self._pulse.rounds, self._pulse.status.notes
             if self._pulse.serving and (self.rounds < rounds or self.notes < notes):
                 self.rounds, self.notes = await self._on_thread(partial(self._take, rounds, notes))
                 self._advanced.fire()
             else:
+                if self._pulse.serving:
+                    self._trouble.end()
                 await self._pulse.changed.wait()
 
     async def _start(self) -> None:
@@ -104,9 +107,9 @@ class Keeper:
             raise Untrusted("it was made from a longer log") from None
 
         def matches() -> bool:
-            if rounds and self._backend.rounds(rounds - 1, 1)[0].digest != progress.round_digest:
+            if rounds and _some(self._backend.rounds(rounds - 1, 1))[0].digest != progress.round_digest:
                 return False
-            return not notes or self._backend.notes(notes - 1, 1)[0].digest == progress.note_digest
+            return not notes or _some(self._backend.notes(notes - 1, 1))[0].digest == progress.note_digest
 
         if not await self._on_thread(matches):
             raise Untrusted("it was made from another log")
@@ -117,32 +120,31 @@ class Keeper:
         self._opened = False
         self.rounds = self.notes = 0
         await self._on_thread(self._close)
-        self._trouble = None
-        if isinstance(error, _DAMAGE) and not self._lacks_room(error):
-            log.warning("%s is out of date or damaged (%r); rebuilding it from the log", self._path, error)
+        self._damage = None
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if isinstance(error, StoreError | Unavailable):
+            pass  # The fault is in the log, whose own keeper reports and repairs it.
+        elif isinstance(error, OSError) or (code in _NO_ROOM and lacks_room(self._path)):
+            self._trouble.report(failed_write(self._path, error), "no alarms are served here meanwhile")
+        elif isinstance(error, _DAMAGE):
+            cause = f"{self._path}: {str(error) or 'it is damaged'}"
+            self._trouble.report(cause, "working out the alarms again from the log")
             with suppress(OSError):
                 Ledger.delete(self._path)
+                if isinstance(error, Untrusted):
+                    return
         else:
-            log.error("cannot keep %s; trying again", self._path, exc_info=error)
-        if not isinstance(error, Untrusted) or self._path.exists():
-            await asyncio.sleep(RETRY_S)
-
-    def _lacks_room(self, error: Exception) -> bool:
-        """SQLite gives the same codes for a damaged header or a bad sector, which waiting never cures."""
-        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-        with suppress(OSError):
-            if code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR):
-                return shutil.disk_usage(self._path.parent).free < _ROOM_BYTES
-        return False
+            self._trouble.report(f"cannot keep {self._path}", "trying again", bug=error)
+        await asyncio.sleep(RETRY_S)
 
     def _take(self, rounds: int, notes: int) -> tuple[int, int]:
         ledger, saved_rounds = self._open(), rounds
         first_note = ledger.progress.notes
         more = self._backend.notes(first_note, min(_BATCH, notes - first_note)) if notes > first_note else ()
         if first_note + len(more) < notes:
-            rounds = more[-1].rounds_before
+            rounds = _some(more)[-1].rounds_before
         count = min(_BATCH, rounds - ledger.rounds)
-        entries = self._backend.rounds(ledger.rounds, count) if count > 0 else ()
+        entries = _some(self._backend.rounds(ledger.rounds, count)) if count > 0 else ()
         sizes = accumulate(len(entry.body) for entry in entries)
         try:
             ledger.take(entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)], more, saved_rounds)
@@ -164,3 +166,10 @@ class Keeper:
 
     async def _on_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+
+def _some(links: Sequence[T]) -> Sequence[T]:
+    """A store that has just been set aside holds less than the station's status still says."""
+    if not links:
+        raise Unavailable("this station is copying its log again")
+    return links

@@ -13,14 +13,13 @@ import httpx
 import msgspec
 
 from oddspan.station.alarms_notes import Delivered, encode_note
+from oddspan.station.trouble import Trouble
 from oddspan.web.backend import Backend, Unavailable
 from oddspan.web.keeper import Keeper
 from oddspan.web.ledger import Ledger
 from oddspan.web.models import Delivery
 from oddspan.web.pulse import Pulse
 from oddspan.web.views import Views
-
-log = logging.getLogger(__name__)
 
 TIMEOUT_S: Final = 10.0
 FIRST_RETRY_S: Final = 0.25
@@ -44,11 +43,12 @@ class Webhook:
     async def run(self) -> None:
         # The URL often holds a secret, and httpx quotes it in its log and in its errors.
         logging.getLogger("httpx").setLevel(logging.WARNING)
-        retry_s = FIRST_RETRY_S
+        retry_s, trouble = FIRST_RETRY_S, Trouble("the webhook is no longer failing at this station")
         async with httpx.AsyncClient(timeout=TIMEOUT_S) as client:
             while True:
                 try:
                     await self._step(client)
+                    trouble.end()
                     retry_s = FIRST_RETRY_S
                     continue
                 except Unavailable:
@@ -58,7 +58,7 @@ class Webhook:
                     cause = (
                         error.response if isinstance(error, httpx.HTTPStatusError) else type(error).__name__
                     )
-                    log.warning("the webhook failed, and will be tried again: %s", cause)
+                    trouble.report(f"the webhook failed: {cause}", "it will be tried until it accepts")
                 await asyncio.sleep(retry_s)
                 retry_s = min(2 * retry_s, LAST_RETRY_S)
 
