@@ -32,6 +32,7 @@ PROMISES = {
     "refused": "rounds with no station up are refused",
     "host": "a lost host's sensors are listed, and the others' rounds go on in time",
     "rejoin": "a host that returns rejoins",
+    "stay": "after a host's return, no round loses more than 1% of the sensors",
     "alarms": "every station lists the alarms that the rounds and the confirmed actions imply",
     "webhook": "the webhook gets every change, in order, at least once",
     "radio": "steady rounds send under 20% of raw collection's bytes",

@@ -235,6 +235,13 @@ def hosts(d):
     d.settle(REJOIN_ROUNDS)
 
 
+def middle_host(d):
+    """The middle host, which holds a gateway, pauses and then dies, with time to recover fully after each."""
+    for what, how in (("pause", d.pause), ("kill", d.crash)):
+        how(f"{what} the middle host", [d.hosts[len(d.hosts) // 2]], 6 * d.pace_s)
+        d.settle(REJOIN_ROUNDS)
+
+
 def _return_then_lose_a_neighbour(d, what, how, rounds):
     """While the middle host is away its neighbours adopt its border, and must not take that with them."""
     middle = len(d.hosts) // 2
@@ -269,7 +276,7 @@ def after_long_kill(d):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
-        *(failover, disks, outages, runbook, one_host, hosts),
+        *(failover, disks, outages, runbook, one_host, hosts, middle_host),
         *(after_pause, after_long_pause, after_kill, after_long_kill),
     )
 }

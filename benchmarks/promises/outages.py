@@ -29,11 +29,12 @@ RANK = {"refused": 0, "incomplete": 1, "partial": 2, "complete": 2}
 
 
 class Outage:
-    """`until_s` is when the next fault that must cost coverage begins."""
+    """The next fault that must cost coverage begins at `until_s`, and the next of any kind at `calm_s`."""
 
-    def __init__(self, fault, history, truth, speed, until_s):
+    def __init__(self, fault, history, truth, speed, until_s, calm_s):
         self.fault, self.history, self.truth, self.speed = fault, history, truth, speed
         self.start, self.end, self.until = fault["start"], fault["end"], until_s
+        self.calm_s = calm_s
         self.pace_s = truth.round_seconds / speed
         self.before = history.newest_before(self.start)
         self.figures = {}
@@ -55,6 +56,9 @@ class Outage:
             yield from self._without_host()
         if hosts:
             yield from self._rejoin()
+        if "sensors" in self.fault and not self.truth.eventful:
+            yield from self._recover()
+            yield from self._stay()
 
     def _served(self, start, end):
         return [number for number, t in sorted(self.history.first_s.items()) if start <= t <= end]
@@ -133,7 +137,12 @@ class Outage:
         self.figures["slowest_round_s"] = max(took_s, default=None)
         if self.speed == 1 and max(took_s, default=0) > self.pace_s:
             yield "host", f"a round was served {max(took_s):.1f} s after its readings"
-        for count, number in enumerate(self._served(self.start + IN_FLIGHT_S, self.end)):
+        during = self._served(self.start + IN_FLIGHT_S, self.end)
+        self.figures["others_lacking"] = max(((~self._reached(n) & ~own).sum() for n in during), default=None)
+        # Simulated time stands still while no host at all is up.
+        if not during and not own.all() and self.end - self.start - IN_FLIGHT_S >= 2 * self.pace_s:
+            yield "host", "no round was served while it was away, not even a refused one"
+        for count, number in enumerate(during):
             reached = self._reached(number)
             # The first may have been heard before the fault.
             if count and (reached & own).any():
@@ -153,6 +162,26 @@ class Outage:
         if (back or len(shares) + 1) > REJOIN_ROUNDS:
             share = shares[REJOIN_ROUNDS - 1]
             yield "rejoin", f"{REJOIN_ROUNDS} rounds after the return, {share:.1%} of its sensors are reached"
+
+    def _recover(self):
+        """Where meshes are cut across hosts, the fault also cost others' sensors. They must return too."""
+        had = self._reached(self.before)
+        lacking = [(had & ~self._reached(number)).sum() for number in self._served(self.end, self.until)]
+        back = next((count for count, n in enumerate(lacking, 1) if n <= (1 - ENOUGH) * had.sum()), None)
+        self.figures["recovered_rounds"] = back or f"over {len(lacking)}"
+        if (back or len(lacking) + 1) > REJOIN_ROUNDS:
+            yield (
+                "rejoin",
+                f"{REJOIN_ROUNDS} rounds after the return, {lacking[REJOIN_ROUNDS - 1]} still lack",
+            )
+
+    def _stay(self):
+        """docs/guarantees.md allows "a few dozen" unreached sensors while a host is taken back in."""
+        for number in self._served(self.end, self.calm_s):
+            if self._began_s(number) > self.end and number - 1 in self.history.rounds:
+                dropped = (self._reached(number - 1) & ~self._reached(number)).sum()
+                if dropped > (1 - ENOUGH) * len(self.truth.names):
+                    yield "stay", f"with no fault in force, round {number} lost {dropped} sensors"
 
 
 def _blinding(faults, history):
@@ -181,4 +210,5 @@ def outages(faults, history, truth, speed):
     blinding_s = [fault["start"] for fault in _blinding(faults, history)]
     for fault in sorted(faults, key=lambda fault: fault["start"]):
         until_s = min((t for t in blinding_s if t > fault["start"]), default=np.inf)
-        yield Outage(fault, history, truth, speed, until_s)
+        calm_s = min((other["start"] for other in faults if other["start"] > fault["start"]), default=np.inf)
+        yield Outage(fault, history, truth, speed, until_s, calm_s)

@@ -159,6 +159,11 @@ def never_rejoin(run):
     run.rounds[7:] = [saved_round(number, ["S10", "S11"]) for number in range(7, ROUNDS)]
 
 
+def others_never_return(run):
+    run.faults[0]["whole_meshes"] = False
+    run.rounds[4:] = [saved_round(n, ["S0", "S10", "S11"] if n < 7 else ["S0"]) for n in range(4, ROUNDS)]
+
+
 def pending_then_refused(run):
     run.stations = 2
     run.hold_up([0])
@@ -267,6 +272,11 @@ DOCTORED = {
     "a dead host costs others' sensors": ("host", miss_others),
     "a dead host makes a round late": ("host", late_without_host),
     "a host never rejoins": ("rejoin", never_rejoin),
+    "the sensors behind a host never return": ("rejoin", others_never_return),
+    "sensors drop out after a return": (
+        "stay",
+        lambda run: run.rounds.__setitem__(8, saved_round(8, ["S0"])),
+    ),
     "an alarm is not listed": ("alarms", lambda run: run.list_alarms(5, S7=None)),
     "an alarm rises a round early": ("alarms", lambda run: run.list_alarms(1)),
     "an alarm clears while its outlier stays": ("alarms", lambda run: run.list_alarms(20, S7="returned")),
@@ -352,6 +362,12 @@ def test_the_checkers_alarms_skip_missing_data_and_share_one_for_lost_sensors(tr
         "no_reading-9": (9, np.inf, 1),
         "unreached-12": (12, 25, 2),
     }
+
+
+def test_a_host_that_stops_all_rounds_is_a_breach_also_where_deadlines_are_not_judged(truth):
+    run = Run()
+    run.served_s[4:7] = 206, 207, 208
+    assert list(judge(truth, run.history(), run.faults[:1], speed=1.1)[0]) == ["host"]
 
 
 @pytest.mark.parametrize("case", DOCTORED)
