@@ -1,12 +1,14 @@
 """How a station's HTTP interface fares on a long log: rebuilding alarms, starting, and each kind of question.
 
-    python -m benchmarks.web_history FOLDER [--rounds 3200000]
+    python -m benchmarks.web_history FOLDER [--rounds 3200000] [--uneven]
 
 The log repeats a stretch of the built-in bridge's real decisions, in a real store. FOLDER keeps it.
+No round is asked for twice. The digest of the answers shows whether two versions give the same bytes.
 """
 
 import argparse
 import asyncio
+import hashlib
 import random
 import socket
 import time
@@ -20,6 +22,7 @@ from msgspec.structs import replace
 
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
+from oddspan.station.decision import ChannelVerdict, Outlier, ranges, refused
 from oddspan.station.record import Identity, Tip
 from oddspan.station.replica import State
 from oddspan.station.store import Reader, Store, Write
@@ -31,20 +34,61 @@ from tests.web.helpers import bridge
 
 PLAYED = 60
 BATCH = 20_000
+ASKED = 50
+STRETCH = 1200
+"""Each time that a kind of question is asked, it is about a stretch of its own."""
 
 
-def bodies(decisions, rounds, first):
+def roughened(decision, sensors):
+    """No two rounds are alike, and none helps with the next.
+
+    Half the lists gain outliers, a few of them hundreds. A fifth of the rounds lack scattered sensors, one in
+    a hundred lacks a limb of up to 1,000, and one in a thousand is refused.
+    """
+    rng = random.Random(decision.round)
+    if rng.random() < 0.001:
+        return refused(decision.round, "no station was up", sensors, len(decision.channels))
+
+    def few():
+        return rng.sample(range(sensors), min(int(rng.paretovariate(1)) - 1, 500))
+
+    channels = []
+    for verdict in decision.channels:
+        moved = [Outlier(s, v + rng.randrange(-50, 50), d + rng.randrange(9)) for s, v, d, _ in verdict.top]
+        more = [Outlier(s, rng.randrange(-9000, 20_000), rng.randrange(400, 3000)) for s in few()]
+        ranked = sorted(moved + more, key=lambda outlier: -outlier.distance)
+        beyond = [
+            o._replace(certain=rng.random() < 0.9) for o in ranked[: len(verdict.threshold) + len(more)]
+        ]
+        channels.append(ChannelVerdict(False, beyond, ranked[: len(verdict.top)]))
+    start = rng.randrange(sensors - 1000)
+    limb = [(start, start + rng.randrange(1, 1000))] * (rng.random() < 0.01)
+    unreached = ranges(few() if rng.random() < 0.4 else [], limb)
+    return replace(
+        decision,
+        status="partial" if unreached else "complete",
+        decided_slot=rng.randrange(400, 2900),
+        covered=sensors - sum(stop - start for start, stop in unreached),
+        unreached=unreached,
+        channels=channels,
+    )
+
+
+def bodies(decisions, rounds, sensors, uneven, first):
     numbers = range(first, min(first + BATCH, rounds))
-    return [replace(decisions[number % PLAYED], round=number).encode() for number in numbers]
+    repeated = (replace(decisions[number % PLAYED], round=number) for number in numbers)
+    return [(roughened(each, sensors) if uneven else each).encode() for each in repeated]
 
 
-def fill(site, folder, rounds):
+def fill(site, folder, rounds, uneven):
     decisions = play(site, rounds=PLAYED).decisions
     identity = Identity.new(site.fingerprint, ["a", "b"], START)
     store, tip = Store(folder), Tip.origin(identity)
     store.open()
     with ProcessPoolExecutor(3) as pool:
-        for batch in pool.map(partial(bodies, decisions, rounds), range(0, rounds, BATCH)):
+        for batch in pool.map(
+            partial(bodies, decisions, rounds, site.sensors, uneven), range(0, rounds, BATCH)
+        ):
             links = []
             for body in batch:
                 links.append(tip.next_round(body))
@@ -79,32 +123,38 @@ async def ask(http, rounds):
         top["sensor"] for c in (await http.get("rounds/0")).json()["channels"].values() for top in c["top"]
     ]
     questions = {
-        "one round": lambda: f"rounds/{rng.randrange(rounds)}",
-        "one view": lambda: f"rounds/{rng.randrange(rounds)}/view",
-        "page of 100": lambda: f"rounds?after={rng.randrange(rounds - 100)}",
-        "page of 1,000": lambda: f"rounds?after={rng.randrange(rounds - 1000)}&limit=1000",
-        "history": lambda: f"sensor?name={rng.choice(flagged)}&before={rng.randrange(rounds)}",
-        "alarms": lambda: "alarms",
+        "one round": lambda at: f"rounds/{at + 1}",
+        "one view": lambda at: f"rounds/{at + 2}/view",
+        "page of 100": lambda at: f"rounds?after={at + 2}",
+        "page of 1,000": lambda at: f"rounds?after={at + 102}&limit=1000",
+        "history": lambda at: f"sensor?name={rng.choice(flagged)}&before={at}",
+        "alarms": lambda at: "alarms",
     }
     for name, path in questions.items():
-        times = []
-        for _ in range(50):
+        times, sizes, digest = [], [], hashlib.sha256()
+        for stretch in rng.sample(range(rounds // STRETCH), ASKED):
             began = time.perf_counter()
-            (await http.get(path())).raise_for_status()
+            answer = (await http.get(path(stretch * STRETCH))).raise_for_status()
             times.append(1000 * (time.perf_counter() - began))
-        print(f"{name}: median {median(times):.1f} ms, worst {max(times):.1f} ms")
+            sizes.append(len(answer.content))
+            digest.update(answer.content)
+        print(
+            f"{name}: median {median(times):.1f} ms, worst {max(times):.1f} ms;"
+            f" {median(sizes):,.0f} bytes, digest {digest.hexdigest()[:8]}"
+        )
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--rounds", type=int, default=3_200_000)
+    parser.add_argument("--rounds", type=int, default=3_200_000, help=f"at least {ASKED * STRETCH}")
+    parser.add_argument("--uneven", action="store_true", help="fill a new FOLDER with rounds of all sizes")
     parser.add_argument("--keep", action="store_true", help="keep the alarms that an earlier run worked out")
     options = parser.parse_args()
     folder, derived = options.folder, options.folder / "derived.sqlite"
     site = load_site(folder / "bridge") if (folder / "bridge").exists() else bridge(folder, 1)
     if not Reader(folder).path.exists():
-        fill(site, folder, options.rounds)
+        fill(site, folder, options.rounds, options.uneven)
     if not options.keep:
         Ledger.delete(derived)
         asyncio.run(measure(site, folder, "rebuild"))
