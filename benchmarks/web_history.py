@@ -8,6 +8,7 @@ No round is asked for twice. The digest of the answers shows whether two version
 
 import argparse
 import asyncio
+import gc
 import hashlib
 import random
 import socket
@@ -155,6 +156,7 @@ def main():
     site = load_site(folder / "bridge") if (folder / "bridge").exists() else bridge(folder, 1)
     if not Reader(folder).path.exists():
         fill(site, folder, options.rounds, options.uneven)
+    gc.freeze()  # as a station does
     if not options.keep:
         Ledger.delete(derived)
         asyncio.run(measure(site, folder, "rebuild"))

@@ -41,12 +41,49 @@ The target is 50 ms for any page. A page of 1,000 misses it. CPU time for 1,000 
 | names, units and JSON | 30 ms | 15 ms, with the flagged sensors' names remembered |
 
 Over HTTP, in alternate runs on a busy machine, the median fell from 195 and 210 ms to 104 and 94 ms. (The first
-version took 131 ms on a quieter one.) The rendered bytes are the same. Decoding alone is over the target, and the
-ways past it cost more than they give, so none was built:
+version took 131 ms on a quieter one.) The rendered bytes are the same. Decoding alone is over the target.
 
-- Storing the JSON adds 1.6 KB to a round of 536 bytes, past the limit of 2 KB.
-- A pool of processes needs the site in each, and idle cores.
-- A cap of about 400 would do. But a client that takes a short page for the last one loses rounds silently, which is
+### Cold, and on uneven rounds
+Those figures came from 60 rounds repeated. `--uneven` makes every round different, with lists of up to 500 entries,
+missing limbs and a few refusals: 29 entries a round where the bridge has 18. CPU time for 1,000 rounds, as the
+median of 15 pages:
+
+| step | the bridge | uneven |
+|---|---|---|
+| reading and checking | 3.6 ms | 3.9 ms |
+| decoding, as it is | 53 ms | 74 ms |
+| … trimmed: flags read at once, tuples made directly | 43 ms | 62 ms |
+| … in *lanes*, 250 rounds at a time | 15 ms | 51 ms |
+| … in lanes, 1,000 at a time | 11 ms | 38 ms |
+| names, units and JSON | 15 ms | 38 ms |
+| … of which the lists, as dictionaries / as structs | 9.6 / 8.2 ms | 21 / 18 ms |
+| in place of all that, inflating stored JSON | 2.8 ms | 5.8 ms |
+
+A code's place depends on the length of the one before, so one round cannot be vectorised, but a page can. In lanes,
+NumPy reads the same field of every round at once. A round with a reason or a long list leaves its lane for the plain
+decoder; any limit from 16 to 80 entries gave 37 to 40 ms.
+
+A prototype of lanes was timed over HTTP, alternately with the product, on a 32-core EPYC that ran nothing else. Each
+figure is the median of 50 pages that had not been served before, from a log of 60,000 rounds. All answers were byte
+for byte the same.
+
+| page of 1,000, in ms | four runs | worst page |
+|---|---|---|
+| the bridge, as it is | 133, 127, 133, 125 | 222 |
+| the bridge, in lanes | 66, 61, 55, 65 | 110 |
+| uneven, as it is | 219, 201, 196, 207 | 330 |
+| uneven, in lanes | 117, 123, 126, 133 | 219 |
+
+**The product stays as it is.** The guess was that a vectorised decoder would be enough. It halves the time and still
+misses, as rendering and sending then take the whole budget. The other ways cost more than they give:
+
+- Lanes are a second reader of the stored verdicts and of three bit codes, which must agree with the first for ever.
+- Trimming saves about 10 ms of CPU, and was not timed over HTTP.
+- Stored JSON is the only design whose own work fits easily. Deflated in blocks of 100 it takes 171 bytes a round
+  (368 uneven), within the limit of 2 KB, which plain JSON is not. But it is a new stored format, to be checked against
+  damage and rebuilt whenever a rendering changes. Try it first if the target must be met.
+- A pool of processes needs the site in each, and idle cores. Compiled code needs a compiler or wheels. Neither was built.
+- A cap of about 250 would do. But a client that takes a short page for the last one loses rounds silently, which is
   worse than a slow answer that it asked for.
 
 ## A station that is up, but cut off
