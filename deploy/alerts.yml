@@ -1,30 +1,46 @@
-# Example Prometheus rules for one cluster whose stations are all scraped by the job "oddspan".
-# The durations suit rounds of 30 s.
+# Example Prometheus rules for one cluster whose stations are all scraped by the job "oddspan", as in
+# prometheus.yml. The durations suit rounds of 30 s. After a change: promtool test rules alerts.test.yml
 groups:
   - name: oddspan
     rules:
+      # A station that is cut off goes on reporting the last round and the alarms that it knows of, which
+      # would hide trouble or keep an alert firing. Stations are scraped at different moments, hence the slack.
+      - record: oddspan:current
+        expr: oddspan_last_saved_round >= scalar(max(oddspan_last_saved_round)) - 2
+
       - alert: OddspanNewAlarms
-        expr: max(oddspan_alarms{state="new"}) > 0
+        expr: max(oddspan_alarms{state="new"} and on (instance) oddspan:current) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} alarms are waiting to be acknowledged"
+          summary: "Alarms waiting to be acknowledged: {{ $value }}"
 
       - alert: OddspanNoRounds
         expr: max(changes(oddspan_last_saved_round[3m])) == 0 or absent(oddspan_last_saved_round)
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No round has been saved for three minutes
+          summary: Rounds are not being saved
 
       - alert: OddspanAlarmsUnknown
-        expr: absent(oddspan_alarms)
+        expr: absent(oddspan_alarms and on (instance) oddspan:current)
         for: 5m
         labels: {severity: page}
         annotations:
           summary: No station can say which alarms are active
 
+      # If this station leads, the webhook is silent too. A rebuild of three years takes about 9 minutes.
+      - alert: OddspanStationLacksAlarms
+        expr: oddspan_serving == 1 unless on (instance) oddspan_alarms
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot work out the alarms; see its log"
+
       - alert: OddspanRoundsNotExact
-        expr: avg_over_time(max(oddspan_round_status{status=~"incomplete|refused"})[15m:30s]) > 0.2
+        expr: >-
+          avg_over_time(
+            max(oddspan_round_status{status=~"incomplete|refused"} and on (instance) oddspan:current)[15m:30s]
+          ) > 0.2
         for: 5m
         labels: {severity: page}
         annotations:
@@ -38,7 +54,9 @@ groups:
           summary: "{{ $labels.instance }} is down, cut off or catching up; see its /api/status"
 
       - alert: OddspanLowCoverage
-        expr: min(oddspan_round_sensors{coverage="unreached"}) / max(oddspan_sensors) > 0.01
+        expr: >-
+          min(oddspan_round_sensors{coverage="unreached"} and on (instance) oddspan:current)
+          / max(oddspan_sensors) > 0.01
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -54,14 +72,14 @@ groups:
           summary: The webhook is not accepting changes of alarms
 
       - alert: OddspanRadioOverBudget
-        expr: max(oddspan_share_of_raw_ratio) > 0.2
+        expr: max(oddspan_share_of_raw_ratio and on (instance) oddspan:current) > 0.2
         for: 1h
         labels: {severity: ticket}
         annotations:
           summary: "The mesh sends {{ $value | humanizePercentage }} of raw collection's bytes"
 
       - alert: OddspanShortBatteryLife
-        expr: min(oddspan_worst_life_seconds) < 3 * 365 * 86400
+        expr: min(oddspan_worst_life_seconds and on (instance) oddspan:current) < 3 * 365 * 86400
         for: 6h
         labels: {severity: ticket}
         annotations:

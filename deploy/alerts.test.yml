@@ -1,0 +1,94 @@
+# promtool test rules alerts.test.yml
+# Each case lists every alert that is firing.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a healthy cluster with one refused round and one failed delivery is quiet
+    interval: 1m
+    input_series:
+      - {series: 'up{job="oddspan", instance="a"}', values: 1x400}
+      - {series: 'oddspan_serving{instance="a"}', values: 1x400}
+      - {series: 'oddspan_saving{instance="a"}', values: 1x10 0 1x400}
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x400}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x400}
+      - {series: 'oddspan_alarms{instance="a", state="standing"}', values: 3x400}
+      - {series: 'oddspan_round_status{instance="a", status="refused"}', values: 0x10 1 0x400}
+      - {series: 'oddspan_sensors{instance="a"}', values: 6000x400}
+      - {series: 'oddspan_round_sensors{instance="a", coverage="unreached"}', values: 6x10 6000 6x400}
+      - {series: 'oddspan_webhook_failures_total{instance="a"}', values: 0x10 1x400}
+      - {series: 'oddspan_webhook_deliveries_total{instance="a"}', values: 0x11 1x400}
+      - {series: 'oddspan_share_of_raw_ratio{instance="a"}', values: 0.08x400}
+      - {series: 'oddspan_worst_life_seconds{instance="a"}', values: 3e8x400}
+    promql_expr_test:
+      - {expr: 'last_over_time(ALERTS{alertstate="firing"}[400m])', eval_time: 400m, exp_samples: []}
+
+  - name: a station that was cut off in good times hides no trouble
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x400}
+      - {series: 'oddspan_last_saved_round{instance="c"}', values: 0x400}
+      - {series: 'oddspan_serving{instance="a"}', values: 1x400}
+      - {series: 'oddspan_saving{instance="c"}', values: 0x400}
+      - {series: 'oddspan_alarms{instance="c", state="new"}', values: 0x400}
+      - {series: 'oddspan_sensors{instance="a"}', values: 6000x400}
+      - {series: 'oddspan_round_sensors{instance="a", coverage="unreached"}', values: 3000x400}
+      - {series: 'oddspan_round_sensors{instance="c", coverage="unreached"}', values: 0x400}
+      - {series: 'oddspan_round_status{instance="a", status="incomplete"}', values: 1x400}
+      - {series: 'oddspan_share_of_raw_ratio{instance="a"}', values: 0.3x400}
+      - {series: 'oddspan_worst_life_seconds{instance="a"}', values: 9e7x400}
+    promql_expr_test:
+      - expr: &firing count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 400m
+        exp_samples:
+          - {labels: '{alertname="OddspanStationDown", instance="c"}', value: 1}
+          - {labels: '{alertname="OddspanStationLacksAlarms", instance="a"}', value: 1}
+          - {labels: '{alertname="OddspanAlarmsUnknown"}', value: 1}
+          - {labels: '{alertname="OddspanLowCoverage"}', value: 1}
+          - {labels: '{alertname="OddspanRoundsNotExact"}', value: 1}
+          - {labels: '{alertname="OddspanRadioOverBudget"}', value: 1}
+          - {labels: '{alertname="OddspanShortBatteryLife"}', value: 1}
+
+  - name: a station that was cut off in bad times keeps no alert firing but its own
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x400}
+      - {series: 'oddspan_last_saved_round{instance="c"}', values: 0x400}
+      - {series: 'oddspan_saving{instance="c"}', values: 0x400}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x400}
+      - {series: 'oddspan_alarms{instance="c", state="new"}', values: 2x400}
+      - {series: 'oddspan_round_status{instance="a", status="refused"}', values: 0x400}
+      - {series: 'oddspan_round_status{instance="c", status="refused"}', values: 1x400}
+      - {series: 'oddspan_share_of_raw_ratio{instance="c"}', values: 0.3x400}
+      - {series: 'oddspan_worst_life_seconds{instance="c"}', values: 9e7x400}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 400m
+        exp_samples:
+          - {labels: '{alertname="OddspanStationDown", instance="c"}', value: 1}
+
+  - name: new alarms and a failing webhook still page when saving has stopped
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 7x20}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 2x20}
+      - {series: 'oddspan_webhook_failures_total{instance="a"}', values: 0+2x20}
+      - {series: 'oddspan_webhook_deliveries_total{instance="a"}', values: 5x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="OddspanNoRounds"}', value: 1}
+          - {labels: '{alertname="OddspanNewAlarms"}', value: 1}
+          - {labels: '{alertname="OddspanWebhookFailing"}', value: 1}
+
+  - name: no station answers
+    interval: 1m
+    input_series:
+      - {series: 'up{job="oddspan", instance="a"}', values: 0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="OddspanStationDown", instance="a"}', value: 1}
+          - {labels: '{alertname="OddspanNoRounds"}', value: 1}
+          - {labels: '{alertname="OddspanAlarmsUnknown"}', value: 1}
