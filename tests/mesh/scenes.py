@@ -20,6 +20,11 @@ def event(site, number, second, action, a=-1, b=-1, value=0.0):
     return Event(number * site.round_slots + round(second * 100), action, a, b, value)
 
 
+def power(site, nodes, number, second, state):
+    kinds = ((node, "sensor" if node < site.sensors else "gateway") for node in sorted(nodes))
+    return [event(site, number, second, f"{kind}_{state}", node) for node, kind in kinds]
+
+
 def unreached(decision):
     return set(members(decision.unreached))
 

@@ -3,9 +3,8 @@
 import numpy as np
 import pytest
 
-from oddspan.mesh.absence import subtree
 from oddspan.mesh.radio import SCAN_UC
-from tests.mesh.scenes import event, played, router_of, unreached
+from tests.mesh.scenes import event, played, power, router_of, unreached
 from tests.sites import random_readings, random_site
 
 SENSORS = 700
@@ -26,7 +25,7 @@ def router(site):
 @pytest.fixture(scope="module")
 def relays(router):
     def largest(nodes):
-        return max(nodes, key=lambda node: (len(subtree(router, node)), node))
+        return max(nodes, key=lambda node: (len(router.subtree(node)), node))
 
     first = largest(router.route(SENSORS).limbs)
     trunk = [node for node in router.parent if router.route(node).trunk]
@@ -125,11 +124,7 @@ def test_the_mesh_recovers_when_its_gateway_returns(site, away):
 
 
 def test_everything_reboots_at_once(site):
-    events = [
-        event(site, 3, second, f"{'sensor' if node < SENSORS else 'gateway'}_{state}", node)
-        for second, state in ((2, "off"), (7, "on"))
-        for node in range(SENSORS + 1)
-    ]
+    events = power(site, range(SENSORS + 1), 3, 2, "off") + power(site, range(SENSORS + 1), 3, 7, "on")
     assert missing(played(site, *events, rounds=10))[-3:] == [0, 0, 0]
 
 
@@ -153,11 +148,7 @@ def test_sensors_move_to_another_gateway_and_back(tmp_path):
 def test_a_whole_span_that_dies_and_returns_costs_its_neighbours_nothing(tmp_path):
     site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=30, degree=20)
     span = site.share(3, 1).tolist()
-    events = [
-        event(site, number, 7, f"{'sensor' if node < site.sensors else 'gateway'}_{state}", node)
-        for number, state in ((3, "off"), (12, "on"))
-        for node in span
-    ]
+    events = power(site, span, 3, 7, "off") + power(site, span, 12, 7, "on")
     decisions = played(site, *events).decisions
     assert all(unreached(decision) <= set(span) for decision in decisions)
     assert [decision.status for decision in decisions[15:]] == ["complete"] * 15

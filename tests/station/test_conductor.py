@@ -283,12 +283,30 @@ def test_a_new_leader_carries_on_from_a_pass_that_reached_only_some_gateways():
 
 def test_sensors_that_stay_unreached_are_offered_to_other_gateways_ever_less_often():
     mesh, offered = warm(), {}
-    for missed in range(1, 10):
+    for missed in range(1, 24):
         _, said = paced(mesh, before=lambda: mesh.gateways[0].heard.difference_update([7, 9]))
         offered |= {
             (missed, row): word.adopt for row, _, word in said if isinstance(word, Finish) and word.adopt
         }
-    assert offered == {(missed, row): [7, 9] for missed in (2, 4, 8) for row in (1, 2)}
+    standing = {start + age for start in (2, 4, 8, 16) for age in range(5)}
+    assert offered == {(missed, row): [7, 9] for missed in standing for row in (1, 2)}
+
+
+def finishes(said, name):
+    return {
+        row: getattr(word, name) for row, _, word in said if isinstance(word, Finish) and getattr(word, name)
+    }
+
+
+def test_a_silent_gateways_sensors_are_offered_after_four_rounds_and_only_until_it_answers():
+    mesh = warm()
+    silent = [paced(mesh, answers=lambda gateway, ask: gateway is not mesh.gateways[0])[1] for _ in range(5)]
+    offer = {row: list(range(EACH)) for row in (1, 2)}
+    assert [finishes(said, "adopt") for said in silent] == [{}, {}, {}, offer, offer]
+    for _ in range(6):
+        decision, said = paced(mesh, before=lambda: mesh.gateways[0].heard.difference_update([7, 9]))
+        assert list(members(decision.unreached)) == [7, 9]
+        assert not finishes(said, "adopt")
 
 
 def test_the_explanation_holds_every_reading_and_shows_outliers_as_pulled():

@@ -8,17 +8,19 @@ from collections.abc import Iterable
 from itertools import islice
 from typing import Final, NamedTuple
 
+from oddspan.mesh import cells
+from oddspan.mesh.loans import Loans
 from oddspan.mesh.routing.router import Router
 from oddspan.site.survey import Survey
 
 _MAX_CALLS: Final = 48
+_PROBES: Final = 8
+"""Strangers called until one answers. All may be dead, or their gateway back by the next round."""
 _LONGEST_WAIT_ROUNDS: Final = 64
 _HOSTED_WAIT_ROUNDS: Final = 4
 _WAKE_FROM_TRY: Final = 3
 """By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
 _LAST_GUEST_TRY: Final = _WAKE_FROM_TRY + 3
-_OFFER_ROUNDS: Final = 4
-"""How long it keeps trying for the sensors that a station has offered."""
 
 
 class Attempt(NamedTuple):
@@ -28,8 +30,8 @@ class Attempt(NamedTuple):
 
 
 class Absence:
-    def __init__(self, router: Router, survey: Survey) -> None:
-        self._router, self._survey = router, survey
+    def __init__(self, router: Router, survey: Survey, loans: Loans) -> None:
+        self._router, self._survey, self._loans = router, survey, loans
         self.nodes: dict[int, Attempt] = {}
         """Each absent node's next attempt."""
         self.calling: set[int] = set()
@@ -37,11 +39,18 @@ class Absence:
         self.hosted: frozenset[int] = frozenset()
         """Own sensors that another gateway covers. They are taken back from the leaves of its tree inward."""
         self._knocked: set[int] = set()
-        self._offered: dict[int, int] = {}
+        self._offered: set[int] = set()
+        self._answering = False
+        """Whether a stranger has answered since the offers began."""
+
+    def away(self) -> set[int]:
+        """Those through which nothing can be reached."""
+        return {*self.nodes, *self._loans.lent}
 
     def add(self, nodes: Iterable[int], round_: int) -> None:
         for node in nodes:
-            self.nodes.setdefault(node, Attempt(round_ + 1, 1))
+            if node not in self._loans.lent:
+                self.nodes.setdefault(node, Attempt(round_ + 1, 1))
 
     def remove(self, node: int) -> None:
         self.nodes.pop(node, None)
@@ -54,10 +63,11 @@ class Absence:
 
     def answered(self, node: int) -> None:
         """What hung below it gets a fresh chance too."""
-        self._offered.pop(node, None)
+        self._answering |= node in self._offered
+        self._offered.discard(node)
         self._knocked.discard(node)
         if node in self.nodes:
-            for returned in {node, *set(subtree(self._router, node)) - self.hosted}:
+            for returned in {node, *set(self._router.subtree(node)) - self.hosted}:
                 self.nodes.pop(returned, None)
 
     def is_astray(self, node: int) -> bool:
@@ -99,20 +109,27 @@ class Absence:
         self.retry([node for node in chosen if node not in in_place], set())
 
     def retry(self, nodes: list[int], shunned: set[int]) -> None:
-        self._router.retry(nodes, self.nodes.keys() | shunned)
+        self._router.retry(nodes, self.away() | shunned)
         self.calling.update(nodes)
 
-    def adopt(self, offered: list[int], round_: int) -> None:
+    def offer(self, strangers: list[int]) -> None:
+        self._offered = set(self._survey.known(strangers) if strangers else ())
+        self._answering &= bool(self._offered)
+
+    def adopt(self, round_: int) -> None:
         """One hop a round: a stranger can be rung only at its door bells."""
         router = self._router
-        if offered:
-            self._offered = dict.fromkeys(self._survey.known(offered), round_ + _OFFER_ROUNDS)
         if not self._offered:
             return
-        self._offered = {node: until for node, until in self._offered.items() if until >= round_}
-        strangers = (node for node in self._offered if node not in router.parent)
-        guests = list(islice(filter(self._has_present_neighbour, strangers), _MAX_CALLS))
-        router.adopt(guests, self.nodes.keys() | set(guests))
+        strangers = router.nearest_first(self._offered - router.parent.keys())
+        unanswered = len(self.nodes.keys() - router.own)
+        if self._answering:
+            room = _MAX_CALLS - unanswered
+        else:
+            room = _PROBES - unanswered
+            strangers.sort(key=lambda node: cells.toss(node, round_))
+        guests = list(islice(filter(self._has_present_neighbour, strangers), max(0, room)))
+        router.adopt(guests, self.away().union(guests))
         for guest in router.parent.keys() & guests:
             self.nodes[guest] = Attempt(round_ + 1, _WAKE_FROM_TRY)
             self.calling.add(guest)
@@ -124,12 +141,5 @@ class Absence:
 
     def _has_present_neighbour(self, node: int) -> bool:
         parent, gateway = self._router.parent, self._survey.gateway
-        peers = self._survey.neighbours(node)
+        peers = [peer for peer in self._survey.neighbours(node) if peer not in self._loans.lent]
         return any(peer == gateway or (peer in parent and peer not in self.nodes) for peer in peers)
-
-
-def subtree(router: Router, node: int) -> list[int]:
-    nodes = [node]
-    for above in nodes:
-        nodes += router.route(above).children
-    return nodes

@@ -5,7 +5,9 @@ new parent only from a call that carries a route. It serves each pass once, in r
 """
 
 from collections.abc import Sequence
-from typing import Final
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary
@@ -23,11 +25,17 @@ FORSAKEN_ROUNDS: Final = 3
 _CELLS_AT_ONCE: Final = 4
 
 
+class Place(NamedTuple):
+    route: Route
+    reply_slot: int
+    call_slot: int
+
+
 class Child(Relay):
     __slots__ = (
-        "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "gateway",
-        "incoming", "loyal_until", "offer", "parent_round", "reported", "sent_roll", "served", "unsure",
-        "wake_due",
+        "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "dismissed",
+        "gateway", "home", "incoming", "loyal_until", "offer", "parent_round", "reported", "sent_roll",
+        "served", "unsure", "wake_due",
     )  # fmt: skip
 
     def __init__(self, node: int, route: Route, settings: Settings, reply_slot: int, call_slot: int) -> None:
@@ -47,6 +55,15 @@ class Child(Relay):
         self.gateway: int | None = None
         self.sent_roll: Roll | None = None
         self.confirmed_roll: Roll | None = None
+        self.home: Place | None = None
+        """While it is another gateway's guest: its place in its own gateway's tree."""
+        self.dismissed = False
+
+    def go_home(self, home: Place) -> None:
+        self.install(home.route)
+        self.reply_slot, self.first_call_slot = home.reply_slot, home.call_slot
+        self.home = self.gateway = self.confirmed_roll = self.sent_roll = None
+        self.dismissed = False
 
     def sync(self, slot: int) -> None:
         self.synced, self.end = slot, min(self.active_slots, slot + CLOCK_SLOTS - self.base)
@@ -183,6 +200,8 @@ class Child(Relay):
         except DecodeError:
             self.incoming = None
             return
+        if call.mail is not None and call.mail.dismissal and self.home is None:
+            return
         if sender == self.route.parent or (call.mail is not None and self._takes(call.mail)):
             yield from self._serve(call, number, queries, frame)
 
@@ -198,6 +217,8 @@ class Child(Relay):
         if self.gateway not in (None, call.gateway):
             self.confirmed_roll = self.sent_roll = None
         self.gateway = call.gateway
+        if call.mail is not None:
+            self._mind_home(call.mail)
         if call.whole_rolls:
             self.confirmed_roll = None
         elif call.confirmed:
@@ -206,6 +227,10 @@ class Child(Relay):
         if call.reply_slot is not None:
             busy = number, cells.appointed_cell(self.node, self.base, call.reply_slot)
         outcome = yield from self.called_pass(call, number, queries, busy)
+        if call.mail is not None and call.mail.dismissal:
+            untold, route = {node for node, note in outcome.notes if note == messages.UNTRIED}, self.route
+            twigs = tuple(twig for twig in route.twigs if twig[0] in untold)
+            self.install(replace(route, twigs=twigs, limbs=tuple(filter(untold.__contains__, route.limbs))))
         if call.reply_slot is not None:
             if call.final:
                 self.make_offer(Reply(outcome.notes))
@@ -218,6 +243,16 @@ class Child(Relay):
                 yield from self._see_off()
         self.wake_due |= call.mail is not None and call.mail.wake
         self.asleep = call.final and self.route.trunk
+
+    def _mind_home(self, mail: Mail) -> None:
+        if mail.route is None:
+            self.dismissed |= mail.dismissal
+            return
+        self.dismissed = False
+        if not mail.stranger:
+            self.home = None
+        elif self.home is None:
+            self.home = Place(self.route, self.reply_slot, self.first_call_slot)
 
     def _see_off(self) -> Steps[None]:
         """Stay for polls after replying to the round's last call, whose times are the next round's."""

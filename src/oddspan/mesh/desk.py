@@ -1,7 +1,7 @@
 """A gateway's side of the wire: which station messages to act on in a round."""
 
 from collections.abc import Callable
-from typing import Final
+from typing import Final, NamedTuple
 
 from oddspan.detect.query import Query
 from oddspan.errors import DecodeError
@@ -11,18 +11,25 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 _LEAST_WAIT_SLOTS: Final = 100
 
 
+class Served(NamedTuple):
+    slot: int
+    finish: Finish | None
+    said: list[Ask | Finish]
+    """All that the stations said, also what came too late for the round before."""
+
+
 def serve(
     base: int, first: Answer, until: int, answer: Callable[[Ask, int], Steps[Answer]], end: int = 0
-) -> Steps[tuple[int, Finish | None]]:
+) -> Steps[Served]:
     """Tell `first`, then answer Asks until a Finish or slot `until`. Slots count from `base`.
 
     Up to slot `end`, the stations get a moment to reply to an Answer, however late it is.
 
     `answer` gets an Ask and the slot. Of the messages that are waiting, only the latest is served: the wire
     passes on one station's at a time, and each Ask holds every query so far.
-    Returns the slot, and the Finish if one came.
     """
     now = first.slot
+    said: list[Ask | Finish] = []
     yield TELL, base + now, first
     while True:
         chosen: Ask | Finish | None = None
@@ -32,10 +39,11 @@ def serve(
             now = slot - base
             if message is None:
                 break
+            said.append(message)
             if message.round == first.round and _legible(message):
                 chosen, limit = message, now
         if not isinstance(chosen, Ask):
-            return now, chosen
+            return Served(now, chosen, said)
         reply = yield from answer(chosen, now)
         now = reply.slot
         yield TELL, base + now, reply

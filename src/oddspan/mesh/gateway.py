@@ -117,7 +117,12 @@ class Gateway(Relay):
             self._replant()
         first = yield from self._settle(plan)
         until = self.end - (self.shape.down_slots * 2 if self.route.limbs else 0)
-        self.now, finish = yield from desk.serve(self.base, first, until, self._asked, self.active_slots - 1)
+        served = yield from desk.serve(self.base, first, until, self._asked, self.active_slots - 1)
+        self.now, finish, said = served
+        self.upkeep.loans.note_contact(bool(said) or first.slot > until // 2)
+        for word in said:
+            if isinstance(word, Finish):
+                self.upkeep.note_borders(word.hosted, word.adopt, word.dismiss)
         if finish is not None and self.spoken_to is None:
             self.spoken_to = self.now
         if self.spoken_to is not None:
@@ -250,6 +255,7 @@ class Gateway(Relay):
             self._folder(coverage).update(zip(queries, encoded, strict=False))
         if self.number == frames.STANDING_PASS:
             self.upkeep.welcome(coverage)
+        self.upkeep.note_heard(coverage.heard)
         if self.now < self.end - cells.ATTENTIVE_SLOTS:
             in_time = self._mending_until(large=True) is not None
             self.roomy = in_time if self.number == frames.STANDING_PASS else self.roomy
@@ -287,6 +293,7 @@ class Gateway(Relay):
             branches=len(self.route.limbs),
             pass_slots=self._pass_slots(),
             last=last,
+            recall=bool(self.upkeep.loans.lent),
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:
@@ -295,12 +302,10 @@ class Gateway(Relay):
             self.plan = self.row, self.round, finish.plan
         self.router.account(self.number, self.reply_bytes)
         self.upkeep.release(self.excluded)
-        if finish is not None:
-            self.upkeep.note_hosted(finish.hosted)
         mail = None
         _, gap, last_bell = cells.bell_span(self.active_slots)
         if self.now + self.shape.down_slots + gap < last_bell:
-            self.upkeep.plan_ahead([] if finish is None else finish.adopt, self.roomy)
+            self.upkeep.plan_ahead(self.roomy)
             mail = self.upkeep.mail(final=True)
         call = self._begin_call(mail, [])
         # A wake-up follows the reply, so there must be time for both.

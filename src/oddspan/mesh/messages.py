@@ -80,6 +80,11 @@ class Mail(Struct):
     """Of the route that the node is thought to have, which gives its bells."""
     below: dict[int, "Mail"] = {}
 
+    @property
+    def dismissal(self) -> bool:
+        """A guest that is given no route goes back to its own gateway, and so do all below it."""
+        return self.stranger and self.route is None
+
 
 class Call(Struct):
     gateway: int

@@ -34,7 +34,15 @@ class Orders:
         self._doubted: set[int] = set()
         """Nodes that may or may not have got their last order."""
         self._sent: dict[int, Path] = {}
+        self._dismissals: dict[int, dict[int, Mail]] = {}
+        """For a node that is owed a route without some guests, what it is to tell them."""
         self._mails = 0
+
+    def dismiss(self, guest: int) -> None:
+        """Call it while the guest is still in the tree."""
+        mail = self._envelope(guest)
+        mail.stranger = True
+        self._dismissals.setdefault(self._router.parent[guest], {})[guest] = mail
 
     def take_changes(self, round_: int) -> None:
         for node in sorted(self._router.take_changes() - {self._gateway}):
@@ -43,6 +51,7 @@ class Orders:
             else:
                 self.owed.pop(node, None)
                 self._told.pop(node, None)
+                self._dismissals.pop(node, None)
                 self._absence.remove(node)
                 self.lose_track(node)
 
@@ -50,12 +59,14 @@ class Orders:
         self._planned_slots.pop(node, None)
         self.waiting.discard(node)
 
-    def settle(self, failed: Set[int]) -> None:
+    def settle(self, silent: Set[int], untried: Set[int]) -> None:
         """Note what became of the last mail, given the nodes that did not reply."""
+        failed = silent | untried
         for node, path in self._sent.items():
             route = self._router.route(node)
             if failed.isdisjoint(path):
-                self.owed.pop(node, None)
+                if not self._keep_dismissals(node, untried):
+                    self.owed.pop(node, None)
                 self._doubted.discard(node)
                 self._told[node], self._planned_slots[node] = route, [route.cell >> 4]
                 (self.waiting.add if route.trunk else self.waiting.discard)(node)
@@ -67,6 +78,13 @@ class Orders:
                     self._planned_slots[node] = [*self._planned_slots[node][:1] * 3, route.cell >> 4]
         self._absence.calling.difference_update(self._sent)
         self._sent = {}
+
+    def _keep_dismissals(self, node: int, untried: Set[int]) -> bool:
+        """Those that it had no time to pass on go out again. Returns whether there are any."""
+        left = {guest: mail for guest, mail in self._dismissals.pop(node, {}).items() if guest in untried}
+        if left:
+            self._dismissals[node] = left
+        return bool(left)
 
     def link_is_agreed(self, node: int) -> bool:
         """Whether both ends are known to use the link as planned, so that silence on it means something."""
@@ -84,8 +102,8 @@ class Orders:
 
     def paths(self) -> list[Path]:
         """To every node that is owed an order or is to be called, unless an absent one is in the way."""
-        absent, calling = self._absence.nodes, self._absence.calling
-        paths = map(self._path, self.owed.keys() - absent.keys() | calling)
+        absent, calling = self._absence.away(), self._absence.calling
+        paths = map(self._path, self.owed.keys() - absent | calling)
         return [path for path in paths if all(node not in absent or node in calling for node in path)]
 
     def _path(self, node: int) -> Path:
@@ -116,6 +134,9 @@ class Orders:
                     mail.route, mail.absent = self._router.route(node), node in absence.nodes
                     mail.polite, mail.stranger = node in absence.hosted, node not in self._router.own
                     self._sent[node] = path[:depth]
+                    for guest, dismissal in self._dismissals.get(node, {}).items():
+                        if guest not in self._router.parent:
+                            mail.below[guest] = dismissal
             if mail.absent and absence.may_be_scanning(node, after_outage) and wakes < _MAX_WAKES:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None

@@ -236,7 +236,7 @@ class _Gateway(_Node):
                 yield from ()
                 return self._answer(ask.round, now, ask.queries, heard)
 
-            _, finish = yield from desk.serve(base, first, self._round_slots - 1, answer)
+            _, finish, _ = yield from desk.serve(base, first, self._round_slots - 1, answer)
             plan = [finish.plan] if finish else plan
 
     def _answer(self, round: int, slot: int, queries: list[bytes], heard: _Heard) -> Answer:

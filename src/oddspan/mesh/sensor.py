@@ -10,12 +10,13 @@ from collections.abc import Container
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from oddspan.mesh import cells, frames
-from oddspan.mesh.child import FORSAKEN_ROUNDS, Child
+from oddspan.mesh.child import FORSAKEN_ROUNDS, Child, Place
 from oddspan.mesh.clock import Anyone, find_clock
 from oddspan.mesh.link import BURST_FRAMES
-from oddspan.mesh.messages import Reply
+from oddspan.mesh.messages import Call, Mail, Reply
 from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SAMPLE, SEND, Steps
 from oddspan.mesh.route import RETRY_PERIODS, Route, Settings
 from oddspan.mesh.values import NO_READING, edit, encode_changes
@@ -37,6 +38,7 @@ class Flash(msgspec.Struct, array_like=True):
     """A few more neighbours, on whose doors it can knock."""
     reply_slot: int = 0
     call_slot: int = 0
+    home: Place | None = None
 
 
 class Sensor(Child):
@@ -45,12 +47,12 @@ class Sensor(Child):
     def __init__(self, node: int, channel: int, flash: Flash, settings: Settings) -> None:
         super().__init__(node, flash.route, settings, flash.reply_slot, flash.call_slot)
         self.key = [node * settings.channels + channel]
-        self.nearer, self.others = flash.nearer, flash.others
+        self.nearer, self.others, self.home = flash.nearer, flash.others, flash.home
         self._follow_route()
 
     def flash(self) -> bytes:
         return msgspec.msgpack.encode(
-            Flash(self.route, self.nearer, self.others, self.reply_slot, self.first_call_slot)
+            Flash(self.route, self.nearer, self.others, self.reply_slot, self.first_call_slot, self.home)
         )
 
     def install(self, route: Route) -> None:
@@ -81,7 +83,9 @@ class Sensor(Child):
             reading = yield SAMPLE, base
             self._open(base)
             self.own = self.key, [NO_READING if reading is None else reading]
-            if not self.route.trunk and (yield from self._twig_round()) and not self.unsure:
+            if self.dismissed:
+                yield from self._linger()
+            elif not self.route.trunk and (yield from self._twig_round()) and not self.unsure:
                 # Nearly every round of nearly every sensor.
                 if self.now > self.bells[0] >> 4:
                     yield from self._rest()
@@ -101,12 +105,21 @@ class Sensor(Child):
     def _open(self, base: int) -> None:
         if base != self.base + self.settings.round_slots:
             self.reported = None
+        if self.dismissed and self.home is not None and not self.route.children:
+            self.go_home(self.home)
         self.forget_values(base)
         self.sync(self.synced)
         self.attentive_until = 0
         if self.served or self.incoming is not None:
             self.forget_passes()
             self.served, self.asleep, self.incoming = 0, False, None
+
+    def _linger(self) -> Steps[None]:
+        """Give a round to the children that a dismissal came too late for."""
+        slots = self.first_call_slot, self.reply_slot
+        call = Call(self.gateway or 0, 0, *slots, mail=Mail(stranger=True), last_try_slot=self.end)
+        yield from self.called_pass(call, frames.LAST_PASS, [], None)
+        self.install(replace(self.route, twigs=(), limbs=()))
 
     def _rest(self) -> Steps[None]:
         yield from self.attend(self.active_slots)

@@ -10,8 +10,9 @@ from typing import Final
 from msgspec.structs import replace
 
 from oddspan.mesh import messages
-from oddspan.mesh.absence import Absence, subtree
+from oddspan.mesh.absence import Absence
 from oddspan.mesh.census import Coverage
+from oddspan.mesh.loans import Loans
 from oddspan.mesh.messages import Mail, Note
 from oddspan.mesh.orders import Orders, Path
 from oddspan.mesh.route import Route
@@ -37,7 +38,8 @@ _IMPROVE_ORDERS: Final = 40
 class Upkeep:
     def __init__(self, router: Router, survey: Survey, owed: Iterable[int] = ()) -> None:
         self._router = router
-        self._absence = Absence(router, survey)
+        self.loans = Loans(router.own.intersection(router.parent), has_neighbours=not survey.own.all())
+        self._absence = Absence(router, survey, self.loans)
         self.orders = Orders(router, survey.gateway, self._absence, owed)
         self._missing: set[int] = set()
         self._suspected: set[int] = set()
@@ -49,6 +51,7 @@ class Upkeep:
 
     def rebooted(self, round_: int) -> None:
         self._blame_from = self._planned_round = self._mailed_round = round_ + _GRACE_ROUNDS
+        self.loans.rebooted()
         self.release(self.orders.owed.keys() - self._router.own)
 
     def open_round(self, round_: int) -> None:
@@ -64,22 +67,30 @@ class Upkeep:
         for node in self._absence.nodes.keys() & heard:
             self._absence.remove(node)
 
-    def note_hosted(self, hosted: list[int]) -> None:
-        self._absence.hosted = self._router.own.intersection(hosted)
-        for node in self._absence.hosted.intersection(self._router.parent):
-            self._absence.add([node], self._round)
+    def note_heard(self, heard: frozenset[int]) -> None:
+        self.loans.note_heard(heard, self._absence.nodes.keys())
+
+    def note_borders(self, hosted: list[int], offered: list[int], recalled: list[int]) -> None:
+        absence = self._absence
+        self._dismiss(recalled)
+        absence.offer(offered)
+        absence.hosted = self._router.own.intersection(hosted, self._router.parent)
+        self.loans.note_hosted(absence.hosted.difference(absence.nodes))
+        for node in absence.hosted - self.loans.lent:
+            absence.add([node], self._round)
             self.orders.lose_track(node)
 
     def hear(self, notes: list[Note]) -> set[int]:
         """Take in a pass's notes. Returns the nodes that were silent, and were not known to be absent."""
         router = self._router
-        self.orders.settle({node for node, note in notes if note in (messages.SILENT, messages.UNTRIED)})
+        silent = {node for node, note in notes if note == messages.SILENT}
+        self.orders.settle(silent, {node for node, note in notes if note == messages.UNTRIED})
         for node, note in notes:
             if note == messages.KNOCKED:
                 self._absence.knocked(node, self._round)
             elif note >= messages.LOSS_PERCENT and node in router.parent:
                 router.observe(node, router.parent[node], (note - messages.LOSS_PERCENT) / 100)
-        return {node for node, note in notes if note == messages.SILENT} - self._absence.nodes.keys()
+        return silent - self._absence.nodes.keys()
 
     def review(self, heard: frozenset[int], silent: set[int], in_time: bool) -> None:
         """Blame and bypass whatever keeps sensors from being heard.
@@ -90,19 +101,21 @@ class Upkeep:
         """
         router, parent = self._router, self._router.parent
         if self._planned_round + _OVERDUE_ROUNDS < self._round:
-            self.plan_ahead([], roomy=False)
-        self._missing = missing = parent.keys() - heard - self._absence.nodes.keys()
+            self.plan_ahead(roomy=False)
+        lent = self.loans.lent
+        shaded = {below for node in lent if parent[node] not in lent for below in router.subtree(node)}
+        self._missing = missing = parent.keys() - heard - self._absence.nodes.keys() - shaded
         if self._round < self._blame_from or not missing:
             return
         tops = {node for node in missing if parent[node] not in missing}
         suspects = {top for top in tops if self.orders.link_is_agreed(top) or self._streaks.get(top, 0) > 1}
         suspects.update(silent & missing)
-        ranked = sorted(suspects, key=lambda node: (-len(subtree(router, node)), node))
+        ranked = sorted(suspects, key=lambda node: (-len(router.subtree(node)), node))
         self._suspected |= suspects | tops
         at_once = in_time and len(suspects) <= _STORM_SUSPECTS and self._false_alarms < _NOISY_ALARMS
         blamed = [node for node in ranked if at_once or node in self._streaks]
         del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
-        spared = {below for node in suspects.difference(blamed) for below in subtree(router, node)}
+        spared = {below for node in suspects.difference(blamed) for below in router.subtree(node)}
         self._blame(blamed, spared)
         self._missing = (missing - spared) & parent.keys()
 
@@ -113,9 +126,9 @@ class Upkeep:
         self._fresh_until = self._round + 2 if blamed else self._fresh_until
         if any(router.route(node).trunk for node in blamed):
             self._improve_round = min(self._improve_round, self._round + _IMPROVE_ROUNDS // 2)
-        router.bypass(blamed, absence.nodes.keys() | spared)
+        router.bypass(blamed, absence.away() | spared)
         for node in blamed:
-            absence.add(subtree(router, node), self._round)
+            absence.add(router.subtree(node), self._round)
             self.orders.waiting.discard(node)
         absence.retry([node for node in blamed if node in router.own], spared)
         self.release([node for node in blamed if node not in router.own])
@@ -124,21 +137,36 @@ class Upkeep:
         self._router.release(guests)
         self.orders.take_changes(self._round)
 
-    def plan_ahead(self, adopt: list[int], roomy: bool) -> None:
+    def _dismiss(self, recalled: list[int]) -> None:
+        """Send guests home, with every guest below them."""
+        router, parent = self._router, self._router.parent
+        below = {node for guest in parent.keys() & recalled for node in router.subtree(guest)}
+        if leaving := below - router.own:
+            for guest in sorted(leaving):
+                if parent[guest] not in leaving:
+                    self.orders.dismiss(guest)
+            self.release(leaving)
+
+    def plan_ahead(self, roomy: bool) -> None:
         """Changes that can wait for the round's last call.
 
         An order that is lost can cost a subtree until a repair, so without room for repairs in a round the
-        tree is improved only rarely.
+        tree is improved only rarely, and takes no more guests.
         """
         absence, owed, round_ = self._absence, self.orders.owed, self._round
         self._planned_round = round_
         if hopeless := absence.hopeless_guests(round_):
             self.release(hopeless)
         absence.retry_due(round_)
-        absence.adopt(adopt, round_)
+        if roomy:
+            absence.adopt(round_)
         stuck = {node for node, since in owed.items() if since + _IMPROVE_ROUNDS <= round_}
         settled = owed.keys() <= absence.nodes.keys() | stuck
-        if settled and round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS):
+        if (
+            settled
+            and not self.loans.lent
+            and round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS)
+        ):
             self._improve_round = round_ + _IMPROVE_ROUNDS
             self._router.improve(absence.nodes.keys() | self._missing | stuck, _IMPROVE_ORDERS)
         self.orders.take_changes(round_)

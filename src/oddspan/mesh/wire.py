@@ -33,6 +33,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """It will answer no further Ask that needs the radio in this round; `queries` may be an older list."""
     mending: bool = False
     """It is repairing its mesh, and will follow this with another Answer before the round ends."""
+    recall: bool = False
+    """It has a place ready for the sensors that other gateways took in while it was away."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -50,6 +52,8 @@ class Finish(Struct, frozen=True, tag="finish"):
     plan: bytes
     """The query to answer unasked from the next round on. Changing it costs radio bytes."""
     adopt: list[int] = []
-    """Sensors that no gateway has heard for some rounds, which this one may try to reach."""
+    """Sensors that no gateway has heard for some rounds, which this one may try for until the next Finish."""
     hosted: list[int] = []
     """This gateway's own sensors that another has covered, so that it need not hurry to get them back."""
+    dismiss: list[int] = []
+    """Guests whose own gateway recalls them."""

@@ -298,18 +298,14 @@ class Conductor:
         return not self._inherit
 
     def _finish(self, term: int, case: Case | None) -> None:
-        offers = self._adoption.offers(case.coverage.unreached, case.answers) if case else {}
-        hosted: dict[int, list[int]] = defaultdict(list)
-        for guest in sorted(guest for report in self._heard.values() for guest in report.answer.guests):
-            if 0 <= guest < self._roster.sensors:
-                hosted[int(self._roster.home[guest])].append(guest)
+        offers = self._adoption.offers(case.coverage.unreached, case.answers, self._heard) if case else {}
+        hosted, dismissed = self._roster.loans({g: report.answer for g, report in self._heard.items()})
         plan = self._planner.plan.encode()
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
-            finish = Finish(
-                self._round.number, term, standing, offers.get(gateway, []), hosted.get(gateway, [])
-            )
+            lists = (each.get(gateway, []) for each in (offers, hosted, dismissed))
+            finish = Finish(self._round.number, term, standing, *lists)
             self._words.append((gateway, self._round.slot, finish))
 
     def _why_not(self, reports: dict[int, Report]) -> str:

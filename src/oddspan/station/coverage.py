@@ -13,6 +13,12 @@ from oddspan.mesh.wire import Answer
 from oddspan.station.decision import Ranges, ranges
 
 ADOPT_AFTER_ROUNDS: Final = 2
+ADOPT_WHOLE_AFTER_ROUNDS: Final = 4
+"""The same for a silent gateway's sensors. They keep the clock this long, so a shorter outage moves none."""
+RETURN_ROUNDS: Final = 6
+"""A gateway that comes back gets this much longer to find its sensors itself."""
+OFFER_ROUNDS: Final = 5
+"""How long an offer stands, unless the sensor is reached or its gateway comes back."""
 ADOPT_EVERY_ROUNDS: Final = 64
 """Offers come after 2, 4, 8... rounds, and at least this often. Each makes gateways search by radio."""
 ADOPT_MOST: Final = 8192
@@ -75,6 +81,18 @@ class Roster:
                 surplus[gateway].append(sensor)
         return dict(surplus)
 
+    def loans(self, answers: Mapping[int, Answer]) -> tuple[dict[int, list[int]], dict[int, list[int]]]:
+        """For each gateway: its sensors that others cover, and its guests that their own gateway recalls."""
+        hosted: dict[int, list[int]] = defaultdict(list)
+        recalled: dict[int, list[int]] = defaultdict(list)
+        for guest, host in sorted((each, row) for row in answers for each in answers[row].guests):
+            if 0 <= guest < self.sensors:
+                home = int(self.home[guest])
+                hosted[home].append(guest)
+                if home in answers and answers[home].recall:
+                    recalled[host].append(guest)
+        return hosted, recalled
+
     def coverage(self, answers: Collection[Answer]) -> Coverage:
         """Of Answers that count no sensor twice."""
         present = np.zeros(self.gateways + 1, bool)
@@ -105,32 +123,42 @@ class Adoption:
         self._neighbours = neighbours or self._nearest_rows
         self._sensors: Ints = np.zeros(0, np.int64)
         self._rounds: Ints = np.zeros(0, np.int64)
+        self._standing: Ints = np.zeros(0, np.int64)
+        """For how many more rounds each is on offer."""
+        self._silent: set[int] = set()
 
     def _nearest_rows(self, gateway: int) -> list[int]:
         rows = range(max(0, gateway - 4), min(self._roster.gateways, gateway + 5))
         return sorted(rows, key=lambda row: abs(row - gateway))[1:5]
 
-    def offers(self, unreached: Ranges, answers: Mapping[int, Answer]) -> dict[int, list[int]]:
-        """Call once a round."""
+    def offers(
+        self, unreached: Ranges, answers: Mapping[int, Answer], heard: Collection[int]
+    ) -> dict[int, list[int]]:
+        """Call once a round. `answers` are those in the verdict, of all the gateways `heard`."""
         if self._roster.gateways < 2:
             return {}
         starts, stops = np.array(unreached, np.int64).reshape(-1, 2).T
         ends = np.cumsum(stops - starts).clip(max=_TRACKED_MOST)
         sizes = np.diff(ends, prepend=0)
         sensors = np.repeat(starts - (ends - sizes), sizes) + np.arange(sizes.sum())
-        rounds = np.ones(len(sensors), np.int64)
+        rounds, standing = np.ones(len(sensors), np.int64), np.zeros(len(sensors), np.int64)
         _, now, before = np.intersect1d(sensors, self._sensors, assume_unique=True, return_indices=True)
         rounds[now] += self._rounds[before]
+        standing[now] = self._standing[before] - 1
+        home = self._roster.home[sensors]
+        returned = np.isin(home, list(self._silent.intersection(heard)))
+        rounds[returned], standing[returned] = 1 - RETURN_ROUNDS, 0
+        self._silent = set(range(self._roster.gateways)).difference(heard)
         # An adoption opens paths to the sensors behind it, so those are offered again at once.
         adopted = np.intersect1d(self._sensors, [s for answer in answers.values() for s in answer.guests])
-        self._sensors, self._rounds = sensors, rounds
-        home = self._roster.home[sensors]
+        self._sensors, self._rounds, self._standing = sensors, rounds, standing
         due = (rounds & (rounds - 1) == 0) | (rounds % ADOPT_EVERY_ROUNDS == 0)
         due |= np.isin(home, self._roster.home[adopted.astype(np.int64)])
-        due &= (rounds >= ADOPT_AFTER_ROUNDS) & (home >= 0)
+        due &= rounds >= np.where(np.isin(home, list(answers)), ADOPT_AFTER_ROUNDS, ADOPT_WHOLE_AFTER_ROUNDS)
+        standing[due & (home >= 0)] = OFFER_ROUNDS
         offers: dict[int, list[int]] = defaultdict(list)
-        for row in np.unique(home[due]).tolist():
-            orphans = sensors[due & (home == row)].tolist()
+        for row in np.unique(home[standing > 0]).tolist():
+            orphans = sensors[(standing > 0) & (home == row)].tolist()
             for gateway in self._neighbours(row):
                 if gateway in answers:
                     offers[gateway] += orphans

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from oddspan.mesh.absence import subtree
 from oddspan.mesh.routing.router import Router
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -27,7 +26,7 @@ def test_a_chain_of_100_hops_decides_every_round(tmp_path):
 def test_a_chain_of_40_hops_gets_a_tree_that_can_be_repaired(tmp_path):
     site = chain_of(tmp_path, 40, rounds=12)
     router = router_of(site)
-    dead = min(router.own, key=lambda node: (abs(len(subtree(router, node)) - 30), node))
+    dead = min(router.own, key=lambda node: (abs(len(router.subtree(node)) - 30), node))
     assert unreached(played(site, event(site, 4, 29.9, "sensor_off", dead)).decisions[-1]) == {dead}
 
 

@@ -65,6 +65,12 @@ class Router:
     def route(self, node: int) -> Route:
         return self._routes.get(node, UNROUTED)
 
+    def subtree(self, node: int) -> list[int]:
+        nodes = [node]
+        for above in nodes:
+            nodes += self.route(above).children
+        return nodes
+
     def nearer(self, node: int) -> list[int]:
         """Neighbours that the survey puts nearer to the gateway, best first."""
         position, rank = self._positions[node], self._graph.rank
@@ -74,6 +80,9 @@ class Router:
             if rank[peer] < rank[position] - 1e-6
         ]
         return [self._numbers[peer] for _, peer in sorted(ways)[:NEARER]]
+
+    def nearest_first(self, nodes: Iterable[int]) -> list[int]:
+        return sorted(nodes, key=lambda node: (self._graph.rank[self._positions[node]], node))
 
     def predicted_uc(self, node: int) -> float:
         return float(self._tree.uc[self._positions[node]])

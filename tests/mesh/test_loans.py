@@ -1,0 +1,82 @@
+"""Three spans, of which the middle one's gateway is away for a while."""
+
+from collections import defaultdict
+
+import msgspec
+import pytest
+
+from oddspan.mesh.install import boot_sensor, commission
+from oddspan.mesh.wire import Answer
+from oddspan.sim.medium import Outage
+from oddspan.sim.turns import Turns
+from oddspan.sim.world import settings_for
+from tests.mesh.scenes import event, played, power, unreached
+from tests.sites import random_site
+
+AWAY_FROM = 3
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    return random_site(tmp_path_factory.mktemp("spans"), "strip", 1200, gateways=3, rounds=30, degree=20)
+
+
+@pytest.fixture
+def wire(monkeypatch):
+    """Set `cut` to the rounds in which no station hears gateway 1. `guests` are those of each round."""
+
+    class Wire:
+        cut, guests = (), defaultdict(set)
+
+    put = Turns.put
+
+    def carry(turns, message):
+        if isinstance(message, Answer):
+            Wire.guests[message.round].update(message.guests)
+            if message.gateway == 1 and message.round in Wire.cut:
+                message = Outage(1, message.round * 3000 + message.slot)
+        put(turns, message)
+
+    monkeypatch.setattr(Turns, "put", carry)
+    return Wire
+
+
+def span(site, row):
+    return set(site.share(3, row).tolist())
+
+
+def test_a_short_partition_moves_no_sensor(site, wire):
+    wire.cut = range(AWAY_FROM, AWAY_FROM + 3)
+    decisions = played(site, rounds=10).decisions
+    assert not any(wire.guests.values())
+    assert [decision.status for decision in decisions[wire.cut.stop :]] == ["complete"] * 4
+
+
+@pytest.mark.parametrize("away", [3, 5, 14])
+def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_of_its_sensors(site, wire, away):
+    wire.cut = range(AWAY_FROM, AWAY_FROM + away)
+    death = wire.cut.stop + 3
+    decisions = played(site, *power(site, span(site, 2), death, 3, "off"), rounds=death + 3).decisions
+    assert all(unreached(decision) <= span(site, 2) for decision in decisions[death:])
+
+
+@pytest.mark.parametrize("fault", ["wire", "power"])
+def test_a_gateway_gets_all_its_sensors_back_at_once_and_its_neighbours_lose_none(site, wire, fault):
+    back, gateway = AWAY_FROM + 18, site.sensors + 1
+    events = [event(site, AWAY_FROM, 0, "gateway_off", gateway), event(site, back, 0, "gateway_on", gateway)]
+    if fault == "wire":
+        wire.cut, events = range(AWAY_FROM, back), []
+    decisions = played(site, *events).decisions
+    assert len(wire.guests[back - 1]) > len(span(site, 1)) * 0.9
+    assert not any(wire.guests[number] for number in range(back + 3, len(decisions)))
+    assert all(unreached(decision) <= span(site, 1) for decision in decisions)
+    assert {decision.status for decision in decisions} == {"complete", "partial"}
+    assert [decision.status for decision in decisions[back + 5 :]] == ["complete"] * 4
+
+
+def test_flash_that_was_written_without_a_home_place_opens(site):
+    settings = settings_for(site, "detector")
+    node, flash = min(commission(site.survey(0), settings).items())
+    older = msgspec.msgpack.encode(msgspec.msgpack.decode(flash)[:5])
+    assert older != flash
+    assert boot_sensor(node, 0, older, settings).flash() == flash
