@@ -168,12 +168,17 @@ class Conductor:
         """The slot by which the radios must be done, if the round is to be saved before its end."""
         return self._end - self._judging_slots
 
+    @property
+    def last_call(self) -> int:
+        """The slot after which a paced round waits only for a first Answer from a gateway that is up."""
+        return self._due - round((1 - LAST_CALL) * self._round_slots)
+
     def _ready(self) -> bool:
         """Whether the wait is over. Gateways past their cut-offs are given up here."""
         if self._now >= self._end:
             return True
         if not self._heard:
-            return False
+            return not (self._up or self._lockstep) and self._now >= self.last_call
         awaited = self.awaited()
         if awaited and not self._lockstep and self._overdue(awaited):
             self._round.late |= awaited
@@ -184,7 +189,7 @@ class Conductor:
         """Whether every one of these gateways is past its cut-off."""
         slots, number, asked = self._round_slots, self._round.number, self._round.asked
         start, grace = number * slots, round(GRACE * slots)
-        if self._now >= self._due - round((1 - LAST_CALL) * slots):
+        if self._now >= self.last_call:
             return True
         before = self._arrivals.get(number - 1)
         others = max(self._arrivals[number].values())
@@ -225,7 +230,7 @@ class Conductor:
         if not passed and this.steps < MOST_STEPS and self._ask(term, reports):
             return None
         case = this.court.best(reports)
-        slot = min(this.slot, self._end) - start if self._heard else self._round_slots
+        slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if case and not (any(case.coverage.readings) or case.coverage.no_reading):
             decision = refused(
                 this.number, "no sensor was reached", self._roster.sensors, len(self._channels), slot
@@ -309,6 +314,8 @@ class Conductor:
             self._words.append((gateway, self._round.slot, finish))
 
     def _why_not(self, reports: dict[int, Report]) -> str:
+        if not (self._heard or self._up):
+            return "no gateway was up: each had lost power, or its host was down, paused or cut off"
         if not self._heard:
             return "no gateway's answer reached a station in time"
         if not reports:
