@@ -11,18 +11,36 @@ from oddspan.cluster.transport import HOSTS_PER_S
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
 from oddspan.sim.medium import Outage
+from oddspan.station.conductor import LAST_CALL
 from tests.sites import random_site
 
 ROUND = 3000
 
 
-@pytest.fixture
-def desk(tmp_path):
-    site = random_site(tmp_path, "star", 8, gateways=2, rounds=100)
+def desk_for(site, hosts):
     stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
-    desk = gateway_desk(Cluster("", stations, Hosts(("127.0.0.1:{3..4}",)), speed=10), site)
+    desk = gateway_desk(Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:3",)), speed=10), site)
     desk.lead(3, 0)
     return desk
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return desk_for(random_site(tmp_path, "star", 8, gateways=2, rounds=100), 2)
+
+
+@pytest.fixture
+def cut(tmp_path):
+    """The desk of one mesh on two running hosts, the host with the gateway, and the other."""
+    site = random_site(tmp_path, "chain", 8, rounds=100)
+    desk, (home,) = desk_for(site, 2), site.owner(2, [site.sensors]).tolist()
+    connect(desk, 0)
+    return desk, home, 1 - home
+
+
+def connect(desk, slot):
+    for host in 0, 1:
+        tell(desk, host, 0, slot)
 
 
 def tell(desk, host, now_s, slot, **report):
@@ -78,7 +96,8 @@ def test_a_station_that_does_not_conduct_starts_nobody(desk):
 def test_time_stands_still_without_hosts_and_goes_on_from_the_first_round_not_begun(
     desk, logged, checkpoint, start
 ):
-    tell(desk, 0, 0, 7 * ROUND + 5)
+    connect(desk, 7 * ROUND + 5)
+    desk.host_down(1)
     desk.host_down(0)
     assert desk.drain(1e6)[1] == []
     desk.lead(4, logged)
@@ -98,8 +117,83 @@ def test_hosts_that_run_in_rounds_already_logged_are_told_the_logs_time(desk):
 
 
 def test_a_round_is_refused_only_once_a_gateway_has_passed_it(desk):
+    connect(desk, 0)
     assert tell(desk, 0, 1e6, ROUND - 1, pace=9 * ROUND)[1] == []
     assert [(each.round, each.status) for each in tell(desk, 0, 1e6, ROUND)[1]] == [(0, "refused")]
+
+
+@pytest.mark.parametrize("fault", ["lost", "dark"])
+def test_with_no_gateway_up_each_round_is_refused_at_its_last_call(cut, fault):
+    desk, home, other = cut
+    if fault == "lost":
+        desk.host_down(home)
+    host, dark = (other, []) if fault == "lost" else (home, [0])
+    for round in range(3):
+        call = tell(desk, host, 3 * round + 1, round * ROUND + 1000, dark=dark)[0][host].call
+        assert call == (round + LAST_CALL) * ROUND
+        assert tell(desk, host, 3 * round + 2, call - 1, dark=dark, pace=9 * ROUND)[1] == []
+        assert desk.drain(1e6)[1] == []
+        (refusal,) = tell(desk, host, 3 * round + 3, call, dark=dark)[1]
+        assert (refusal.round, refusal.status) == (round, "refused")
+        assert refusal.reason.startswith("no gateway was up") and refusal.decided_slot < ROUND
+
+
+def test_a_gateway_that_returns_before_the_last_call_is_still_asked(cut):
+    desk, home, other = cut
+    desk.host_down(home)
+    tell(desk, other, 1, 2000)
+    pulses, decisions = tell(desk, home, 1, 2010, told=[answer(0, 0)])
+    assert (decisions, pulses[home].call, len(pulses[home].words)) == ([], 0, 1)
+
+
+@pytest.mark.parametrize("dark", [[], [0]])
+def test_a_host_without_a_gateway_cannot_run_the_clock_away_from_one_that_has(cut, dark):
+    desk, home, other = cut
+    tell(desk, home, 1, 10, dark=dark)
+    assert tell(desk, other, 1, 9 * ROUND)[1] == []
+
+
+def test_rounds_that_a_paused_host_plays_late_stay_refused(cut):
+    desk, home, other = cut
+    desk.host_down(home)
+    decisions = tell(desk, other, 1, 4 * ROUND)[1]
+    for round in range(4):
+        decisions += tell(desk, home, 2, round * ROUND + 300, told=[answer(0, round)])[1]
+        decisions += tell(desk, other, 2, 4 * ROUND + round)[1]
+    assert [(each.round, each.status) for each in decisions] == [(round, "refused") for round in range(4)]
+
+
+def test_a_new_station_refuses_nothing_until_the_gateways_host_has_had_time_to_connect(tmp_path):
+    site = random_site(tmp_path, "chain", 8, rounds=100)
+    desk, other = desk_for(site, 2), 1 - int(site.owner(2, [site.sensors])[0])
+    for now_s, refusals in (0, 0), (REGATHER_S - 0.1, 0), (REGATHER_S, 0), (REGATHER_S, 2):
+        assert len(tell(desk, other, now_s, 2 * ROUND)[1]) == refusals
+
+
+def test_the_desk_says_when_no_host_runs(cut):
+    desk, home, other = cut
+    desk.host_down(home)
+    assert desk.standstill is None
+    desk.host_down(other)
+    assert "time stands still" in desk.standstill
+
+
+@pytest.mark.parametrize("station", ["new", "back from a pause"])
+def test_a_station_that_had_no_host_judges_no_round_on_some_of_the_gateways(desk, station):
+    """Each gateway repeats only its latest Answer, and one has just moved on to the next round."""
+    if station != "new":
+        connect(desk, 0)
+        desk.host_down(0)
+        desk.host_down(1)
+    pulses, decisions = tell(desk, 0, 9, ROUND + 310, told=[answer(0, 1)])
+    assert (pulses[0].words, decisions) == ([], [])
+    pulses, decisions = tell(desk, 1, 9.5, ROUND + 360, told=[answer(1, 0)])
+    assert [(each.round, each.reason) for each in decisions] == [
+        (0, "no gateway's answer reached a station in time")
+    ]
+    assert not any(pulse.words for pulse in pulses.values())
+    pulses, _ = tell(desk, 1, 9.6, ROUND + 370, told=[answer(1, 1)])
+    assert [word.round for host in (0, 1) for _, _, word in pulses[host].words] == [1, 1]
 
 
 def test_a_waiting_gateway_is_granted_time_as_the_awaited_one_moves_on(desk):
@@ -110,6 +204,7 @@ def test_a_waiting_gateway_is_granted_time_as_the_awaited_one_moves_on(desk):
 
 @pytest.mark.parametrize("fault", ["lost", "dark", "far behind"])
 def test_nobody_waits_for_a_gateway_that_cannot_answer(desk, fault):
+    tell(desk, 0, 0, 0)
     tell(desk, 1, 0, 2 * ROUND + 10 if fault != "far behind" else 10, dark=[1] * (fault == "dark"))
     if fault == "lost":
         desk.host_down(1)

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import defaultdict
+from dataclasses import dataclass, field
 from typing import Final
 
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec import structs
 
 from oddspan.cluster.config import Cluster
 from oddspan.cluster.hostlink import REPORT_S, Pulse, Report
+from oddspan.cluster.transport import stretch
 from oddspan.errors import DecodeError
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
@@ -21,7 +23,7 @@ from oddspan.station.health import HostHealth
 GATHER_S: Final = 30.0
 """Round 0 waits this long for each next host. A host that misses it starts without the clock."""
 REGATHER_S: Final = 3.0
-"""The same after all hosts were down, when no sensor has the clock anyway."""
+"""The same after all hosts were down or out of reach, when sensors gain nothing by a longer wait."""
 
 
 def gateway_desk(cluster: Cluster, site: Site) -> "GatewayDesk":
@@ -52,6 +54,11 @@ class GatewayDesk(ABC):
     @property
     def gateways_up(self) -> int:
         return len(self._connected)
+
+    @property
+    def standstill(self) -> str | None:
+        """Why no round is made, if the hosts are the cause. Any thread may ask."""
+        return None
 
     @abstractmethod
     def lead(self, term: int | None, next_round: int) -> None:
@@ -118,8 +125,23 @@ class LockstepDesk(GatewayDesk):
         return self._pulses(words, Pulse(grant=self._turns.grant)), decisions
 
 
+@dataclass
+class _Gathering:
+    """Running hosts that connect one by one to a station which had none. No round is judged meanwhile."""
+
+    absent: set[int]
+    """The hosts with gateways that have not reported yet."""
+    until_s: float
+    round: int = 0
+    """The last to connect was in this round. Only some gateways still hold Answers for earlier ones."""
+    answers: list[Answer] = field(default_factory=list)
+
+
 class PacedDesk(GatewayDesk):
-    """The cluster's clock is that of the gateway furthest on. One that is two rounds behind is down."""
+    """The cluster's clock is that of the gateway furthest on. One that is two rounds behind is down.
+
+    With no gateway left, hosts that have none keep the clock, so that rounds are still refused on time.
+    """
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
         super().__init__(cluster, site)
@@ -127,6 +149,8 @@ class PacedDesk(GatewayDesk):
         self._hurried = cluster.speed > 1
         self._up = set(range(site.gateways))
         """A new station expects all, for a round, or it would decide on the first host to connect."""
+        self._gather_s = REGATHER_S * stretch(cluster)
+        self._gathering: _Gathering | None = None
         self._running: dict[int, Report] = {}
         self._ready: dict[int, int] = {}
         self._ready_s = 0.0
@@ -136,11 +160,17 @@ class PacedDesk(GatewayDesk):
         self._clock = 0
         self._ticked = False
         self._latest = 0
-        """As `_clock`, but hosts without a gateway count while no gateway is up."""
+        """As `_clock`, but the log counts too, and so does any host while no gateway is up."""
         self._start: int | None = None
         self._pace = (0, 0.0)
         self._grant = (0, 0.0)
         self._heard = 0
+
+    @property
+    def standstill(self) -> str | None:
+        return (
+            None if self._running else "no running host reaches this station; without any, time stands still"
+        )
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._term, self._next_round = term, next_round
@@ -158,20 +188,26 @@ class PacedDesk(GatewayDesk):
                 self._ready_s = now_s
             self._ready[host] = report.slot
             return
+        if not self._running and self._start is None:
+            self._gathering = _Gathering(set(self._host_of), now_s + self._gather_s)
         self._ready.pop(host, None)
         self._start = None
         self._running[host] = report
         self._review(host)
-        for message in report.told:
-            if isinstance(message, Answer):
-                self._conductor.receive(message)
-                self._heard = max(self._heard, message.round * self._round_slots + message.slot)
+        answers = [message for message in report.told if isinstance(message, Answer)]
+        if gathering := self._gathering:
+            gathering.answers += answers
+            if host in gathering.absent:
+                gathering.absent.remove(host)
+                gathering.round = max(gathering.round, report.slot // self._round_slots)
+        else:
+            self._hear(answers)
         if report.pace > self._pace_at(now_s) or now_s - self._pace[1] > 2 * REPORT_S:
             self._pace = (report.pace, now_s)
         gateways = self._gateways_of[host]
         if len(report.dark) < len(gateways) or not self._any_running_gateway():
             self._latest = max(self._latest, report.slot)
-            if gateways and report.slot > self._clock:
+            if report.slot > self._clock and (gateways or self._gateways_lost()):
                 turned = self._ticked and report.slot // self._round_slots > self._clock // self._round_slots
                 self._clock, self._ticked = report.slot, True
                 for other in list(self._gateways_of) if turned else ():
@@ -184,11 +220,31 @@ class PacedDesk(GatewayDesk):
             table.pop(host, None)
         self._review(host)
 
-    def _review(self, host: int) -> None:
+    def _hear(self, answers: list[Answer]) -> None:
+        for answer in answers:
+            self._conductor.receive(answer)
+            self._heard = max(self._heard, answer.round * self._round_slots + answer.slot)
+
+    def _gathered(self, now_s: float) -> bool:
+        if gathering := self._gathering:
+            if gathering.absent - self._ready.keys() and now_s < gathering.until_s:
+                return False
+            self._gathering = None
+            self._hear([answer for answer in gathering.answers if answer.round >= gathering.round])
+        return True
+
+    def _timely(self, host: int) -> bool:
         report = self._running.get(host)
-        timely = report and report.slot // self._round_slots >= self._clock // self._round_slots - 1
+        return report is not None and report.slot // self._round_slots >= self._clock // self._round_slots - 1
+
+    def _gateways_lost(self) -> bool:
+        """Until then other hosts keep no clock: nothing need hold them back while a gateway's host lags."""
+        return not (self._gathering or any(map(self._timely, self._host_of)))
+
+    def _review(self, host: int) -> None:
+        timely = self._timely(host)
         for gateway in self._gateways_of[host]:
-            if report and timely and gateway not in report.dark:
+            if timely and gateway not in self._running[host].dark:
                 self._expect(gateway)
             elif gateway in self._up:
                 self._up.remove(gateway)
@@ -206,7 +262,7 @@ class PacedDesk(GatewayDesk):
         return slot + int(min(now_s - heard_s, 2 * REPORT_S) * self._slots_per_s)
 
     def drain(self, now_s: float) -> tuple[list[tuple[int, Pulse]], list[Decision]]:
-        words, decisions = self._conductor.drain()
+        words, decisions = self._conductor.drain() if self._gathered(now_s) else ([], [])
         if decisions:
             self._next_round = decisions[-1].round + 1
         # Working the grant out takes a step for each gateway, and at real time nobody is held up by it.
@@ -219,6 +275,7 @@ class PacedDesk(GatewayDesk):
             pulse = Pulse(
                 self._term, [], self._grant[0], self._latest, max(self._latest, self._pace_at(now_s))
             )
+            pulse.call = 0 if self._up else self._conductor.last_call
         else:
             pulse = Pulse(self._term, clock=self._start_slot(now_s))
         if self._term is None:

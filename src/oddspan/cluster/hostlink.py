@@ -40,3 +40,5 @@ class Pulse(Struct, tag="pulse", omit_defaults=True):
     clock: Slot | None = None
     """The slot in which a host should start. None while time stands still."""
     pace: Slot = 0
+    call: Slot = 0
+    """A host should report as soon as it reaches this slot, as the round is then refused."""

@@ -81,11 +81,11 @@ class Pace:
         medium = self._medium
         return medium.waiting and medium.grant <= medium.now < self.target
 
-    def sleep_s(self) -> float:
-        """How long nothing is due, unless a message comes."""
+    def sleep_s(self, call: int) -> float:
+        """How long nothing is due, unless a message comes. The slot `call` is not slept through."""
         medium = self._medium
         if medium.awaited:
             return 0.1
-        slot = medium.next_slot + 1
+        slot = min(medium.next_slot + 1, call if call > medium.now else NEVER)
         due_s = (slot - self._target) / self._slots_per_s
         return max(due_s, 0.02 if self.held else 0.005)

@@ -122,7 +122,8 @@ class PacedHost(Host):
         pace.update(now_s, self._grant())
         more = self._advance(pace.target)
         report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
-        if report or now_s >= self._report_due_s:
+        call = self._pulses[voice].call if (voice := self._voice()) else 0
+        if report or now_s >= self._report_due_s or self._reported.slot < call <= medium.now:
             report = self._dress(report or Report(medium.now, waiting=self._reported.waiting))
             self._answers.update((told.gateway, told) for told in report.told if isinstance(told, Answer))
             self._report_due_s = now_s + next_turn_s(self._cluster, self._index, now_s - self._started_s)
@@ -131,7 +132,7 @@ class PacedHost(Host):
             pace.turn_round()
             self._checkpoint(now_s)
         beat_s = self._report_due_s - now_s
-        return 0 if more else beat_s if medium.finished else min(beat_s, pace.sleep_s())
+        return 0 if more else beat_s if medium.finished else min(beat_s, pace.sleep_s(call))
 
     def _dress(self, report: Report) -> Report:
         report.pace, report.dark = self._pace.target, self._medium.dark_gateways()

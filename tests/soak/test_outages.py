@@ -1,0 +1,80 @@
+"""One fault at a time in the simulated cluster, at real time, for what a random storm cannot time."""
+
+import math
+
+import pytest
+
+from oddspan.cluster.config import host_name
+from tests.soak.processes import simulated_time
+from tests.soak.scenario import Scenario
+from tests.soak.simulation import World
+
+ROUND_S = 30
+CALM = {"protocol": "detector", "shape": "strip", "sensors": 60, "degree": 8, "loss": 0, "burst_slots": None}
+CALM |= {"round_seconds": ROUND_S, "speed": 1, "stations": "abc", "mesh_faults": 0, "cluster_faults": 0}
+
+
+class Watch:
+    """A cluster that has played two rounds and most of the third."""
+
+    def __init__(self, world):
+        self.world, self.saved_s = world, []
+        world.heal_hosts()
+        while world.round < 1:
+            world.step()
+        self.zero_s = world.now_s() - ROUND_S
+        self.until(2.7)
+
+    def until(self, rounds):
+        while self.world.now_s() - self.zero_s < rounds * ROUND_S:
+            self.world.step()
+            self.saved_s += [self.world.now_s() - self.zero_s] * (len(self.world.saved) - len(self.saved_s))
+
+    def lose(self, host, how):
+        if how == "pause":
+            self.world.network.endpoints[host_name(host)].paused = True
+        else:
+            self.world.kill_host(host_name(host), quietly=how == "power")
+
+
+@pytest.fixture
+def watch(tmp_path):
+    worlds = []
+
+    def start(**fixed):
+        scenario = Scenario(1, **CALM | fixed)
+        worlds.append(World(scenario, scenario.write(tmp_path), lambda line: None))
+        return Watch(worlds[0])
+
+    with simulated_time(lambda: worlds[0].now_s()):
+        yield start
+        worlds[0].close()
+
+
+def gateway_host(world):
+    return int(world.site.owner(world.scenario.hosts, [world.site.sensors])[0])
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+@pytest.mark.parametrize("how", ["kill", "power", "pause"])
+def test_rounds_are_refused_on_time_while_the_only_gateways_host_is_away(watch, how, hosts):
+    run = watch(gateways=1, hosts=hosts)
+    run.lose(gateway_host(run.world), how)
+    run.until(6.5)
+    run.world.heal_hosts()
+    run.until(16)
+    saved = run.world.saved
+    assert [each.reason.split(":")[0] for each in saved[3:6]] == ["no gateway was up"] * 3
+    assert [math.floor(at_s / ROUND_S) for at_s in run.saved_s[2:]] == list(range(2, 16))
+    assert saved[-1].status == "complete"
+
+
+def test_no_round_passes_while_every_host_is_dead(watch):
+    run = watch(gateways=1, hosts=2)
+    for host in 0, 1:
+        run.lose(host, "kill")
+    run.until(9)
+    assert len(run.world.saved) == 3
+    run.world.heal_hosts()
+    run.until(10.5)
+    assert len(run.world.saved) in (4, 5)
