@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.paper_mesh import PaperMesh
-from benchmarks.workloads import WORKLOADS
+from benchmarks.paper_mesh import PASS_SLOTS, ROUND_SLOTS, PaperMesh
+from benchmarks.workloads import USUAL, WORKLOADS
 from oddspan.detect.cost import FRAME_BYTES
 
 
@@ -49,3 +49,20 @@ def test_with_hundreds_of_buckets_near_the_threshold_refining_costs_half_of_pull
     assert (
         sum(bill.branch_uc().max() for bill in detector) < sum(bill.branch_uc().max() for bill in classic) / 2
     )
+
+
+def test_no_plan_leaves_a_last_pass_to_name_most_of_the_readings():
+    """Thin edges nearly fill the top n, so a coarse survey looks cheap while a pull may guess the cut."""
+    rng, sensors, rounds = np.random.default_rng(7), 4500, 40
+    level = rng.uniform(0, 24_000, sensors) + rng.uniform(0, 700, sensors)
+    mesh, pulls = PaperMesh([USUAL], np.zeros(sensors, int)), []
+
+    def leave_one_pass(gateway, ask):
+        if ask is None and gateway.round >= rounds // 2:
+            gateway.slot = ROUND_SLOTS - 3 * PASS_SLOTS // 2
+
+    for steps in np.rint(level + rng.normal(0, 30, (rounds, sensors))):
+        decision = mesh.play(steps, leave_one_pass)
+        assert decision.channels == mesh.truth(steps, decision)
+        pulls.append(np.max(mesh.gateways[0].bill.up[1:], initial=0))
+    assert max(pulls[rounds // 2 :]) < 6 * FRAME_BYTES

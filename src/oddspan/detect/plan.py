@@ -45,8 +45,9 @@ PAD: Final = 0.2
 CLOSE_CALL: Final = 0.25
 """The chance of a second pass, if every recent round had less than CLOSE_MARGIN of the margins to spare."""
 CLOSE_MARGIN: Final = 0.4
-SURVEY_PARTS: Final = (3, 6, 12)
-"""Buckets to the deciding distance."""
+SURVEY_PARTS: Final = (6, 12)
+"""Buckets to the deciding distance. With fewer, the bounds are so loose that a pull which may not guess the
+top-n cut, as in a round's last pass, names most of the readings."""
 _HISTORY_READINGS: Final = 1_000_000
 _REVIEW_READINGS: Final = 4_000
 """A review's work grows with the readings that it rehearses, so it waits a round for every so many."""
