@@ -13,7 +13,7 @@ from oddspan.cluster.config import Cluster, Hosts, Station, host_index, host_nam
 from oddspan.cluster.host import LockstepHost
 from oddspan.cluster.hostdesk import gateway_desk
 from oddspan.cluster.hostlink import Pulse, Report
-from oddspan.cluster.hostpaced import CATCH_UP_ROUNDS, PacedHost
+from oddspan.cluster.hostpaced import PacedHost
 from oddspan.cluster.keys import make_keys
 from oddspan.cluster.ports import Ports
 from oddspan.cluster.transport import Endpoint, Handler
@@ -153,7 +153,7 @@ def test_a_restarted_cluster_plays_no_round_again_and_a_host_far_behind_jumps(tm
             assert after.answers[0].round > before.answers[-1].round
             after.desk.lead(3, 2000)
             await until(lambda: after.answers[-1].round >= 2000)
-            assert len({answer.round for answer in after.answers}) < 2000 - CATCH_UP_ROUNDS - 1000
+            assert len({answer.round for answer in after.answers}) < 900
 
     asyncio.run(main())
 

@@ -78,6 +78,11 @@ def test_a_paused_host_blames_nobody_and_makes_up_one_round_unless_others_went_o
     assert rig.pass_time(0.5) >= 9000
 
 
+def test_a_lag_of_many_rounds_but_few_seconds_is_no_cause_for_a_reboot():
+    pace = Pace(Rig().medium, 100 * ROUND_SLOTS, 0)
+    assert [pace.left_behind(rounds * ROUND_SLOTS) for rounds in (400, 600)] == [False, True]
+
+
 def test_a_wait_for_a_slow_station_passes_at_real_time_but_not_for_ever():
     rig = Rig((WAIT, 0, 90_000))
     rig.hear(10**6)

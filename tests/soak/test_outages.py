@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from benchmarks.promises.outages import REJOIN_ROUNDS
 from oddspan.cluster.config import host_name
 from tests.soak.processes import simulated_time
 from tests.soak.scenario import Scenario
@@ -67,6 +68,19 @@ def test_rounds_are_refused_on_time_while_the_only_gateways_host_is_away(watch, 
     assert [each.reason.split(":")[0] for each in saved[3:6]] == ["no gateway was up"] * 3
     assert [math.floor(at_s / ROUND_S) for at_s in run.saved_s[2:]] == list(range(2, 16))
     assert saved[-1].status == "complete"
+
+
+@pytest.mark.parametrize(("rounds", "reboots"), [(4, 0), (6, 1)])
+def test_a_host_catches_up_after_a_short_pause_and_reboots_after_a_long_one(watch, caplog, rounds, reboots):
+    caplog.set_level("INFO")
+    run = watch(gateways=1, hosts=3)
+    run.lose(gateway_host(run.world), "pause")
+    run.until(3.1 + rounds)
+    run.world.heal_hosts()
+    run.until(3 + rounds + REJOIN_ROUNDS)
+    assert caplog.text.count("rebooting every node") == reboots
+    assert {each.status for each in run.world.saved[3 : 3 + rounds]} == {"refused"}
+    assert run.world.saved[-1].status == "complete"
 
 
 def test_no_round_passes_while_every_host_is_dead(watch):

@@ -18,6 +18,8 @@ PATIENCE_ROUNDS: Final = 0.4
 """How much of a round's wall time a host will spend waiting for one neighbour, or for the stations."""
 LEAST_PATIENCE_S: Final = 5.0
 """Longer than a silent connection lives, so a host that waits for a paused one is not given up with it."""
+CATCH_UP_ROUNDS: Final = 5
+"""Catching up on more, alone, does a mesh that is cut across hosts more harm than a reboot."""
 
 
 class Pace:
@@ -46,6 +48,12 @@ class Pace:
     def hear_neighbour(self, neighbour: Neighbour) -> None:
         if neighbour.silent and self._waited_s.get(neighbour, 0) < self._patience_s:
             neighbour.silent = neighbour.horizon // 2 < self._medium.now - self._round_slots // 4
+
+    def left_behind(self, clock: int) -> bool:
+        """Whether the host should reboot at the cluster's clock, rather than catch up by simulating."""
+        # At a high speed, rounds pass during any hiccup, and during the reboot itself.
+        lag_slots = max(CATCH_UP_ROUNDS * self._round_slots, LEAST_PATIENCE_S * self._slots_per_s)
+        return clock - self._medium.now > lag_slots
 
     def turn_round(self) -> None:
         self._waited_s.clear()

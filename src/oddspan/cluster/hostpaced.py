@@ -29,7 +29,6 @@ log = logging.getLogger(__name__)
 
 MEET_S: Final = 3.0
 """How long a starting host waits for its neighbours' connections before it says that it is ready."""
-CATCH_UP_ROUNDS: Final = 20
 CHECKPOINT_S: Final = 5.0
 """A checkpoint follows the end of a round, but no sooner than this after the last."""
 SAME_TURN_S: Final = 0.001
@@ -73,7 +72,7 @@ class PacedHost(Host):
             while True:
                 await self._change(self._step())
                 clock = max((pulse.clock or 0 for pulse in self._pulses.values()), default=0)
-                if clock - self._medium.now > CATCH_UP_ROUNDS * self._world.round_slots:
+                if self._pace.left_behind(clock):
                     self._world = replace(self._world, flash=self._medium.flash())
                     await self._start(clock)
         finally:
