@@ -24,6 +24,10 @@ an empty page is one if that station served the round before, or if anyone did b
 Faster runs are for safety, as they fit in six times the rounds. They are no substitute: finding 2 showed only
 at real time.
 
+**Work the alarms out again.** Comparing the webhook with a station's own list would pass a change that both
+lack. So the checker derives every alarm from the saved rounds, and holds the lists and the deliveries against
+that. Each action has a comment of its own, which shows its place among the deliveries.
+
 **Not checked:** that a digest is the hash of the content. It covers the stored bytes, which HTTP does not give.
 The checker holds the links, and the driver runs `oddspan verify`.
 
@@ -88,7 +92,7 @@ No verdict of these 711 rounds was wrong, and none was changed, repeated or lost
 - Finding 2's loss of a whole mesh did not recur in 13 returns of a host. Verdicts after one took up to 27.7 s.
 - Finding 4: power loss everywhere at real time cost two refused rounds, and the next was complete.
 
-5. **A dead host still costs some of a healthy host's sensors. This is open.** Host 2 lost power 60 s after host 1
+5. **A dead host still costs some of a healthy host's sensors.** Host 2 lost power 60 s after host 1
    had come back from a partition. At real time, both rounds of the outage lacked 98 of host 1's sensors. At speed 3
    the first lacked 45, the second 3 and the third none. At speed 6, where 60 s is 12 rounds, none was lost. Of the
    98, 94 have a link to host 2, as do all of the 45. So host 2's gateway had probably adopted them and not yet
@@ -107,6 +111,58 @@ Not checked in the repeat:
 - That the full disks stopped the log's own writes. SQLite reported a full disk, but the record does not say for
   which file. Failing writes were forced on one machine.
 
+## Lost hosts, cut meshes and the webhook
+
+One machine, 6,000 sensors and 50 followers, at a load of up to 48 on 32 cores. The bridge's three hosts cut its one
+mesh, and the middle one holds the gateway. "`drift`, cut" has five hosts for three gateways. `after_*` is all four
+of those scenarios. The first column of results is from f3e15b4, 2d0a51a or b02b899, which have the same mesh and
+protocol code. Its records were judged again once the rules for findings 8, 10 and 11 existed. The second repeats
+some runs on ca6bc6d, after fixes for findings 5 and 8.
+
+| site | scenarios | speed | seed | rounds | findings | at ca6bc6d |
+|---|---|---|---|---|---|---|
+| `drift` | `after_*` | 6 | 21 | 80 | 5, 10 | none |
+| `drift` | `after_pause after_kill` | 1 | 22 | 28 | 5 | none |
+| `drift` | `after_long_pause` | 1 | 23 | 24 | 5 | none |
+| `drift` | `after_long_kill` | 1 | 24 | 23 | none | |
+| bridge | `one_host after_pause` | 1 | 25 | 29 | 8, 9 | none |
+| bridge | `hosts after_*` | 6 | 26 | 166 | 8, 9, 10 | |
+| bridge | `middle_host` | 6 | 41 | 81 | 8, 9, 10 | 10, 11 |
+| bridge, one host | `one_host one_host` | 6 | 52 | 30 | none | |
+| `drift`, cut | `hosts after_pause after_kill` | 6 | 27 | 119 | 10 | |
+| `drift`, cut | `one_host after_pause` | 1 | 28 | 28 | 10 | 10 |
+| `drift`, cut | `middle_host` | 6 | 42 | 80 | 10, 11 | 10 |
+| `faults` | `failover outages one_host` | 6 | 43 | 117 | 12 | |
+| `drift` | `failover runbook` | 1 | 33 | 14 | none | |
+| `drift` | `failover runbook disks outages` | 6 | 31 | 163 | none | |
+| `drift` | `failover disks` | 6 | 51 | 97 | none | |
+| `steady`, no spare | `outages disks` | 5 | 32 | 91 | none | |
+
+No verdict of these 1,170 rounds and the 352 of the repeats was wrong, and none was changed, repeated or lost. The
+last five runs lost stations and had a webhook. It got all 22,757 deliveries in order, and 35 of them again. Every
+list of alarms was right. Their steady rounds sent at most 14.0% of raw.
+
+Finding 5 shows on one machine too: 42 to 127 of the other hosts' sensors, after each of four pauses. After one of
+four kills 118 were lacking, which the rule excuses as their host had not yet rejoined. At ca6bc6d none was lacking
+in seven trials.
+
+8. **With no gateway up, no round came at all,** not even a refused one, and the status gave no reason. At real time
+   a round was served 77 s after its readings. At ca6bc6d each was refused, at most 29.45 s after them.
+9. **A paused gateway played the rounds that it had missed, alone.** They were `partial`, decided after 19 s by the
+   radio's clock, but served up to ten rounds late. The other hosts' 4,000 sensors were unreached for 13 rounds. No
+   rule of its own judges this. At ca6bc6d those rounds were refused.
+10. **Sensors drop out after a host's return, with no fault in force.** The manual allowed a few dozen. It was 501 on
+    whole meshes, up to 935 on the bridge, and up to 2,872 on cut meshes, where a gateway that is busy with repairs
+    goes missing with its whole mesh. So finding 2 was not gone. At ca6bc6d it was up to 850 and 1,701.
+11. **A cut mesh recovers slowly when its gateway was away.** Thirty rounds after a pause of six, 110 sensors of
+    healthy hosts were still unreached, ten rounds had been `incomplete`, and a round sent 20.3% of raw. At ca6bc6d
+    that took 13 rounds, but the bridge, which had taken 25, still lacked 1,718 after 30.
+12. **A host lost during 30% link loss cost 623 sensors of a distant host** for one `incomplete` round. Without the
+    host's fault those rounds lack at most 54. Seen once.
+
+Not checked: any of this on several machines; battery life; and that the share of raw is true, as it comes from the
+product's own meters.
+
 ## Wrong guesses
 
 - The checker first skipped the first round after a host's death, as it may hold sensors heard just before.
@@ -115,3 +171,7 @@ Not checked in the repeat:
   rebuild. The audit now asks again until it gets an answer.
 - Replication was expected to be where things broke. It held everywhere, also when the only other holder of a
   round was down while a station came back old, empty or corrupt. Both breaches were beside it.
+- The bridge was thought to have survived host losses, but the scenarios took the first and the last host, and its
+  gateway is on the middle one.
+- The rule for finding 10 first counted rounds that were served after the return but had passed during the fault.
+- A receiver that delayed one delivery in 500 caused only two or three repeats a run. One in 70 caused 26.

@@ -6,7 +6,7 @@ import random
 import re
 from contextlib import asynccontextmanager, closing, suppress
 
-HABITS = {"accepts": 0.98, "refuses": 0.01, "hangs up": 0.008, "dawdles": 0.002}
+HABITS = {"accepts": 0.965, "refuses": 0.01, "hangs up": 0.01, "dawdles": 0.015}
 DAWDLE_S = 2.0
 """Long enough to build a backlog, so that leaders are also lost with deliveries that they have not noted."""
 
