@@ -91,4 +91,4 @@ taken for dead.
 
 A host that was paused for 13 s caught up by simulating, and its sensors were covered again in the next round
 (1,157 of 1,200). After a restart, where every node reboots, the same mesh was still incomplete six rounds later.
-So a host catches up whenever it is within 20 rounds.
+So a host catches up after a short pause. [When a paced host is lost](lost-hosts.md) measures how short.

@@ -1,0 +1,85 @@
+# When a paced host is lost
+
+[The promise check](promise-check.md) found three faults in how stations and hosts meet again. None made a verdict
+wrong.
+
+## No gateway, no rounds
+
+Only hosts with a gateway moved a station's clock. The bridge has one gateway, so while its host was away nothing
+was delivered, though two hosts ran. At real time one round was served 77 s after its readings.
+
+| who says that the round is over | outcome |
+|---|---|
+| The station's wall clock | Not built. It would refuse rounds that never passed, as time stands still while all hosts are down |
+| Any host's slot clock, at any time | Not built. Nothing need hold back a host without a gateway, so it could end a round that a lagging gateway would still answer |
+| The other hosts once no gateway's host is left, at the round's end | Not built. The record would be saved after its deadline |
+| **The same, at the last call, 98% into the round** | At real time the refusal was served 29.43 s after the readings |
+
+The last call leaves 0.6 s, and an idle host reports once a second. So while no gateway is up, the station names
+that slot and each host reports on reaching it. A gateway that returns before then is still asked.
+
+## Catching up, or rebooting
+
+A paused host used to simulate up to 20 missed rounds, alone. Their Answers were saved as if on time; now those
+rounds are already refused. But where a mesh is cut across hosts, its gateway also learns that every sensor
+across the border is dead, and calls them ever more rarely.
+
+Both ways were run in the fault simulation's one-process cluster, on sites of 6,000 sensors (commit ca6bc6d,
+seed 2, one run each). Each cell is **catching up / rebooting**. First, the rounds after the return that lacked over 1%
+of all sensors:
+
+| the paused host | 2.5 rounds | 3.5 | 4.5 | 6 | 12 |
+|---|---|---|---|---|---|
+| bridge, middle of three, with the gateway | 2 / 2 | 7 / 3 | 6 / 4 | 13 / 7 | 20 or more / 10 |
+| bridge, an end | 1 / 1 | 3 / 3 | 3 / 4 | 7 / 4 | 14 / 7 |
+| `drift` on five hosts, the first | 1 / 0 | 2 / 2 | 3 / 2 | 8 / 4 | 12 / 7 |
+| the same, the middle | 0 / 0 | 2 / 2 | 3 / 2 | 12 / 4 | 9 / 4 |
+| `drift` on three hosts, with whole meshes | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 1 |
+
+Then the readings missed after the return, in thousands:
+
+| the paused host | 2.5 rounds | 3.5 | 4.5 | 6 | 12 |
+|---|---|---|---|---|---|
+| bridge, middle of three, with the gateway | 4.3 / 6.3 | 7.7 / 8.1 | 8.2 / 11.3 | 20.7 / 9.6 | 41.7 or more / 26.6 |
+| bridge, an end | 0.1 / 2.1 | 2.6 / 4.1 | 2.7 / 4.5 | 4.7 / 4.6 | 12.0 / 5.0 |
+| `drift` on five hosts, the first | 0.1 / 0.0 | 0.3 / 1.1 | 0.3 / 1.6 | 2.4 / 1.4 | 3.7 / 7.2 |
+| the same, the middle | 0.1 / 0.0 | 0.3 / 0.9 | 0.4 / 1.3 | 2.0 / 1.6 | 3.2 / 1.8 |
+| `drift` on three hosts, with whole meshes | 0.0 / 0.0 | 0.0 / 0.0 | 0.0 / 0.0 | 0.0 / 0.0 | 0.0 / 2.0 |
+
+**A host reboots beyond five rounds.** On cut meshes, catching up missed fewer readings in 10 of 12 pauses up to 4.5
+rounds, and rebooting in 7 of 8 longer ones. The turn comes soon after sensors lose the clock, at four rounds.
+Catching up takes no time in this simulation, which flatters it: a real host at speed 6, on a busy machine, took
+four more rounds over six. Whole meshes lose at most one round by a reboot, so they get no rule of their own.
+
+The lag must also exceed 5 s of wall time. At a high speed five rounds can pass during the reboot itself, which
+would then call for the next.
+
+With real processes (the bridge, `middle_host`, speed 6, seed 41), 1,718 sensors still lacked 30 rounds after a
+pause of six, on a busier machine. With the reboot, 99% were back in the eighth round, and no rule was broken.
+
+Tried and dropped, on seed 1:
+
+- **Catching up with the gateway switched off.** On `drift` it missed the fewest readings in four of six pauses. On
+  the bridge it missed more than a reboot in all three, and it would be a third way to come back.
+- **Rebooting from the flash as it was before the pause.** The result was the same in all eight runs.
+
+A small mesh gains nothing. With 60 sensors on three hosts, after a pause of about six rounds, all were back after 10,
+8 and 15 rounds with a reboot, and after 8, 7 and 15 without. The test first allowed nine rounds for that, on a
+guess, and failed. It now allows the promise check's 30.
+
+## The first verdict after all stations were down
+
+It sometimes lacked one gateway's mesh. The code allowed two ways to that, and the records cannot tell which it was:
+
+- A station judged a round that had passed as soon as one host reported a later slot. If it had lost all its hosts,
+  as in a pause, it did not even expect the others for the current round.
+- Each gateway repeats only its latest Answer to a station that connects. Early in a round some have moved on, and
+  the round before was judged from the rest. Waiting does not help with this.
+
+A station that had no host now waits up to 3 s for those with gateways, and drops the repeated Answers of rounds
+that have passed. Such a round is refused, as all others of the outage are. Keeping two rounds at each gateway would
+only move the edge by one round.
+
+In one run of `outages` on `drift`, the five rounds with all stations dead were refused and the next was complete.
+The round in which all stations were *paused* was still `incomplete`, and lacked one mesh. Answers that arrive
+before the connections drop are kept, so probably the third had not come by then.
