@@ -1,10 +1,11 @@
 """The sensors in a gateway's tree that do not answer, and when to call each again.
 
 An absent sensor is called through one neighbour after another, ever more rarely, or at once when it knocks.
-A stranger that the gateway adopts begins as absent, and so does an own sensor that another gateway covers.
+One that went dark in an outage is called only through its parent, so that the tree is whole when it ends.
+A stranger that the gateway adopts begins as absent.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from itertools import islice
 from typing import Final, NamedTuple
 
@@ -20,6 +21,8 @@ _LONGEST_WAIT_ROUNDS: Final = 64
 _HOSTED_WAIT_ROUNDS: Final = 4
 _WAKE_FROM_TRY: Final = 3
 """By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
+_LAST_DARK_TRY: Final = 6
+"""After this many of calls in place, an outage is taken to be for good."""
 _LAST_GUEST_TRY: Final = _WAKE_FROM_TRY + 3
 
 
@@ -37,7 +40,11 @@ class Absence:
         self.calling: set[int] = set()
         """Those to try in the next mail."""
         self.hosted: frozenset[int] = frozenset()
-        """Own sensors that another gateway covers. They are taken back from the leaves of its tree inward."""
+        """Own sensors that another gateway covers. Absent ones are taken back from its leaves inward."""
+        self.leaving: set[int] = set()
+        """Guests that are being sent home."""
+        self.dark: set[int] = set()
+        """Those lost in an outage. They keep their places, unless they knock or stay away for long."""
         self._knocked: set[int] = set()
         self._offered: set[int] = set()
         self._answering = False
@@ -45,14 +52,26 @@ class Absence:
 
     def away(self) -> set[int]:
         """Those through which nothing can be reached."""
-        return {*self.nodes, *self._loans.lent}
+        return {*self.nodes, *self._loans.lent, *self.leaving}
 
     def add(self, nodes: Iterable[int], round_: int) -> None:
         for node in nodes:
             if node not in self._loans.lent:
                 self.nodes.setdefault(node, Attempt(round_ + 1, 1))
 
+    def darken(self, nodes: Set[int], round_: int) -> None:
+        self.add(nodes, round_)
+        self.dark |= self.nodes.keys() & nodes
+
+    def heard(self, nodes: Set[int], round_: int) -> None:
+        """The dark children of one that is back may only need a wake-up."""
+        for node in self.nodes.keys() & nodes:
+            self.remove(node)
+            for child in self.dark.intersection(self._router.route(node).children) - nodes:
+                self.nodes[child] = Attempt(round_, _WAKE_FROM_TRY)
+
     def remove(self, node: int) -> None:
+        self.dark.discard(node)
         self.nodes.pop(node, None)
         self.calling.discard(node)
 
@@ -60,6 +79,7 @@ class Absence:
         if node in self.nodes:
             self.nodes[node] = Attempt(round_, 1)
             self._knocked.add(node)
+            self.dark.discard(node)
 
     def answered(self, node: int) -> None:
         """What hung below it gets a fresh chance too."""
@@ -69,6 +89,7 @@ class Absence:
         if node in self.nodes:
             for returned in {node, *set(self._router.subtree(node)) - self.hosted}:
                 self.nodes.pop(returned, None)
+                self.dark.discard(returned)
 
     def is_astray(self, node: int) -> bool:
         """Whether to ring it as a stranger, in case the gateway has lost track of its route."""
@@ -90,11 +111,12 @@ class Absence:
         ]
 
     def retry_due(self, round_: int) -> None:
-        nodes, parent = self.nodes, self._router.parent
+        nodes, dark, parent = self.nodes, self.dark, self._router.parent
         due = sorted((node for node in nodes if nodes[node].round <= round_), key=lambda n: (nodes[n], n))
         if not due:
             return
-        chosen = list(islice(filter(self._has_present_neighbour, due), _MAX_CALLS))
+        dark.difference_update(node for node in due if nodes[node].tries > _LAST_DARK_TRY)
+        chosen = list(islice(filter(self._can_be_called, due), _MAX_CALLS))
         for node in chosen if len(chosen) == _MAX_CALLS else due:
             tries = nodes[node].tries
             wait = min(1 << tries - 1, self._longest_wait(node))
@@ -103,8 +125,9 @@ class Absence:
                 nodes[node] = Attempt(round_ + 1, tries)
             else:
                 # Retries fall in rounds that are multiples of their wait, so that many share one call.
-                nodes[node] = Attempt((round_ // wait + 1) * wait, tries + (node in chosen))
-        in_place = [node for node in chosen if nodes[node].tries % 2 and parent[node] not in nodes]
+                counts = node in chosen or node in dark
+                nodes[node] = Attempt((round_ // wait + 1) * wait, tries + counts)
+        in_place = [n for n in chosen if n in dark or (nodes[n].tries % 2 and parent[n] not in nodes)]
         self.calling.update(in_place)
         self.retry([node for node in chosen if node not in in_place], set())
 
@@ -139,7 +162,12 @@ class Absence:
             return _HOSTED_WAIT_ROUNDS
         return _LONGEST_WAIT_ROUNDS if node in self._router.own else 1
 
+    def _can_be_called(self, node: int) -> bool:
+        if node in self.dark:
+            return self._router.parent[node] not in self.nodes
+        return self._has_present_neighbour(node)
+
     def _has_present_neighbour(self, node: int) -> bool:
         parent, gateway = self._router.parent, self._survey.gateway
-        peers = [peer for peer in self._survey.neighbours(node) if peer not in self._loans.lent]
+        peers = set(self._survey.neighbours(node)) - self._loans.lent - self.leaving
         return any(peer == gateway or (peer in parent and peer not in self.nodes) for peer in peers)

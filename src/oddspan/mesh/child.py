@@ -7,8 +7,6 @@ new parent only from a call that carries a route. It serves each pass once, in r
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
-from msgspec.structs import replace
-
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary
 from oddspan.errors import DecodeError
@@ -33,9 +31,9 @@ class Place(NamedTuple):
 
 class Child(Relay):
     __slots__ = (
-        "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "dismissed",
-        "gateway", "home", "incoming", "loyal_until", "offer", "parent_round", "reported", "sent_roll",
-        "served", "unsure", "wake_due",
+        "asleep", "attentive_until", "bells", "called_round", "caller", "confirmed_roll", "gateway", "home",
+        "incoming", "last_round", "loyal_until", "offer", "parent_round", "reported", "sent_roll", "served",
+        "unsure", "untold", "wake_due",
     )  # fmt: skip
 
     def __init__(self, node: int, route: Route, settings: Settings, reply_slot: int, call_slot: int) -> None:
@@ -57,13 +55,15 @@ class Child(Relay):
         self.confirmed_roll: Roll | None = None
         self.home: Place | None = None
         """While it is another gateway's guest: its place in its own gateway's tree."""
-        self.dismissed = False
+        self.last_round: int | None = None
+        """As a guest, once it has been given notice."""
+        self.untold: dict[int, Mail] = {}
+        """The children to which it could not pass that on."""
 
     def go_home(self, home: Place) -> None:
         self.install(home.route)
         self.reply_slot, self.first_call_slot = home.reply_slot, home.call_slot
-        self.home = self.gateway = self.confirmed_roll = self.sent_roll = None
-        self.dismissed = False
+        self.home = self.last_round = self.gateway = self.confirmed_roll = self.sent_roll = None
 
     def sync(self, slot: int) -> None:
         self.synced, self.end = slot, min(self.active_slots, slot + CLOCK_SLOTS - self.base)
@@ -200,7 +200,7 @@ class Child(Relay):
         except DecodeError:
             self.incoming = None
             return
-        if call.mail is not None and call.mail.dismissal and self.home is None:
+        if call.mail is not None and call.mail.notice is not None and self.home is None:
             return
         if sender == self.route.parent or (call.mail is not None and self._takes(call.mail)):
             yield from self._serve(call, number, queries, frame)
@@ -227,10 +227,9 @@ class Child(Relay):
         if call.reply_slot is not None:
             busy = number, cells.appointed_cell(self.node, self.base, call.reply_slot)
         outcome = yield from self.called_pass(call, number, queries, busy)
-        if call.mail is not None and call.mail.dismissal:
-            untold, route = {node for node, note in outcome.notes if note == messages.UNTRIED}, self.route
-            twigs = tuple(twig for twig in route.twigs if twig[0] in untold)
-            self.install(replace(route, twigs=twigs, limbs=tuple(filter(untold.__contains__, route.limbs))))
+        if call.mail is not None and call.mail.notice is not None:
+            failed = {node for node, note in outcome.notes if note in (messages.SILENT, messages.UNTRIED)}
+            self.untold = {child: mail for child, mail in call.mail.below.items() if child in failed}
         if call.reply_slot is not None:
             if call.final:
                 self.make_offer(Reply(outcome.notes))
@@ -245,10 +244,11 @@ class Child(Relay):
         self.asleep = call.final and self.route.trunk
 
     def _mind_home(self, mail: Mail) -> None:
+        if mail.notice is not None:
+            self.last_round = self.round + mail.notice
         if mail.route is None:
-            self.dismissed |= mail.dismissal
             return
-        self.dismissed = False
+        self.last_round = None
         if not mail.stranger:
             self.home = None
         elif self.home is None:

@@ -1,8 +1,7 @@
 """One gateway's firmware: it runs the passes of its mesh, and answers the stations from them.
 
-Each pass ends in a Coverage. Summaries are filed under the coverage that they were made with, and an Answer
-is always taken from a single file, so counts of different sets of readings are never mixed. If the coverage
-changes between passes, the earlier queries are simply asked again.
+Each pass ends in a Coverage, under which its summaries are filed (files.py). If the coverage changes between
+passes, the earlier queries are simply asked again.
 """
 
 from collections import deque
@@ -17,6 +16,7 @@ from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary
 from oddspan.mesh import cells, desk, frames, timing
 from oddspan.mesh.census import Census, Coverage
+from oddspan.mesh.files import Files
 from oddspan.mesh.messages import Call, Mail
 from oddspan.mesh.radio import BROADCAST, EXCHANGE_SLOTS, TELL, Steps
 from oddspan.mesh.relay import Outcome, Relay
@@ -38,7 +38,6 @@ _LARGE_PART: Final = 50
 _RISKED_PART: Final = 12
 """More than one in this many is worth a repair that leaves time for only one more."""
 _CRAMPED_ROUNDS: Final = 8
-_NOBODY: Final = Coverage(frozenset(), frozenset(), {}, {})
 
 
 class Flash(msgspec.Struct, array_like=True):
@@ -71,7 +70,7 @@ class Gateway(Relay):
         """Of the round's latest pass."""
         self.coverage: Coverage | None = None
         """Of that pass."""
-        self.files: list[tuple[Coverage, dict[bytes, bytes]]] = []
+        self.files = Files()
         self.forget: dict[int, frozenset[int]] = {}
         self.excluded: frozenset[int] = frozenset()
         self.spoken_to: int | None = None
@@ -104,7 +103,7 @@ class Gateway(Relay):
         self.forget_passes()
         self.upkeep.open_round(self.round)
         self.number, self.coverage, self.spoken_to = frames.STANDING_PASS, None, None
-        self.files, self.forget, self.excluded = [], {}, frozenset()
+        self.files, self.forget, self.excluded = Files(), {}, frozenset()
 
     def _round(self) -> Steps[None]:
         yield from self.say_all_in((yield from self.gather(None)))
@@ -152,7 +151,7 @@ class Gateway(Relay):
             coverage = self.coverage
             spoilt = coverage is None or self._disown(coverage)
             mend = None if coverage is None else self._mending(coverage)
-            filed, _, answered = self._best_file(queries)
+            filed, _, answered = self.files.best(queries, self.excluded)
             at_hand = len(self.router.parent) if coverage is None else len(coverage.heard)
             gain = at_hand - len(filed.heard) - len(self.excluded) if spoilt else 0
             again = gain > 0 and self._passes_left() > (gain * _LARGE_PART <= at_hand)
@@ -165,7 +164,7 @@ class Gateway(Relay):
             same_readings = not (spoilt or mend)
             asked = queries
             if same_readings and self._passes_left() >= 2 and coverage is not None:
-                asked = [query for query in queries if query not in self._folder(coverage)]
+                asked = [query for query in queries if query not in self.files.folder(coverage)]
             yield from self._pass(asked, mend, same_readings)
 
     def _disown(self, coverage: Coverage) -> bool:
@@ -252,7 +251,7 @@ class Gateway(Relay):
             return
         if not coverage.repeats:
             encoded = (encode_summary(*pair, wired=True) for pair in zip(decoded, summaries, strict=False))
-            self._folder(coverage).update(zip(queries, encoded, strict=False))
+            self.files.folder(coverage).update(zip(queries, encoded, strict=False))
         if self.number == frames.STANDING_PASS:
             self.upkeep.welcome(coverage)
         self.upkeep.note_heard(coverage.heard)
@@ -261,25 +260,8 @@ class Gateway(Relay):
             self.roomy = in_time if self.number == frames.STANDING_PASS else self.roomy
             self.upkeep.review(coverage.heard.union(*self.forget.values()), silent, in_time)
 
-    def _folder(self, coverage: Coverage) -> dict[bytes, bytes]:
-        for filed, folder in self.files:
-            if filed is coverage or (filed.heard == coverage.heard and filed.blank == coverage.blank):
-                return folder
-        self.files.append((coverage, {}))
-        return self.files[-1][1]
-
-    def _best_file(self, queries: list[bytes]) -> tuple[Coverage, dict[bytes, bytes], int]:
-        """The file that answers the longest beginning of `queries`, then the fullest; -1 if there is none."""
-        best: tuple[Coverage, dict[bytes, bytes], int] = _NOBODY, {}, -1
-        for coverage, folder in self.files:
-            answered = next((at for at, query in enumerate(queries) if query not in folder), len(queries))
-            better = (answered, len(coverage.heard)) > (best[2], len(best[0].heard))
-            if better and self.excluded.isdisjoint(coverage.heard):
-                best = coverage, folder, answered
-        return best
-
     def _answer(self, queries: list[bytes], last: bool) -> Answer:
-        coverage, folder, answered = self._best_file(queries)
+        coverage, folder, answered = self.files.best(queries, self.excluded)
         queries, own = queries[: max(0, answered)], self.router.own
         return Answer(
             gateway=self.row,
@@ -293,7 +275,7 @@ class Gateway(Relay):
             branches=len(self.route.limbs),
             pass_slots=self._pass_slots(),
             last=last,
-            recall=bool(self.upkeep.loans.lent),
+            recall=self.upkeep.loans.recall,
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:
@@ -311,7 +293,7 @@ class Gateway(Relay):
         # A wake-up follows the reply, so there must be time for both.
         latest = max(0, self.end - cells.WAKE_SLOTS)
         call.reply_slot = None if mail is None else min(call.reply_slot or 0, latest)
-        call.last_try_slot = self.end - self.shape.pass_slots
+        call.last_try_slot = self.end - (self.shape.pass_slots - self.shape.down_slots)
         call.next_reply_slot = self.shape.standing_slot(self.reply_slot)
         call.next_call_slot = timing.call_after(call.next_reply_slot, median_low(self.lags))
         outcome = yield from self.called_pass(call, frames.LAST_PASS, [], None)

@@ -1,7 +1,7 @@
 """A gateway's sensors that serve another gateway because this one was away.
 
 Such a sensor keeps its own route beside the borrowed one, and this gateway keeps its place in the tree as it
-was. So one dismissal, passed down the other gateway's tree, brings them all back for the next round.
+was. So one notice, passed down the other gateway's tree, brings them all back in the same round.
 
 A gateway that no station hears cannot tell a dead sensor from one that a neighbour has been told to adopt.
 It takes every gap for a loan, and neither repairs its tree nor calls the sensor back.
@@ -10,17 +10,25 @@ It takes every gap for a loan, and neither repairs its tree nor calls the sensor
 from collections.abc import Set
 from typing import Final
 
+from oddspan.mesh.routing.router import Router
+
 _CUT_OFF_ROUNDS: Final = 2
 """Without a word from a station. Stations wait longer than this before they offer its sensors."""
 _LONGEST_ROUNDS: Final = 16
-"""Sensors that are still away this long after the gateway's return are fetched one by one."""
+"""Sensors that are still away after this many recalls are fetched one by one."""
+_CLEAR_SHARE: Final = 0.9
+"""Of the lent sensors, those that must have a working path home before all are recalled."""
 
 
 class Loans:
-    def __init__(self, own: Set[int], has_neighbours: bool) -> None:
-        self._own, self._has_neighbours = own, has_neighbours
+    def __init__(self, router: Router) -> None:
+        self._router = router
         self.lent: Set[int] = frozenset()
-        """While there are any, the gateway asks the stations to have them sent home."""
+        self.shaded: Set[int] = frozenset()
+        """Those that are unheard only because they, or a relay above them, are lent."""
+        self.recall = False
+        """Whether to have the stations send them home."""
+        self._hosted: Set[int] = frozenset()
         self._unheard_rounds = self._waited_rounds = 0
 
     def rebooted(self) -> None:
@@ -29,13 +37,16 @@ class Loans:
     def note_contact(self, in_touch: bool) -> None:
         """Call once a round."""
         self._unheard_rounds = 0 if in_touch else self._unheard_rounds + 1
-        self._waited_rounds = self._waited_rounds + 1 if self.lent else 0
+        self._waited_rounds = self._waited_rounds + self.recall if self.lent else 0
 
     def note_heard(self, heard: Set[int], absent: Set[int]) -> None:
-        if self._has_neighbours and self._unheard_rounds >= _CUT_OFF_ROUNDS:
-            self.lent, self._waited_rounds = self._own - absent, 0
-        self.lent = self.lent - heard if self._waited_rounds <= _LONGEST_ROUNDS else frozenset()
+        router, parent = self._router, self._router.parent
+        cut_off = self._unheard_rounds >= _CUT_OFF_ROUNDS
+        self.lent = (router.own.intersection(parent) - absent if cut_off else self._hosted) - heard
+        tops = (node for node in self.lent if parent[node] in heard or parent[node] not in parent)
+        self.shaded = {below for top in tops for below in router.subtree(top)}
+        self.recall = not cut_off and len(self.lent & self.shaded) > _CLEAR_SHARE * len(self.lent)
 
     def note_hosted(self, hosted: Set[int]) -> None:
         """`hosted` are those that a neighbour covers, and that this gateway had not failed to reach."""
-        self.lent = hosted
+        self.lent = self._hosted = hosted if self._waited_rounds <= _LONGEST_ROUNDS else frozenset()

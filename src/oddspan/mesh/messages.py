@@ -78,12 +78,9 @@ class Mail(Struct):
     """The node belongs to another gateway, for which it should wait if it has only just rebooted."""
     planned_slot: int | None = None
     """Of the route that the node is thought to have, which gives its bells."""
+    notice: int | None = None
+    """A guest, and all below it, go back to their own gateway after this many more rounds."""
     below: dict[int, "Mail"] = {}
-
-    @property
-    def dismissal(self) -> bool:
-        """A guest that is given no route goes back to its own gateway, and so do all below it."""
-        return self.stranger and self.route is None
 
 
 class Call(Struct):
@@ -239,6 +236,7 @@ def _write_mail(writer: Writer, mail: Mail, node: int) -> None:
     writer.flag(mail.polite)
     writer.flag(mail.stranger)
     _write_slot(writer, mail.planned_slot, 7)
+    _write_slot(writer, mail.notice, 0)
     writer.flag(mail.route is not None)
     if (route := mail.route) is not None:
         writer.flag(route.trunk)
@@ -262,7 +260,7 @@ def _read_mail(reader: Reader, node: int, parent: int, depth: int) -> Mail:
         raise DecodeError("mail is nested too deeply")
     mail = Mail(wake=reader.flag(), waiting=reader.flag(), absent=reader.flag(), polite=reader.flag())
     mail.stranger = reader.flag()
-    mail.planned_slot = _read_slot(reader, 7)
+    mail.planned_slot, mail.notice = _read_slot(reader, 7), _read_slot(reader, 0)
     if reader.flag():
         trunk, cell, parent_cell = reader.flag(), reader.number(11), reader.number(11)
         twigs = tuple((node + reader.signed(8), cell - reader.signed(11)) for _ in range(reader.number()))

@@ -15,6 +15,8 @@ from oddspan.mesh.routing.router import Router
 _MAX_ORDERS: Final = 200
 """In one pass. More would make the call too long for the time between two bells."""
 _MAX_WAKES: Final = 32
+_NOTICE_ROUNDS: Final = 6
+"""Guests are dropped untold if no mail can go out to them for this long."""
 
 Path = list[int]
 """From a neighbour of the gateway down to an addressee."""
@@ -34,15 +36,24 @@ class Orders:
         self._doubted: set[int] = set()
         """Nodes that may or may not have got their last order."""
         self._sent: dict[int, Path] = {}
-        self._dismissals: dict[int, dict[int, Mail]] = {}
-        """For a node that is owed a route without some guests, what it is to tell them."""
         self._mails = 0
+        self._notices: set[int] = set()
+        """The topmost of the guests that are to leave, until they have been told."""
+        self._last_round: int | None = None
+        """Of those guests. It is set when the notice first goes out, and gives it a round to get through."""
+        self._round = self._deadline_round = 0
 
-    def dismiss(self, guest: int) -> None:
-        """Call it while the guest is still in the tree."""
-        mail = self._envelope(guest)
-        mail.stranger = True
-        self._dismissals.setdefault(self._router.parent[guest], {})[guest] = mail
+    def open_round(self, round_: int) -> bool:
+        """Returns whether the guests that were given notice have left."""
+        self._round = round_
+        if not self._absence.leaving or round_ <= (self._last_round or self._deadline_round):
+            return False
+        self._notices, self._last_round = set(), None
+        return True
+
+    def give_notice(self, guests: Set[int]) -> None:
+        self._notices = {guest for guest in guests if self._router.parent[guest] not in guests}
+        self._deadline_round = self._round + _NOTICE_ROUNDS
 
     def take_changes(self, round_: int) -> None:
         for node in sorted(self._router.take_changes() - {self._gateway}):
@@ -51,7 +62,7 @@ class Orders:
             else:
                 self.owed.pop(node, None)
                 self._told.pop(node, None)
-                self._dismissals.pop(node, None)
+                self._notices.discard(node)
                 self._absence.remove(node)
                 self.lose_track(node)
 
@@ -59,14 +70,13 @@ class Orders:
         self._planned_slots.pop(node, None)
         self.waiting.discard(node)
 
-    def settle(self, silent: Set[int], untried: Set[int]) -> None:
+    def settle(self, failed: Set[int]) -> None:
         """Note what became of the last mail, given the nodes that did not reply."""
-        failed = silent | untried
         for node, path in self._sent.items():
             route = self._router.route(node)
             if failed.isdisjoint(path):
-                if not self._keep_dismissals(node, untried):
-                    self.owed.pop(node, None)
+                self.owed.pop(node, None)
+                self._notices.discard(node)
                 self._doubted.discard(node)
                 self._told[node], self._planned_slots[node] = route, [route.cell >> 4]
                 (self.waiting.add if route.trunk else self.waiting.discard)(node)
@@ -78,13 +88,6 @@ class Orders:
                     self._planned_slots[node] = [*self._planned_slots[node][:1] * 3, route.cell >> 4]
         self._absence.calling.difference_update(self._sent)
         self._sent = {}
-
-    def _keep_dismissals(self, node: int, untried: Set[int]) -> bool:
-        """Those that it had no time to pass on go out again. Returns whether there are any."""
-        left = {guest: mail for guest, mail in self._dismissals.pop(node, {}).items() if guest in untried}
-        if left:
-            self._dismissals[node] = left
-        return bool(left)
 
     def link_is_agreed(self, node: int) -> bool:
         """Whether both ends are known to use the link as planned, so that silence on it means something."""
@@ -103,8 +106,9 @@ class Orders:
     def paths(self) -> list[Path]:
         """To every node that is owed an order or is to be called, unless an absent one is in the way."""
         absent, calling = self._absence.away(), self._absence.calling
-        paths = map(self._path, self.owed.keys() - absent | calling)
-        return [path for path in paths if all(node not in absent or node in calling for node in path)]
+        paths = map(self._path, self.owed.keys() - absent | calling - self._absence.leaving)
+        clear = [path for path in paths if all(node not in absent or node in calling for node in path)]
+        return clear + [path for path in map(self._path, self._notices) if absent.isdisjoint(path[:-1])]
 
     def _path(self, node: int) -> Path:
         path = []
@@ -130,13 +134,13 @@ class Orders:
             for depth, node in enumerate(path, 1):
                 caller, mail = mail, mail.below.setdefault(node, self._envelope(node))
                 # An absent node's parent may have come back with an older route than it confirmed.
-                if node in self.owed or not absence.calling.isdisjoint(path[depth - 1 : depth + 1]):
+                if node in self._notices:
+                    self._last_round = self._last_round or self._round + 1
+                    mail.notice, self._sent[node] = self._last_round - self._round, path[:depth]
+                elif node in self.owed or not absence.calling.isdisjoint(path[depth - 1 : depth + 1]):
                     mail.route, mail.absent = self._router.route(node), node in absence.nodes
                     mail.polite, mail.stranger = node in absence.hosted, node not in self._router.own
                     self._sent[node] = path[:depth]
-                    for guest, dismissal in self._dismissals.get(node, {}).items():
-                        if guest not in self._router.parent:
-                            mail.below[guest] = dismissal
             if mail.absent and absence.may_be_scanning(node, after_outage) and wakes < _MAX_WAKES:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None

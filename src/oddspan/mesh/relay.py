@@ -112,11 +112,10 @@ class Relay(Parent):
         mail = call.mail or Mail()
         if mail.route is not None:
             self.install(mail.route)
-        elif mail.dismissal:
-            mail.below = {limb: Mail(stranger=True, waiting=True) for limb in self.route.limbs}
-            mail.below |= {
-                twig: Mail(stranger=True, planned_slot=cell >> 4) for twig, cell in self.route.twigs
-            }
+        if mail.notice is not None:
+            mail.below = {limb: Mail(waiting=True, notice=mail.notice) for limb in self.route.limbs}
+            for twig, cell in self.route.twigs:
+                mail.below[twig] = Mail(planned_slot=cell >> 4, notice=mail.notice)
         if call.plan is not None:
             self.plan = call.gateway, self.round - call.plan[0], call.plan[1]
         for keeper, sensors in call.forget:

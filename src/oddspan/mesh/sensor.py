@@ -83,8 +83,11 @@ class Sensor(Child):
             reading = yield SAMPLE, base
             self._open(base)
             self.own = self.key, [NO_READING if reading is None else reading]
-            if self.dismissed:
-                yield from self._linger()
+            if self.untold and self.last_round == self.round:
+                yield from self._trunk_round() if self.route.trunk else self._twig_round()
+                if self.route.trunk:
+                    yield from self._rest()
+                yield from self._pass_notice_on()
             elif not self.route.trunk and (yield from self._twig_round()) and not self.unsure:
                 # Nearly every round of nearly every sensor.
                 if self.now > self.bells[0] >> 4:
@@ -105,7 +108,7 @@ class Sensor(Child):
     def _open(self, base: int) -> None:
         if base != self.base + self.settings.round_slots:
             self.reported = None
-        if self.dismissed and self.home is not None and not self.route.children:
+        if self.home and self.last_round is not None and base // self.settings.round_slots > self.last_round:
             self.go_home(self.home)
         self.forget_values(base)
         self.sync(self.synced)
@@ -114,12 +117,12 @@ class Sensor(Child):
             self.forget_passes()
             self.served, self.asleep, self.incoming = 0, False, None
 
-    def _linger(self) -> Steps[None]:
-        """Give a round to the children that a dismissal came too late for."""
-        slots = self.first_call_slot, self.reply_slot
-        call = Call(self.gateway or 0, 0, *slots, mail=Mail(stranger=True), last_try_slot=self.end)
+    def _pass_notice_on(self) -> Steps[None]:
+        """A guest's last round is for the children that its notice came too late for."""
+        below = {child: replace(mail, notice=0) for child, mail in self.untold.items()}
+        self.untold, times = {}, (self.first_call_slot, self.reply_slot)
+        call = Call(self.gateway or 0, 0, *times, mail=Mail(below=below), last_try_slot=self.end)
         yield from self.called_pass(call, frames.LAST_PASS, [], None)
-        self.install(replace(self.route, twigs=(), limbs=()))
 
     def _rest(self) -> Steps[None]:
         yield from self.attend(self.active_slots)

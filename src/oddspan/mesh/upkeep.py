@@ -2,6 +2,7 @@
 
 The highest missing node on a path is the suspect. If it is blamed, its children are hung elsewhere and it is
 then absent (absence.py). Every change becomes orders (orders.py), which travel as mail in a later call.
+When a whole region is out (outage.py) nobody is blamed: the old tree is the best one for its return.
 """
 
 from collections.abc import Iterable
@@ -15,16 +16,19 @@ from oddspan.mesh.census import Coverage
 from oddspan.mesh.loans import Loans
 from oddspan.mesh.messages import Mail, Note
 from oddspan.mesh.orders import Orders, Path
+from oddspan.mesh.outage import is_region
 from oddspan.mesh.route import Route
 from oddspan.mesh.routing.router import Router
 from oddspan.site.survey import Survey
 
 _STORM_SUSPECTS: Final = 12
+_CALM_ROUNDS: Final = 8
+"""In an outage and for this long after it, orders wait for the last call, and so risk no verdict."""
 _ALARM_DECAY: Final = 0.85
 _NOISY_ALARMS: Final = 12
 """Suspects that were back a round later, summed with that decay: about two a round."""
 _MAX_SUSPECTS: Final = 24
-"""Blamed in one round. More at once is an outage, after which the old tree is the best one."""
+"""Blamed in one round."""
 _GRACE_ROUNDS: Final = 3
 """After the gateway's own reboot, sensors that rebooted with it get this long to find the clock."""
 _RESTART_ROUNDS: Final = 16
@@ -37,8 +41,8 @@ _IMPROVE_ORDERS: Final = 40
 
 class Upkeep:
     def __init__(self, router: Router, survey: Survey, owed: Iterable[int] = ()) -> None:
-        self._router = router
-        self.loans = Loans(router.own.intersection(router.parent), has_neighbours=not survey.own.all())
+        self._router, self._survey = router, survey
+        self.loans = Loans(router)
         self._absence = Absence(router, survey, self.loans)
         self.orders = Orders(router, survey.gateway, self._absence, owed)
         self._missing: set[int] = set()
@@ -47,6 +51,7 @@ class Upkeep:
         """For how many rounds in a row, before this one, a node has been the highest one missing."""
         self._false_alarms, self._fresh_until = 0.0, 0
         self._round = self._blame_from = self._blamed = self._planned_round = self._mailed_round = 0
+        self._calm_round = 0
         self._improve_round = _IMPROVE_ROUNDS - 1
 
     def rebooted(self, round_: int) -> None:
@@ -56,16 +61,24 @@ class Upkeep:
 
     def open_round(self, round_: int) -> None:
         self._round, self._blamed = round_, 0
+        if self.orders.open_round(round_):
+            self.release(self._absence.leaving)
+            self._absence.leaving = set()
         self._streaks = {node: self._streaks.get(node, 0) + 1 for node in self._suspected}
         self._missing, self._suspected = set(), set()
+        if len(self._absence.dark) + len(self.loans.shaded) > _STORM_SUSPECTS:
+            self._calm_round = round_ + _CALM_ROUNDS
 
     def welcome(self, coverage: Coverage) -> None:
         """Sensors that reported unasked are alive, and those that sent summaries are waiting for a call."""
         heard = coverage.heard
         self._false_alarms = self._false_alarms * _ALARM_DECAY + len(self._streaks.keys() & heard)
         self.orders.waiting = (self.orders.waiting - heard) | coverage.keepers.keys()
-        for node in self._absence.nodes.keys() & heard:
-            self._absence.remove(node)
+        absence, parent = self._absence, self._router.parent
+        absence.heard(heard, self._round)
+        if absence.dark and not is_region(self._survey, parent, parent.keys() - heard, heard, known=True):
+            for node in list(absence.dark):
+                absence.remove(node)
 
     def note_heard(self, heard: frozenset[int]) -> None:
         self.loans.note_heard(heard, self._absence.nodes.keys())
@@ -75,6 +88,8 @@ class Upkeep:
         self._dismiss(recalled)
         absence.offer(offered)
         absence.hosted = self._router.own.intersection(hosted, self._router.parent)
+        for node in absence.dark & absence.hosted:
+            absence.remove(node)
         self.loans.note_hosted(absence.hosted.difference(absence.nodes))
         for node in absence.hosted - self.loans.lent:
             absence.add([node], self._round)
@@ -83,14 +98,13 @@ class Upkeep:
     def hear(self, notes: list[Note]) -> set[int]:
         """Take in a pass's notes. Returns the nodes that were silent, and were not known to be absent."""
         router = self._router
-        silent = {node for node, note in notes if note == messages.SILENT}
-        self.orders.settle(silent, {node for node, note in notes if note == messages.UNTRIED})
+        self.orders.settle({node for node, note in notes if note in (messages.SILENT, messages.UNTRIED)})
         for node, note in notes:
             if note == messages.KNOCKED:
                 self._absence.knocked(node, self._round)
             elif note >= messages.LOSS_PERCENT and node in router.parent:
                 router.observe(node, router.parent[node], (note - messages.LOSS_PERCENT) / 100)
-        return silent - self._absence.nodes.keys()
+        return {node for node, note in notes if note == messages.SILENT} - self._absence.nodes.keys()
 
     def review(self, heard: frozenset[int], silent: set[int], in_time: bool) -> None:
         """Blame and bypass whatever keeps sensors from being heard.
@@ -102,10 +116,13 @@ class Upkeep:
         router, parent = self._router, self._router.parent
         if self._planned_round + _OVERDUE_ROUNDS < self._round:
             self.plan_ahead(roomy=False)
-        lent = self.loans.lent
-        shaded = {below for node in lent if parent[node] not in lent for below in router.subtree(node)}
-        self._missing = missing = parent.keys() - heard - self._absence.nodes.keys() - shaded
+        self._missing = missing = parent.keys() - heard - self._absence.away() - self.loans.shaded
         if self._round < self._blame_from or not missing:
+            return
+        if is_region(self._survey, parent, missing, heard, known=bool(self._absence.dark)):
+            self._absence.darken(missing, self._round)
+            self.release(missing - router.own)
+            self._missing = set()
             return
         tops = {node for node in missing if parent[node] not in missing}
         suspects = {top for top in tops if self.orders.link_is_agreed(top) or self._streaks.get(top, 0) > 1}
@@ -138,14 +155,16 @@ class Upkeep:
         self.orders.take_changes(self._round)
 
     def _dismiss(self, recalled: list[int]) -> None:
-        """Send guests home, with every guest below them."""
-        router, parent = self._router, self._router.parent
-        below = {node for guest in parent.keys() & recalled for node in router.subtree(guest)}
+        """Send guests home, with every guest below them. Own sensors among those are hung elsewhere."""
+        router, absence = self._router, self._absence
+        if absence.leaving:
+            return
+        below = {node for guest in router.parent.keys() & recalled for node in router.subtree(guest)}
         if leaving := below - router.own:
-            for guest in sorted(leaving):
-                if parent[guest] not in leaving:
-                    self.orders.dismiss(guest)
-            self.release(leaving)
+            absence.leaving = leaving
+            router.retry((node for node in below - leaving if router.parent[node] in leaving), absence.away())
+            self.orders.give_notice(leaving)
+            self.orders.take_changes(self._round)
 
     def plan_ahead(self, roomy: bool) -> None:
         """Changes that can wait for the round's last call.
@@ -161,12 +180,8 @@ class Upkeep:
         if roomy:
             absence.adopt(round_)
         stuck = {node for node, since in owed.items() if since + _IMPROVE_ROUNDS <= round_}
-        settled = owed.keys() <= absence.nodes.keys() | stuck
-        if (
-            settled
-            and not self.loans.lent
-            and round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS)
-        ):
+        settled = owed.keys() <= absence.nodes.keys() | stuck and not (self.loans.lent or absence.leaving)
+        if settled and round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS):
             self._improve_round = round_ + _IMPROVE_ROUNDS
             self._router.improve(absence.nodes.keys() | self._missing | stuck, _IMPROVE_ORDERS)
         self.orders.take_changes(round_)
@@ -186,7 +201,7 @@ class Upkeep:
 
     def at_stake(self) -> int:
         """How many sensors a pass with mail might bring into this round."""
-        missing = self._missing if self._round >= self._blame_from else set()
+        missing = self._missing if self._round >= max(self._blame_from, self._calm_round) else set()
         helpful = missing and any(self.orders.is_urgent(path[-1], missing) for path in self.orders.paths())
         return len(missing) if helpful else 0
 

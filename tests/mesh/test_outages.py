@@ -1,0 +1,55 @@
+"""A whole region of one mesh goes dark, and comes back."""
+
+import numpy as np
+import pytest
+
+from tests.mesh.scenes import event, played, power, unreached
+from tests.sites import random_site
+
+SENSORS, START = 1500, 3
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    return random_site(tmp_path_factory.mktemp("outage"), "disc", SENSORS, rounds=30, degree=16)
+
+
+@pytest.fixture(scope="module")
+def region(site):
+    """A third of the sensors, at one side."""
+    return set(np.argsort(site.positions(np.arange(SENSORS))[:, 0])[: SENSORS // 3].tolist())
+
+
+def cut_off(site, region, number, broken):
+    links = site.links(np.array(sorted(region)))
+    across = zip(links.a.tolist(), links.b.tolist(), links.loss.tolist(), strict=True)
+    return [
+        event(site, number, 6, "link_loss", a, b, 1.0 if broken else loss)
+        for a, b, loss in across
+        if (a in region) != (b in region)
+    ]
+
+
+@pytest.mark.parametrize("away", [3, 10])
+@pytest.mark.parametrize("fault", ["power", "links"])
+def test_an_outage_delays_no_verdict_and_its_end_costs_nothing(site, region, fault, away):
+    end = START + away
+    if fault == "power":
+        events = power(site, region, START, 6, "off") + power(site, region, end, 6, "on")
+    else:
+        events = cut_off(site, region, START, True) + cut_off(site, region, end, False)
+    decisions = played(site, *events, rounds=end + 12).decisions
+    lost = list(map(unreached, decisions))
+    assert lost[end - 1] >= region
+    assert all(decision.decided_slot < 1500 for decision in decisions[START + 3 : end + 4])
+    assert all(len(lost[number] - lost[number - 1]) <= SENSORS // 100 for number in range(end, len(lost)))
+    assert all(len(each) <= SENSORS // 100 for each in lost[end + 8 :])
+
+
+def test_scattered_deaths_are_repaired_and_not_taken_for_an_outage(site):
+    dead = set(np.random.default_rng(0).choice(SENSORS, SENSORS // 8, replace=False).tolist())
+    decisions = played(site, *power(site, dead, START, 6, "off")).decisions
+    orphans = [len(unreached(decision) - dead) for decision in decisions[START + 1 :]]
+    assert orphans[0] > SENSORS // 3
+    assert orphans[3] < orphans[0] // 4
+    assert max(orphans[10:]) < orphans[0] // 20
