@@ -62,8 +62,8 @@ class LinkLayer:
     def __init__(self, node: int, route: Route, patience: int) -> None:
         self.node, self.route, self.patience = node, route, patience
         self.base = self.now = self.end = 0
-        self.burst_sizes: dict[int, int] = {}
-        """Children whose last reply took several frames, so that losing the first need not lose the rest."""
+        self.burst_sizes: dict[tuple[int, int], int] = {}
+        """By child and pass, last replies of several frames: losing the first need not lose the rest."""
 
     def send(self, slot: int, frequency: int, to: int, payload: bytes, ask_ack: bool = False) -> Steps[bool]:
         if slot >= self.end:
@@ -186,7 +186,7 @@ class LinkLayer:
     def hear_burst(self, link: Link, number: int, slot: int, frequency: int, most: int) -> Steps[bool]:
         """Returns whether any part of the reply came."""
         wanted = link.assembly.missing()[:most]
-        stop = slot + min(len(wanted) or self.burst_sizes.get(link.child, 1), QUIET_SLOTS)
+        stop = slot + min(len(wanted) or self.burst_sizes.get((link.child, number), 1), QUIET_SLOTS)
         link.poll, got = True, False
         while slot < (stop := min(stop, self.end)):
             offsets = tuple(offset << 4 | frequency for offset in range(stop - slot))
@@ -215,18 +215,19 @@ class LinkLayer:
             link.poll, link.reply_slot = False, -1
             return None
         try:
-            return link.assembly.add(payload)
+            index = link.assembly.add(payload)
         except DecodeError:
             return None
+        if len(link.assembly) > 1:
+            self.burst_sizes[link.child, number] = len(link.assembly)
+        else:
+            self.burst_sizes.pop((link.child, number), None)
+        return index
 
     def settle(self, link: Link, accept: Callable[[int, bytes], bool]) -> bool:
         """Hand over the reply if it is whole. True if nothing more is wanted from the child."""
         if (body := link.assembly.body()) is None:
             return False
-        if len(link.assembly) > 1:
-            self.burst_sizes[link.child] = len(link.assembly)
-        else:
-            self.burst_sizes.pop(link.child, None)
         if accept(link.child, body) or link.redo:
             return True
         link.assembly, link.redo = frames.Assembly(), True

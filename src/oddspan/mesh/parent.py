@@ -96,7 +96,8 @@ class Parent(LinkLayer):
         link.poll = True
         if payload is not None:
             self.take(link, frames.TWIG_PASS, payload)
-        several = link.assembly.missing() if payload is not None else child in self.burst_sizes
+        expected = (child, frames.TWIG_PASS) in self.burst_sizes
+        several = expected if payload is None else link.assembly.missing()
         if several and self.now == (cell >> 4) + 1:
             yield from self.hear_burst(link, frames.TWIG_PASS, self.now, cell & 15, 1 << 12)
         if self.settle(link, self._take_values):
