@@ -29,6 +29,7 @@ CALL = Call(
         route=Route(7, True, 3000, 3100, ((11, 500), (12, 520)), (13,)),
         below={13: Mail(route=Route(50, False, 40, 3000), wake=True, absent=True, planned_slot=31)},
     ),
+    held=1,
     last_try_slot=1500,
 )
 TRUNK_REPLY = Reply(

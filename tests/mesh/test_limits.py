@@ -23,7 +23,7 @@ ROUNDS, WARMUP = 14, 6
 def packed_bytes(sensor):
     names = [name for cls in type(sensor).__mro__ for name in getattr(cls, "__slots__", ())]
     state = {name: getattr(sensor, name) for name in names if name not in ("limbs", "incoming", "settings")}
-    answers = sum(len(encode_summary(*answer)) for known in sensor.limbs.values() for answer in known)
+    answers = sum(len(encode_summary(*answer)) for own in sensor.limbs.values() for answer in own.items())
     call = sensor.incoming.body() if sensor.incoming else None
     return len(msgspec.msgpack.encode(state)) + answers + len(call or b"")
 

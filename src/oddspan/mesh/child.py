@@ -68,13 +68,14 @@ class Child(Relay):
     def sync(self, slot: int) -> None:
         self.synced, self.end = slot, min(self.active_slots, slot + CLOCK_SLOTS - self.base)
 
-    def summary_reply(self, queries: list[Query], outcome: Outcome) -> Reply:
+    def summary_reply(self, queries: list[Query], outcome: Outcome, held: int = 0) -> Reply:
         summaries, roll = self.summarize(queries, outcome)
         known, self.sent_roll = self.confirmed_roll, roll
         if roll != known:
             outcome.news.append(News(self.node, known is None, roll if known is None else roll ^ known))
             self.confirmed_roll = None
-        encoded = list(map(encode_summary, queries, summaries))
+        first = 0 if outcome.news else held
+        encoded = list(map(encode_summary, queries[first:], summaries[first:]))
         return Reply(outcome.notes + self.take_notes(), None, None, outcome.news, self.stamp, encoded)
 
     def make_offer(self, reply: Reply) -> None:
@@ -234,7 +235,7 @@ class Child(Relay):
             if call.final:
                 self.make_offer(Reply(outcome.notes))
             elif self.route.trunk:
-                self.make_offer(self.summary_reply(queries, outcome))
+                self.make_offer(self.summary_reply(queries, outcome, call.held))
             else:
                 self.make_offer(Reply(outcome.notes, self.values()))
             yield from self.reply(call.reply_slot)

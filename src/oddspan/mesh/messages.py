@@ -59,7 +59,7 @@ class Reply(Struct):
     """This and the rest are from a trunk node."""
     stamp: Stamp | None = None
     summaries: list[bytes] = []
-    """One for each query; none if some node below did not have the sender's plan."""
+    """One for each query not held; none if some node below did not have the sender's plan."""
 
 
 class Mail(Struct):
@@ -102,6 +102,8 @@ class Call(Struct):
     plan: tuple[int, bytes] | None = None
     """The rounds since a plan was issued, and the plan."""
     mail: Mail | None = None
+    held: int = 0
+    """The caller has your answers to so many of the queries. Send those again only with news."""
     last_try_slot: int = 0
     """With mail: a node that is not yet awake by then is left out, so that the pass ends in time."""
 
@@ -175,6 +177,7 @@ def encode_call(call: Call, callee: int) -> bytes:
     for flag in (call.confirmed, call.same_readings, call.whole_rolls):
         writer.flag(flag)
     _write_blobs(writer, call.queries)
+    writer.number(call.held)
     writer.number(len(call.forget))
     for keeper, sensors in call.forget:
         writer.signed(keeper - callee, 8)
@@ -196,7 +199,7 @@ def decode_call(body: bytes, callee: int, caller: int) -> Call:
     reply_slot, next_call_slot, next_reply_slot = (_read_slot(reader, 9) for _ in range(3))
     call = Call(gateway, reply_slot, next_call_slot or 0, next_reply_slot)
     call.confirmed, call.same_readings, call.whole_rolls = reader.flag(), reader.flag(), reader.flag()
-    call.queries = _read_blobs(reader)
+    call.queries, call.held = _read_blobs(reader), reader.number()
     for _ in range(reader.number()):
         keeper = callee + reader.signed(8)
         call.forget.append((keeper, reader.rising(keeper)))

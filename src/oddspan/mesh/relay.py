@@ -6,10 +6,12 @@ way. A call also carries orders to twigs, which then reply with their values.
 
 A summary is always made afresh from the parts that this node holds for its present children, and its roll
 says which those were. The gateway adds up the rolls, so it never has to assume what the tree looks like.
+A reply without news of any roll is about the same readings as the last, so it leaves out what was sent then.
 """
 
 from collections.abc import Callable
 from functools import partial
+from itertools import takewhile
 from typing import Final
 
 from msgspec.structs import replace
@@ -36,13 +38,15 @@ _RING_PERIODS: Final = 3
 class Outcome:
     """What the nodes below gave in one pass."""
 
-    __slots__ = ("news", "notes", "summaries")
+    __slots__ = ("held", "news", "notes", "summaries")
 
     def __init__(self, queries: int) -> None:
         self.notes: list[Note] = []
         self.news: list[News] = []
         self.summaries: list[list[Summary]] | None = [[] for _ in range(queries)]
         """For each query, the limbs' summaries. None if one of them had another plan."""
+        self.held: dict[int, list[Summary]] = {}
+        """For a limb, its earlier answers to the first queries."""
 
 
 class Relay(Parent):
@@ -58,7 +62,7 @@ class Relay(Parent):
         """When the next call is due."""
         self.plan: tuple[int, int, bytes] | None = None
         """Its gateway's row, the round of its issue, and the query."""
-        self.limbs: dict[int, list[tuple[Query, Summary]]] = {}
+        self.limbs: dict[int, dict[Query, Summary]] = {}
         """The limbs in the last reply, and what they have answered about their present readings."""
         self.stamps: dict[int, Stamp | None] = {}
         self.reply_bytes: dict[int, int] = {}
@@ -102,7 +106,7 @@ class Relay(Parent):
             self._take_reply(limb, body, queries, outcome)
         for limb in self.limbs:
             if self.stamps[limb] != self.stamp:
-                self.limbs[limb], outcome.summaries = [], None
+                self.limbs[limb], outcome.summaries = {}, None
         return queries, outcome
 
     def called_pass(
@@ -121,7 +125,8 @@ class Relay(Parent):
         for keeper, sensors in call.forget:
             if keeper == self.node:
                 self.forgotten = self.forgotten.union(sensors)
-        links = self._call_limbs(call, number, queries, mail)
+        outcome = Outcome(len(queries))
+        links = self._call_limbs(call, number, queries, mail, outcome)
         links += [
             self._link(child, self._onward(call, child, 0, inner), number, inner, None)
             for child, inner in mail.below.items()
@@ -131,39 +136,45 @@ class Relay(Parent):
         if call.next_reply_slot is not None:
             self.reply_slot, self.first_call_slot = call.next_reply_slot, call.next_call_slot
         expected = [link for link in links if link.reply_slot is not None]
+        earlier = self.limbs
         if call.reply_slot is not None:
             spared = {link.child for link in links if link.reply_slot is None}
             kept = spared if call.same_readings else ()
-            earlier, self.limbs = self.limbs, {limb: self.limbs[limb] for limb in kept if limb in self.limbs}
+            self.limbs = {limb: earlier[limb] for limb in kept if limb in earlier}
         bodies = yield from self._collect_all(links, number, busy)
-        outcome = Outcome(len(queries))
         self.quiet = self.quiet.difference(bodies)
         for link in expected:
             if link.child in bodies:
+                news = len(outcome.news)
                 self._take_reply(link.child, bodies[link.child], queries, outcome)
-                if call.same_readings and link.child in self.limbs:
-                    self.limbs[link.child] += earlier.get(link.child, [])
+                if call.confirmed and len(outcome.news) == news and link.child in self.limbs:
+                    self.limbs[link.child] |= earlier.get(link.child, {})
             else:
                 blamed = link.misses >= min(link.patience, _BELL_CALLS * _RING_PERIODS)
                 self.quiet = self.quiet.union([link.child] if blamed else [])
                 outcome.notes.append((link.child, messages.SILENT if blamed else messages.UNTRIED))
         return outcome
 
-    def _call_limbs(self, call: Call, number: int, queries: list[Query], mail: Mail) -> list[Link]:
+    def _call_limbs(
+        self, call: Call, number: int, queries: list[Query], mail: Mail, outcome: Outcome
+    ) -> list[Link]:
         links = []
         for index, limb in enumerate(self.route.limbs):
             inner = mail.below.get(limb)
             onward = self._onward(call, limb, index, inner)
             if self.plan is not None and self.plan[0] == call.gateway and self.stamps.get(limb) != self.stamp:
                 onward.plan = self.round - self.plan[1], self.plan[2]
+            known = self.limbs.get(limb, {})
+            if onward.confirmed:
+                outcome.held[limb] = [known[query] for query in takewhile(known.__contains__, queries)]
+                onward.held = len(outcome.held[limb])
             if call.final:
                 if inner is None:
                     onward.reply_slot = None
             elif call.same_readings:
                 if limb not in self.limbs:
                     continue
-                known = self.limbs[limb]
-                if all(any(not may_hold(query, *answer) for answer in known) for query in queries):
+                if all(any(not may_hold(query, *answer) for answer in known.items()) for query in queries):
                     onward.reply_slot, onward.queries = None, []
             links.append(
                 self._link(limb, onward, number, inner, timing.limb_call_slot(self.call_slot, index))
@@ -186,6 +197,7 @@ class Relay(Parent):
             confirmed=call.confirmed and child in self.limbs,
             queries=call.queries if limb else [],
             forget=call.forget if limb else [],
+            held=0,
             plan=None,
             mail=mail,
         )
@@ -244,8 +256,9 @@ class Relay(Parent):
             if reply.edits is None and any(child == twig for twig, _ in self.route.twigs):
                 self.parts = {**self.parts, child: reply.values}
         elif child in self.route.limbs:
-            summaries = _decode_summaries(queries, reply.summaries)
-            self.limbs[child] = list(zip(queries, summaries or [], strict=False))
+            held = [] if reply.news else outcome.held.get(child, [])
+            summaries = _decode_summaries(queries, held, reply.summaries)
+            self.limbs[child] = dict(zip(queries, summaries or [], strict=False))
             self.stamps[child] = reply.stamp
             self.reply_bytes[child] = self.reply_bytes.get(child, 0) + len(body)
             outcome.news += reply.news
@@ -256,10 +269,12 @@ class Relay(Parent):
                     below.append(summary)
 
 
-def _decode_summaries(queries: list[Query], summaries: list[bytes]) -> list[Summary] | None:
+def _decode_summaries(queries: list[Query], held: list[Summary], sent: list[bytes]) -> list[Summary] | None:
     """None if they answer other queries, as from a limb with an old plan; its rolls still count."""
+    if len(held) + len(sent) != len(queries):
+        return None
     try:
-        return list(map(decode_summary, queries, summaries)) if len(summaries) == len(queries) else None
+        return [*held, *map(decode_summary, queries[len(held) :], sent)]
     except DecodeError:
         return None
 
