@@ -53,7 +53,7 @@ class StationBackend:
             pending=status.pending,
             notes=status.notes,
             awaiting=status.awaiting,
-            reason=status.reason,
+            reason=status.reason or self._desk.desk.standstill,
             warning=status.warning,
         )
 

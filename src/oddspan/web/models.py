@@ -27,6 +27,7 @@ class Status:
 
     `saving`: the cluster can save rounds now. `serving`: this station has caught up and answers for rounds.
     `reason` says why either is false, and `awaiting` names the stations that it needs to hear from.
+    If both are true, `reason` may still say that no running host reaches this station.
     `notes` counts the saved notes, and `pending` the rounds that are decided but not saved. By this
     station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
     `warning` names the stations whose alarm delays differ from this one's.
