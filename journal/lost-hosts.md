@@ -57,7 +57,17 @@ would then call for the next.
 With real processes (the bridge, `middle_host`, speed 6, seed 41), 1,718 sensors still lacked 30 rounds after a
 pause of six, on a busier machine. With the reboot, 99% were back in the eighth round, and no rule was broken.
 
-Tried and dropped, on seed 1:
+Gateways then learnt to leave a region that is out as it is (3fdf944), so both ways were measured again at bf26b0a.
+In the simulation the reboot's lead was gone. Over the eight longer pauses on cut meshes it missed 55,500 readings in
+45 poor rounds, against 52,300 in 44, and it won only three, all on the bridge. Catching up won 11 of the 12 shorter
+ones. Real processes still favour the reboot, so the limit stays. On the bridge at speed 6, run side by side, once:
+
+| the gateway's host paused for | rounds until 99% were back, catching up | rebooting |
+|---|---|---|
+| 6 rounds | 13 | 9 |
+| 12 rounds | over 16 | 11 |
+
+Tried and dropped, on seed 1 and before that change:
 
 - **Catching up with the gateway switched off.** On `drift` it missed the fewest readings in four of six pauses. On
   the bridge it missed more than a reboot in all three, and it would be a third way to come back.
