@@ -14,8 +14,6 @@ from itertools import pairwise, product
 from pathlib import Path
 from unittest.mock import patch
 
-import numpy as np
-
 from benchmarks.alternatives.outage_rules import RULES
 from benchmarks.tables import print_table
 from oddspan.mesh import outage, upkeep

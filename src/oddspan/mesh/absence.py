@@ -45,6 +45,8 @@ class Absence:
         """Guests that are being sent home."""
         self.dark: set[int] = set()
         """Those lost in an outage. They keep their places, unless they knock or stay away for long."""
+        self.cramped = False
+        """Whether last calls come too late for mail even without a repair. Wake-ups then wait a round."""
         self._knocked: set[int] = set()
         self._offered: set[int] = set()
         self._answering = False
@@ -122,7 +124,7 @@ class Absence:
             wait = min(1 << tries - 1, self._longest_wait(node))
             if node in chosen and wait > 2 and round_ % wait == 0:
                 # A try ends with a wake-up, so it is repeated while the woken sensor still has the clock.
-                nodes[node] = Attempt(round_ + 1, tries)
+                nodes[node] = Attempt(round_ + 1 + self.cramped, tries)
             else:
                 # Retries fall in rounds that are multiples of their wait, so that many share one call.
                 counts = node in chosen or node in dark

@@ -126,7 +126,8 @@ class Sensor(Child):
 
     def _rest(self) -> Steps[None]:
         yield from self.attend(self.active_slots)
-        if self.wake_due:
+        # A trunk node whose round ended too late for a whole wake-up sends it in the next.
+        if self.wake_due and not (self.route.trunk and self.now + cells.WAKE_SLOTS > self.end):
             self.wake_due = False
             yield from self.wake_neighbours()
 

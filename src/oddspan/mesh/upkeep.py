@@ -51,7 +51,7 @@ class Upkeep:
         """For how many rounds in a row, before this one, a node has been the highest one missing."""
         self._false_alarms, self._fresh_until = 0.0, 0
         self._round = self._blame_from = self._blamed = self._planned_round = self._mailed_round = 0
-        self._calm_round = 0
+        self._calm_round = self._mailless_rounds = 0
         self._improve_round = _IMPROVE_ROUNDS - 1
 
     def rebooted(self, round_: int) -> None:
@@ -61,6 +61,8 @@ class Upkeep:
 
     def open_round(self, round_: int) -> None:
         self._round, self._blamed = round_, 0
+        self._absence.cramped = self._mailless_rounds > _OVERDUE_ROUNDS
+        self._mailless_rounds += 1
         if self.orders.open_round(round_):
             self.release(self._absence.leaving)
             self._absence.leaving = set()
@@ -114,7 +116,7 @@ class Upkeep:
         would outlast the storm.
         """
         router, parent = self._router, self._router.parent
-        if self._planned_round + _OVERDUE_ROUNDS < self._round:
+        if self._planned_round + (0 if self._absence.cramped else _OVERDUE_ROUNDS) < self._round:
             self.plan_ahead(roomy=False)
         self._missing = missing = parent.keys() - heard - self._absence.away() - self.loans.shaded
         if self._round < self._blame_from or not missing:
@@ -212,8 +214,11 @@ class Upkeep:
     def mail(self, final: bool) -> Mail | None:
         """The orders owed. Before the verdict, only those that it needs."""
         paths = self.orders.paths()
+        self._mailless_rounds = 0 if final else max(0, self._mailless_rounds - 1)
         if final or self._overdue(paths):
-            self._mailed_round = self._round
+            # Calls to an absent sensor come in pairs, of which the second must not wait its turn.
+            if final or not (self._absence.cramped and self._absence.calling):
+                self._mailed_round = self._round
         else:
             paths = [path for path in paths if self.orders.is_urgent(path[-1], self._missing)]
         after_outage = 0 < self._blame_from > self._round - _RESTART_ROUNDS
