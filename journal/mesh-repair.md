@@ -74,3 +74,5 @@ Now a few sensors are worth a pass only if their loss is fresh, bells reach to s
 rebooted sensor waits 8 rounds for its own gateway, and a returning gateway takes back only sensors on which
 nobody depends. The same scenario then had every round complete from the first after each return, at 14 s and
 then 8 s. On `faults`, seeds 2 to 9, coverage of the roster stayed at 0.9971 to 0.9991.
+
+That was not enough. [Loans](mesh-loans.md) and [outages](mesh-outages.md) have what replaced it.

@@ -1,0 +1,61 @@
+# Lending sensors to a neighbouring gateway
+
+## The problem
+
+The promise check lost 98 sensors of a healthy host when its neighbour died, a minute after a partition had
+healed ([finding 5](promise-check.md)). The guess was that the neighbour had adopted them after the heal. A run in
+one process confirmed it, and showed that it was the mildest case. All figures here are from `drift` with three
+gateways of about 2,000 sensors each, one seed, at f3e15b4 unless a commit is named. A *cut* gateway runs, but no
+station hears it.
+
+| the middle gateway | what happened |
+|---|---|
+| Cut for 5 rounds | Neighbours took 270 sensors, and still held 72 eight rounds after the heal |
+| Cut for 52 rounds | It called its sensors back as fast as the neighbours adopted them. They never held more than 513 of 1,946, and most verdicts took about 20 s or more |
+| Off for 52 rounds | Neighbours held 1,695 at the end, and 1,654 thirteen rounds after its return. 181 were unreached |
+| Off for 20 rounds | Three of the eleven rounds after its return were incomplete |
+
+So there were four faults. An offer outlived the outage. A cut gateway fought for its sensors. Hand-back went one
+order at a time, from the leaves. And adoption had no brake: unanswered guests piled up until orders for them took
+the neighbours' own rounds.
+
+## Options for the hand-back
+
+| design | result |
+|---|---|
+| Only withdraw the offer, and wait longer before the first | Passes the check's 75 s partition, and nothing longer. Not built alone |
+| Sensors refuse a stranger while they hear their parent | Not built. Twigs go on hearing their parents for many rounds after the gateway dies, so this would need a bit in every report |
+| Home calls each guest, leaves first (f3e15b4) | Above |
+| Guests keep their own route, and go home on one flooded order (60c4b3c) | All home one to three rounds after the return. But the flood ran out of bells, and those it missed were relays at home: 387, 956 and 1,892 sensors unreached for a round, with 838, 1,469 and 1,946 lent |
+| **The same, with a round's notice** | A round slower. The flood has a second round to finish, and all change trees together: 7, 160, and 188 or 356 unreached, with as many lent |
+
+The own route costs a guest one more `Route` in flash. It is of use only if the home tree is unchanged, so a
+gateway that no station has heard for two rounds stops repairing, and takes every gap for a loan.
+
+What remains of the dip is not the flood. A relay that has been away is *quiet* at its parent, which gives it three
+polls in place of 14. In the one case traced, a gateway gave up on a returning limb for that reason, for one round.
+
+## Options for adoption
+
+| design | adopted of 1,946, in 52 rounds |
+|---|---|
+| 48 a round by sensor number, no brake | 1,695, with late and incomplete rounds |
+| The same, only while four passes fit, and 48 unanswered at most | 1,108 to 1,277. Every round exact |
+| Nearest to the gateway first, only while four passes fit | 1,653 to 1,943. A 300-sensor strip stopped 14 short |
+| **Nearest first, while a repair still fits** | All. The strip too |
+
+Sorting by number had been an accident. For one of the two neighbours it meant farthest first, so its trunk was
+20 hops deep with 437 guests.
+
+An offer cannot be withdrawn in the round in which the outage ends, as the orders are already out. So a gateway
+calls 8 strangers, and 48 only once one has answered. That also spares the border relays when the strangers are
+dead.
+
+## Wrong guesses
+
+- I first recalled as soon as the gateway was back. After a long outage its inner relays have lost the clock, and
+  guests went home to nothing. It now waits until nine in ten have a path.
+- I then required that the gateway hear some sensor before it recalls. With every sensor lent, it never did.
+- I thought that the 245 sensors missing after a short outage hung below an adopted relay, and made probes spare
+  relays. All 11 guests were leaves. The cause was a limb that had stopped waiting for calls, and I took the rule
+  out again.
