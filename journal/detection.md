@@ -55,7 +55,8 @@ On `drift`:
 - **Bucket width.** The expectation was a quarter to a half of the deciding distance D. On `drift` the best is
   about a twelfth. An upper bound overshoots by up to a bucket, so wide buckets put hundreds of readings in doubt;
   each then costs a 13-bit name, and each run of them lengthens the query, which the same relay carries. The
-  first planner tried only 2, 3 and 4 buckets to D, and cost 1,077 (seed 1).
+  first planner tried only 2, 3 and 4 buckets to D, and cost 1,077 (seed 1). Three buckets were later
+  [dropped](dearest-rounds.md).
 - **Saturating at k + 1** saves 24 bytes and 12 µC on `steady`, and next to nothing on `drift`.
 - **Saturating lower**, so that the branches' counts add up to the proof, saved 7 µC at half of k + 1 and 10 µC
   at 0.3 of it (tuning seeds; `CAP_PART` at commit e6deb81). It would fail in every round wherever one crowd

@@ -62,4 +62,4 @@ verdict checked; the charge is the busiest radio's.
 | `drift` | 72, 16dc27f | 10.83% | 14.6% | 1,132 | 5.56 |
 
 So rotation takes `drift` from about 4.5 years in its first hour to 5.6 or 6 over a day. The 20.4% was round 2,486,
-which was complete and took 26 s. The next dearest was 14.9%. Its cause was not found.
+which was complete and took 26 s. The next dearest was 14.9%. [The dearest rounds](dearest-rounds.md) gives its cause.
