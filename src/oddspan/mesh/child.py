@@ -63,6 +63,7 @@ class Child(Relay):
     def go_home(self, home: Place) -> None:
         self.install(home.route)
         self.reply_slot, self.first_call_slot = home.reply_slot, home.call_slot
+        self.forget_passes()
         self.home = self.last_round = self.gateway = self.confirmed_roll = self.sent_roll = None
 
     def sync(self, slot: int) -> None:

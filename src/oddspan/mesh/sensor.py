@@ -84,10 +84,7 @@ class Sensor(Child):
             self._open(base)
             self.own = self.key, [NO_READING if reading is None else reading]
             if self.untold and self.last_round == self.round:
-                yield from self._trunk_round() if self.route.trunk else self._twig_round()
-                if self.route.trunk:
-                    yield from self._rest()
-                yield from self._pass_notice_on()
+                yield from self._last_round_as_guest()
             elif not self.route.trunk and (yield from self._twig_round()) and not self.unsure:
                 # Nearly every round of nearly every sensor.
                 if self.now > self.bells[0] >> 4:
@@ -117,8 +114,13 @@ class Sensor(Child):
             self.forget_passes()
             self.served, self.asleep, self.incoming = 0, False, None
 
-    def _pass_notice_on(self) -> Steps[None]:
-        """A guest's last round is for the children that its notice came too late for."""
+    def _last_round_as_guest(self) -> Steps[None]:
+        """It reports as usual, then rings the children that its notice came too late for."""
+        if self.route.trunk:
+            yield from self._trunk_round()
+            yield from self._rest()
+        else:
+            yield from self._twig_round()
         below = {child: replace(mail, notice=0) for child, mail in self.untold.items()}
         self.untold, times = {}, (self.first_call_slot, self.reply_slot)
         call = Call(self.gateway or 0, 0, *times, mail=Mail(below=below), last_try_slot=self.end)

@@ -51,7 +51,9 @@ class Upkeep:
         """For how many rounds in a row, before this one, a node has been the highest one missing."""
         self._false_alarms, self._fresh_until = 0.0, 0
         self._round = self._blame_from = self._blamed = self._planned_round = self._mailed_round = 0
-        self._calm_round = self._mailless_rounds = 0
+        self._calm_round = 0
+        self._mailless_rounds = 0
+        """Since a last call had time for mail. Those that a repair made late do not count."""
         self._improve_round = _IMPROVE_ROUNDS - 1
 
     def rebooted(self, round_: int) -> None:
