@@ -32,6 +32,12 @@ the neighbours' own rounds.
 The own route costs a guest one more `Route` in flash. It is of use only if the home tree is unchanged, so a
 gateway that no station has heard for two rounds stops repairing, and takes every gap for a loan.
 
+That was not enough where the gateway's inner relays had been out too. It blamed those that woke late, and hung
+their lent children elsewhere, with orders that it could not deliver. A run of the promise check lost 70 sensors
+in the round of such a return, and six of nine runs in one process lost 50 to 202. Now no relay above a lent sensor
+is moved, and there is no recall while more than 24 would come home to a changed place. The worst of the nine is
+28. In one of them the recall never came, and the guests were fetched one by one.
+
 What remains of the dip is not the flood. A relay that has been away is *quiet* at its parent, which gives it three
 polls in place of 14. In the one case traced, a gateway gave up on a returning limb for that reason, for one round.
 

@@ -1,6 +1,7 @@
 """Three spans, of which the middle one's gateway is away for a while."""
 
 from collections import defaultdict
+from itertools import pairwise
 
 import msgspec
 import pytest
@@ -76,6 +77,15 @@ def test_a_gateway_gets_all_its_sensors_back_at_once_and_its_neighbours_lose_non
     assert all(unreached(decision) <= span(site, 1) for decision in decisions)
     assert {decision.status for decision in decisions} == {"complete", "partial"}
     assert [decision.status for decision in decisions[back + 5 :]] == ["complete"] * 4
+
+
+@pytest.mark.parametrize("fifth", [0, 2, 4])
+def test_guests_come_home_to_their_places_after_the_relays_above_them_were_out_too(site, fifth):
+    nodes, back = site.share(5, fifth, True).tolist(), AWAY_FROM + 9
+    events = power(site, nodes, AWAY_FROM, 3, "off") + power(site, nodes, back, 9, "on")
+    lost = [unreached(decision) for decision in played(site, *events).decisions[back + 1 :]]
+    assert max(len(now - before) for before, now in pairwise(lost)) <= site.sensors // 100
+    assert not lost[-1]
 
 
 def test_flash_that_was_written_without_a_home_place_opens(site):

@@ -81,7 +81,8 @@ class Absence:
         if node in self.nodes:
             self.nodes[node] = Attempt(round_, 1)
             self._knocked.add(node)
-            self.dark.discard(node)
+            if node not in self._loans.above:
+                self.dark.discard(node)
 
     def answered(self, node: int) -> None:
         """What hung below it gets a fresh chance too."""

@@ -81,11 +81,11 @@ class Upkeep:
         absence, parent = self._absence, self._router.parent
         absence.heard(heard, self._round)
         if absence.dark and not is_region(self._survey, parent, parent.keys() - heard, heard, known=True):
-            for node in list(absence.dark):
+            for node in absence.dark - self.loans.above:
                 absence.remove(node)
 
     def note_heard(self, heard: frozenset[int]) -> None:
-        self.loans.note_heard(heard, self._absence.nodes.keys())
+        self.loans.note_heard(heard, self._absence.nodes.keys(), self.orders.owed.keys())
 
     def note_borders(self, hosted: list[int], offered: list[int], recalled: list[int]) -> None:
         absence = self._absence
@@ -128,6 +128,9 @@ class Upkeep:
             self.release(missing - router.own)
             self._missing = set()
             return
+        if needed := missing & self.loans.above:
+            self._absence.darken(needed, self._round)
+            missing -= needed
         tops = {node for node in missing if parent[node] not in missing}
         suspects = {top for top in tops if self.orders.link_is_agreed(top) or self._streaks.get(top, 0) > 1}
         suspects.update(silent & missing)
