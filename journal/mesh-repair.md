@@ -76,3 +76,16 @@ nobody depends. The same scenario then had every round complete from the first a
 then 8 s. On `faults`, seeds 2 to 9, coverage of the roster stayed at 0.9971 to 0.9991.
 
 That was not enough. [Loans](mesh-loans.md) and [outages](mesh-outages.md) have what replaced it.
+
+## A repair that voided its own pass
+
+On `faults`, 2 of 16 fresh seeds had an incomplete round, which alone takes coverage to 0.991. The earlier sets of
+five had missed it by luck. Both rounds had the same cause. A repair moved a twig, and its old parent's order ran
+out of bells, so two trunk nodes held the value. That voids the pass, and on a trunk that repairs had made 16 and 25
+hops tall there was no time for another.
+
+The call now tells the old trunk node to forget such twigs, which needs no bell. My first try looked them up in the
+last pass's rolls, and changed nothing: they had been behind the dead relay, and were in no roll. They now come from
+the routes that were last confirmed. In 30 seeds no round was incomplete, and one pass was voided where 24 seeds
+had had three. The worst seed covered 0.9950 of the whole roster, dead sensors included: a repair at 30% loss can
+still fail, and cost a subtree for a round or two.

@@ -170,9 +170,12 @@ class Gateway(Relay):
     def _disown(self, coverage: Coverage) -> bool:
         """Have sensors that are counted twice forgotten in one place. Returns whether there were any."""
         unwanted = [*coverage.repeats.items(), *coverage.holders(self.excluded).items()]
+        self._forget(unwanted)
+        return bool(unwanted)
+
+    def _forget(self, unwanted: list[tuple[int, frozenset[int]]]) -> None:
         for keeper, sensors in unwanted:
             self.forget[keeper] = sensors.union(self.forget.get(keeper, ()))
-        return bool(unwanted)
 
     def _nominal_slots(self) -> int:
         if not self.route.limbs:
@@ -221,6 +224,8 @@ class Gateway(Relay):
     def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
         call = self._begin_call(self.upkeep.mail(final=False) if mend else None, queries)
         call.same_readings, call.last_try_slot = same_readings, mend or 0
+        if call.mail is not None:
+            self._forget(self.upkeep.orders.left_behind())
         if not same_readings:
             call.forget = [(keeper, sorted(sensors)) for keeper, sensors in self.forget.items()]
         outcome = yield from self.called_pass(call, self.number, list(map(Query.decode, queries)), None)

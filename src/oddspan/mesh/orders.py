@@ -4,7 +4,7 @@ The router says what the tree should be. A node whose route has changed is owed 
 that it arrived, so the real tree converges on the router's however many orders are lost.
 """
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from typing import Final
 
 from oddspan.mesh.absence import Absence
@@ -145,6 +145,32 @@ class Orders:
                 caller.wake, wakes = True, wakes + 1
         return root if root.below else None
 
+    def left_behind(self) -> list[tuple[int, frozenset[int]]]:
+        """Trunk nodes that hold values of twigs which the last mail moves to another, with those twigs.
+
+        The old parent drops them only if its own order arrives. If not, they would count twice.
+        """
+        found = []
+        for node, path in self._sent.items():
+            told, route = self._told.get(node), self._router.route(node)
+            if (
+                told is None
+                or told.trunk
+                or told.parent == route.parent
+                or told.parent in self._absence.nodes
+            ):
+                continue
+            above = _upward(told.parent, self._told)
+            old = next((each for each in above if each not in self._told or self._told[each].trunk), None)
+            new = next((each for each in reversed(path) if self._router.route(each).trunk), self._gateway)
+            if old is not None and old not in (told.parent, new):
+                moved = [node]
+                for each in moved:
+                    twigs = self._told[each].twigs if each in self._told else ()
+                    moved += (twig for twig, _ in twigs if twig not in moved)
+                found.append((old, frozenset(moved)))
+        return found
+
     def _envelope(self, node: int) -> Mail:
         if node in self.waiting:
             return Mail(waiting=True)
@@ -152,6 +178,15 @@ class Orders:
         if not slots or self._absence.is_astray(node):
             return Mail()
         return Mail(planned_slot=slots[self._mails % len(slots)])
+
+
+def _upward(node: int, routes: Mapping[int, Route]) -> Iterator[int]:
+    """Routes that were confirmed at different times may form a loop."""
+    for _ in routes:
+        yield node
+        if node not in routes:
+            return
+        node = routes[node].parent
 
 
 def _shape(route: Route) -> tuple[object, ...]:
