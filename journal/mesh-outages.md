@@ -64,3 +64,12 @@ the next call came after the woken sensor had lost the clock again.
 
 Making every late mesh call twice fixed it, but a repair makes a round late, so a mesh with many absent sensors
 then repaired for ever, at 21 s a verdict. Only rounds that are late without a repair now count.
+
+Then 3 of 1,872 fresh seeds failed to recover, all with `classic`, where every node is trunk. Two failed at f3e15b4
+as well.
+
+| seed | cause | change |
+|---|---|---|
+| 51175 | Two neighbours of a sleeper always sent their wake-ups together, on the one frequency that it scans | Every other mail omits a wake-up that would jam another. This holds for all protocols |
+| 50738 | A woken sensor knocked, but its neighbours were busy at the first door bell and asleep at the second | In `classic`, a node that has had its last call still listens at its door bells |
+| 50351 | A gateway with 137 limbs at 15% loss came to poll the last after they had stopped listening | `classic` waits 24 polls in place of 14. With 48 it recovered in 5 rounds in place of 9 |

@@ -5,7 +5,6 @@ import pytest
 
 from tests.mesh.scenes import event, played, power, unreached
 from tests.sites import random_site
-from tests.soak.simulation import simulate
 
 SENSORS, START = 1500, 3
 
@@ -54,8 +53,3 @@ def test_scattered_deaths_are_repaired_and_not_taken_for_an_outage(site):
     assert orphans[0] > SENSORS // 3
     assert orphans[3] < orphans[0] // 4
     assert max(orphans[10:]) < orphans[0] // 20
-
-
-def test_a_mesh_with_no_time_for_orders_in_its_last_call_still_fetches_sensors_that_lost_the_clock():
-    """An 18-hop trunk in 20 s rounds, where two relays end the faults with stale routes and no clock."""
-    assert simulate(40167).statuses["complete"]

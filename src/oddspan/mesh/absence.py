@@ -5,7 +5,7 @@ One that went dark in an outage is called only through its parent, so that the t
 A stranger that the gateway adopts begins as absent.
 """
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Mapping, Set
 from itertools import islice
 from typing import Final, NamedTuple
 
@@ -103,6 +103,11 @@ class Absence:
 
     def may_be_scanning(self, node: int, after_outage: bool) -> bool:
         return node not in self.hosted and (after_outage or self.nodes[node].tries >= _WAKE_FROM_TRY)
+
+    def would_jam(self, node: int, waker: int, wakers: Mapping[int, int]) -> bool:
+        """Whether waking it would put some sleeper in earshot of two. `wakers` are by sleeper."""
+        around, reached = set(self._survey.neighbours(node)), set(self._survey.neighbours(waker))
+        return any(other != waker and (other in around or each in reached) for each, other in wakers.items())
 
     def hopeless_guests(self, round_: int) -> list[int]:
         """Those that never answer, and those no longer offered, whose own gateway may be back."""

@@ -125,7 +125,8 @@ class Orders:
 
     def mail(self, paths: list[Path], missing: Set[int], after_outage: bool) -> Mail | None:
         """The orders on these paths, nested; urgent ones first, if there are too many."""
-        root, self._sent, wakes, absence = Mail(), {}, 0, self._absence
+        root, self._sent, absence = Mail(), {}, self._absence
+        wakers: dict[int, int] = {}
         self._mails += 1
         for path in sorted(paths, key=lambda p: (not self.is_urgent(p[-1], missing), len(p), p[-1])):
             if len(self._sent) >= _MAX_ORDERS:
@@ -141,8 +142,11 @@ class Orders:
                     mail.route, mail.absent = self._router.route(node), node in absence.nodes
                     mail.polite, mail.stranger = node in absence.hosted, node not in self._router.own
                     self._sent[node] = path[:depth]
-            if mail.absent and absence.may_be_scanning(node, after_outage) and wakes < _MAX_WAKES:
-                caller.wake, wakes = True, wakes + 1
+            if mail.absent and absence.may_be_scanning(node, after_outage) and len(wakers) < _MAX_WAKES:
+                # Only every other mail omits wake-ups that would jam, so that none is omitted for good.
+                waker = self._router.parent[node]
+                if self._mails % 2 or not absence.would_jam(node, waker, wakers):
+                    caller.wake, wakers[node] = True, waker
         return root if root.below else None
 
     def left_behind(self) -> list[tuple[int, frozenset[int]]]:

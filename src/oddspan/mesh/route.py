@@ -17,6 +17,8 @@ PLANNED_FREQUENCIES: Final = 8
 TICK_SLOTS: Final = 1500
 """After the active part of a long round, relays send a bare frame this often to keep the clock."""
 _POLLS: Final = 14
+_ALL_TRUNK_POLLS: Final = 24
+"""Without twigs a parent can have a hundred limbs, of which the last must wait longer for its poll."""
 _MOST_POLLS: Final = 48
 _SPELLS_OUTWAITED: Final = 7
 _LONG_REPORT_SENSORS: Final = 8000
@@ -60,7 +62,8 @@ class Settings(Struct, frozen=True):
             return _MOST_POLLS
         polls = round(_SPELLS_OUTWAITED * self.burst_slots / PERIOD_SLOTS)
         # Spells so long that no round could outwait them are left to repair.
-        return _POLLS if polls > 2 * _MOST_POLLS else min(_MOST_POLLS, max(_POLLS, polls))
+        least = _ALL_TRUNK_POLLS if self.protocol == "classic" else _POLLS
+        return least if polls > 2 * _MOST_POLLS else min(_MOST_POLLS, max(least, polls))
 
     @property
     def attentive_slots(self) -> int:

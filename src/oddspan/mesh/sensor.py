@@ -128,10 +128,21 @@ class Sensor(Child):
 
     def _rest(self) -> Steps[None]:
         yield from self.attend(self.active_slots)
+        if self.asleep and self.settings.protocol == "classic":
+            yield from self._mind_doors()
         # A trunk node whose round ended too late for a whole wake-up sends it in the next.
         if self.wake_due and not (self.route.trunk and self.now + cells.WAKE_SLOTS > self.end):
             self.wake_due = False
             yield from self.wake_neighbours()
+
+    def _mind_doors(self) -> Steps[None]:
+        """In a mesh without twigs, nobody else is idle to hear a knock."""
+        for cell in cells.door_bells(self.node, self.active_slots):
+            if self.now <= cell >> 4 < self.end:
+                frame = yield LISTEN, self.base, (cell,)
+                self.now = (cell >> 4) + 1
+                if frame is not None:
+                    yield from self.handle(frame, (cell,))
 
     def _twig_round(self) -> Steps[bool]:
         """Returns whether the parent was heard to be done with it."""
