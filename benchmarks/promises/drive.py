@@ -46,7 +46,8 @@ class Driver:
     def __init__(self, options, log, faults):
         self.folder, self.log, self.faults = options.out, log, faults
         self.dice = random.Random(options.seed)
-        self.pace_s = load_site(options.site).round_seconds / options.speed
+        self.site = load_site(options.site)
+        self.pace_s = self.site.round_seconds / options.speed
         self.processes = json.loads((self.folder / "data/cluster.json").read_text())["processes"]
         self.urls = [each["url"] for each in self.processes if each["role"] == "station"]
         self.stations = list(range(len(self.urls)))
@@ -225,6 +226,14 @@ def one_host(d):
     d.settle(3)
 
 
+def during_loss(d):
+    """As one_host, once the first round is saved in which the site's events raise the loss on every link."""
+    first = min(event.slot for event in d.site.events if event.action == "link_loss" and event.a < 0)
+    while (d.statuses()[0]["last_saved"] or 0) < first // d.site.round_slots:
+        time.sleep(0.2)
+    one_host(d)
+
+
 def hosts(d):
     """Hosts die and pause, and then everything dies at once."""
     d.pause("pause a host", d.hosts[:1], 6 * d.pace_s)
@@ -276,7 +285,7 @@ def after_long_kill(d):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
-        *(failover, disks, outages, runbook, one_host, hosts, middle_host),
+        *(failover, disks, outages, runbook, one_host, during_loss, hosts, middle_host),
         *(after_pause, after_long_pause, after_kill, after_long_kill),
     )
 }
