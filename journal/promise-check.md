@@ -4,7 +4,8 @@
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
 code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
-none of the product, and sees only HTTP.
+none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-ce577f6) broke no rule;
+[the state of every finding](#the-state-of-every-finding) follows them.
 
 ## Choices
 
@@ -70,7 +71,7 @@ No verdict of these 1,082 rounds was wrong; 16 were `incomplete`. No round was c
 4. **Power loss everywhere, at real time** (079b3fe): one round refused, one with nothing covered, then three of
    four `incomplete`. At speed 6 none was. See the repeat below.
 
-## The repeat on the final code
+## The first repeat
 
 The same scenarios and rules, on fresh seeds, each run once. All have 6,000 sensors and 50 followers. The four on
 one machine ran side by side, at a load of 17 to 35 on 32 cores. The three on seven machines shared those machines
@@ -107,7 +108,7 @@ Not checked in the repeat:
 - The bridge, or any mesh cut across hosts, on losing a host. Earlier, such a host took up to 10 rounds to rejoin.
 - New readings: the seeds change the radio's losses and, on one machine, the faults' timing and damage.
 - More than 6,000 sensors, and slow or lossy networks between machines.
-- Every promise without a ✓ in [the list](../docs/guarantees.md), such as radio bytes, battery life and the webhook.
+- Radio bytes, battery life and the webhook.
 - That the full disks stopped the log's own writes. SQLite reported a full disk, but the record does not say for
   which file. Failing writes were forced on one machine.
 
@@ -162,6 +163,85 @@ in seven trials.
 
 Not checked: any of this on several machines; battery life; and that the share of raw is true, as it comes from the
 product's own meters.
+
+## Trials while the fixes were made
+
+The author of the fixes ran these, on one machine, with the same rules and the seeds that had failed. The first two
+sets are of uncommitted code. No verdict of their 1,211 rounds was wrong.
+
+| code | runs | rounds | breaches |
+|---|---|---|---|
+| A first draft of [the outage rules](mesh-outages.md) | 4, at speed 6: `drift` with both `after_` pauses, `middle_host` on the bridge and on `drift`, cut, and `after_pause after_kill` on `drift`, cut | 239 | One, in the last: round 14 lost 853 sensors with no fault in force. Two of its rounds were `incomplete` |
+| A later draft | The same 4 | 239 | none |
+| bf26b0a | The 10 from `hosts` to the last `middle_host` in the table below | 733 | Finding 13 |
+
+13. **A hand-back lost 70 sensors** for a round, in the tenth round after a killed host's return (`drift`, cut, seed 27). The
+    limit is 60. Guests [came home to places that had been moved](mesh-loans.md).
+
+## The whole check on ce577f6
+
+Run by another author who wrote none of the product. Each run was made once, with 6,000 sensors, 50 followers and the
+webhook, and no rule, limit or timing was changed. The 14 on one machine ran side by side, at a load of up to 79 on
+32 cores. The four on seven machines shared those machines and met the same faults.
+
+| site | scenarios | speed | seed | faults | rounds | breaches |
+|---|---|---|---|---|---|---|
+| `drift` | `failover one_host` | 1 | 11 | 14 | 24 | none |
+| `drift` | `disks outages runbook` | 6 | 12 | 25 | 136 | none |
+| `steady`, no spare | `outages disks` | 5 | 14 | 20 | 95 | none |
+| `faults` | `failover outages one_host` | 6 | 43 | 22 | 119 | none |
+| `drift` | `hosts` | 6 | 13 | 3 | 96 | none |
+| `drift` | `after_*` | 6 | 21 | 8 | 80 | none |
+| `drift` | `after_pause after_kill` | 1 | 22 | 4 | 28 | none |
+| `drift` | `after_long_pause` | 1 | 23 | 2 | 25 | none |
+| bridge | `one_host after_pause` | 1 | 25 | 4 | 30 | none |
+| bridge | `hosts after_*` | 6 | 26 | 11 | 166 | none |
+| bridge | `middle_host` | 6 | 41 | 2 | 81 | none |
+| `drift`, cut | `hosts after_pause after_kill` | 6 | 27 | 7 | 123 | none |
+| `drift`, cut | `one_host after_pause` | 1 | 28 | 4 | 28 | none |
+| `drift`, cut | `middle_host` | 6 | 42 | 2 | 81 | none |
+| `drift`, seven machines | partitions, power, clocks, full disks | 1 | 9105 | 17 | 38 | none |
+| the same | the same | 6 | 9106 | 17 | 225 | none |
+| the same, no spare | the same | 3 | 9107 | 15 | 113 | none |
+| bridge, seven machines | the same | 1 | 9108 | 17 | 38 | none |
+
+[Guarantees](../docs/guarantees.md#the-promise-check) has the figures. Two got worse since the first repeat, on busier
+machines: the worst failover went from 2.05 to 2.57 s, and the worst start of a pair from 3.5 to 6.6 s. The cause was
+not traced.
+
+No scenario lends most of a mesh, as a lost host's own sensors are out of every neighbour's reach too. So that was
+played apart, in one process: `drift`, seed 0, with the middle gateway alone away, one run each. Every verdict was
+exact. The dip of up to 356 in [the earlier runs](mesh-loans.md) did not show, but six runs do not rule it out.
+
+| the gateway | rounds away | most lent | rounds from its return until none was lent | greatest rise in unreached after it |
+|---|---|---|---|---|
+| unheard | 10, 20, 52 | 540, 1,146, 1,984 | 3, 3, 3 | 0, 14, 5 |
+| off | 10, 20, 52 | 555, 1,338, 1,984 | 3, 9, 3 | 0, 0, 0 |
+
+Not checked:
+
+- Fresh seeds for the lost hosts. These are the seeds that had failed, and the fixes were tried on them.
+- Recovery from 9 of the 54 returns of a host, as the scenario's next fault came first.
+- Deadlines above real time. At speed 6 a round lasts 5 s, and in three outages one was served up to 5.6 s after its readings.
+- More than 6,000 sensors, and slow or lossy networks between machines.
+- Battery life, and that the share of raw is true. Tests hold both.
+
+## The state of every finding
+
+| finding | state | on ce577f6 |
+|---|---|---|
+| 1, a damaged alarm cache | Fixed in 6dd2aac | Not seen with six corrupt disks |
+| 2 and 10, sensors drop out after a return | Fixed in 3fdf944 | At most 28 in a round, over 54 returns |
+| 3, an empty `partial` round | Fixed | No round's status was wrong |
+| 4, `incomplete` rounds after power loss everywhere | No fix of its own | None in seven such restarts |
+| 5, a neighbour takes sensors along | Fixed in 60c4b3c. [A limit](../docs/guarantees.md#limits) remains while sensors are lent | None lacking in 24 losses, those that first showed it included |
+| 6, a mesh missing after all stations were down | [Fixed](lost-hosts.md) in ca6bc6d | None missing in seven restarts. Two first verdicts, at speeds 3 and 6, were `incomplete` with every sensor reached |
+| 7, tracebacks | [Fixed](station-process.md) in 46a92f9 | None in any log. On seven machines the logs also show that full disks stopped the log's own writes |
+| 8, no round without a gateway | [Fixed](lost-hosts.md) in ca6bc6d | Refused at most 29.43 s after the readings, on seven machines too |
+| 9, a paused gateway plays old rounds | [Fixed](lost-hosts.md) in ca6bc6d and 981b1e4 | Those rounds were refused |
+| 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 9 rounds |
+| 12, a host lost during 30% loss | Not traced | The run with that seed missed the case: its host was paused just after the spell of loss |
+| 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 10 on that site, with that seed among them |
 
 ## Wrong guesses
 
