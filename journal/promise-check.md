@@ -4,7 +4,8 @@
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
 code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
-none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-ce577f6) broke no rule;
+none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-ce577f6) broke no rule, but
+[two added ones](#a-host-lost-during-a-spell-of-loss) did;
 [the state of every finding](#the-state-of-every-finding) follows them.
 
 ## Choices
@@ -226,6 +227,17 @@ Not checked:
 - More than 6,000 sensors, and slow or lossy networks between machines.
 - Battery life, and that the share of raw is true. Tests hold both.
 
+## A host lost during a spell of loss
+
+The `faults` run above missed finding 12's case: its host was paused after round 103, when the 30% loss had just
+ended. So `during_loss` was added, which waits for the spell. It ran once on ce577f6 and once on 9317103, at speed 6
+with seed 43, for 117 rounds each.
+
+**Both broke the 1% rule for other hosts' sensors,** and no other. Round 102 lacked 41 of them, where 39 are allowed.
+They were listed, and every round was exact. `oddspan run` on ce577f6, with the same seed and no host lost, lacks 41 in
+that round too. So the link loss costs them, and the rule cannot tell that from the host's cost. It was left as it is,
+and this scenario fails with this seed.
+
 ## The state of every finding
 
 | finding | state | on ce577f6 |
@@ -240,7 +252,7 @@ Not checked:
 | 8, no round without a gateway | [Fixed](lost-hosts.md) in ca6bc6d | Refused at most 29.43 s after the readings, on seven machines too |
 | 9, a paused gateway plays old rounds | [Fixed](lost-hosts.md) in ca6bc6d and 981b1e4 | Those rounds were refused |
 | 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 9 rounds |
-| 12, a host lost during 30% loss | Not traced | The run with that seed missed the case: its host was paused just after the spell of loss |
+| 12, a host lost during 30% loss | The 623 did not recur; no fix of its own | The rule still fails, by 41 sensors that the link loss alone also costs |
 | 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 10 on that site, with that seed among them |
 
 ## Wrong guesses
