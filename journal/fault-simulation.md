@@ -93,6 +93,8 @@ detector would reach only with thousands.
 | d3cbaf6 | 10000 to 11832 | 99,702 | 38,247 / 46,317 / 1,065 / 14,073 | 0 | 8 seeds | 1 / 24 / 71 |
 | aaded89 | 20000 to 21847 | 99,819 | 37,713 / 37,207 / 964 / 23,935 | 0 | 3 seeds | 1 / 20 / 80 |
 | adf9137 | 30000 to 31842 | 100,015 | 38,297 / 36,222 / 935 / 24,561 | 0 | 0 | 1 / 23 / 82 |
+| ce577f6 | 50000 to 51871 | 99,860 | 38,421 / 36,445 / 637 / 24,357 | 0 | 3 seeds | 1 / 19 / 75 |
+| 9317103 | 60000 to 61825 | 100,058 | 38,631 / 36,130 / 885 / 24,412 | 0 | 0 | 1 / 22 / 117 |
 
 Three seeds in five had a trunk of three levels or more. Between the first two commits, a round that reaches no sensor
 became `refused` in place of `partial`. The first run's eight failures pass at aaded89. The second run's three
@@ -107,6 +109,10 @@ were open at that commit:
 All three pass at the third commit. A call to an absent sensor now also repeats its parent's route, and bells
 reach later into the round. A run of the third row's seeds at 16dc27f was stopped after 49 failures, all of one
 kind: a rounding error left a host's next report no time away, which stalled the clock. Commit 4b1b6f7 fixed that.
+
+The fourth run's three failures are traced in [mesh-outages.md](mesh-outages.md), and are now tests. Two of them also
+fail at the code of the third run. So one clean run does not show that every seed recovers: about one in a thousand
+did not, all near the most that a round can carry.
 
 ## What it does not show
 - Sockets, TLS, SQLite, threads and the web are not in it. Computing takes no time, so no station is ever late
