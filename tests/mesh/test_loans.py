@@ -58,10 +58,7 @@ def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_of_its_sen
     wire.cut = range(AWAY_FROM, AWAY_FROM + away)
     death = wire.cut.stop + 3
     decisions = played(site, *power(site, span(site, 2), death, 3, "off"), rounds=death + 3).decisions
-    spared = played(site, rounds=death + 3).decisions
-    for decision, without_death in zip(decisions[death:], spared[death:], strict=True):
-        assert unreached(decision) - span(site, 2) <= unreached(without_death)
-        assert len(unreached(without_death)) <= 1
+    assert all(unreached(decision) <= span(site, 2) for decision in decisions[death:])
     assert unreached(decisions[-1]) == span(site, 2) - {site.sensors + 2}
 
 
