@@ -93,3 +93,14 @@ only move the edge by one round.
 In one run of `outages` on `drift`, the five rounds with all stations dead were refused and the next was complete.
 The round in which all stations were *paused* was still `incomplete`, and lacked one mesh. Answers that arrive
 before the connections drop are kept, so probably the third had not come by then.
+
+## A slow host was given up too soon
+
+At six times real time on a busy machine, the promise check lost 89 sensors of the bridge for one round, with no
+fault in force. Every one hung below a link that crosses from one host to another, and no connection had dropped.
+That leaves one cause: a host had used up its patience with a neighbour, and played the next twig phase without it.
+
+Patience was 5 s of waiting in a round, added up. After an outage, scanning sensors make hosts exchange a message
+in every slot, so they wait for each other for most of a round, and that round took 6.5 s. The 5 s now count only
+while a neighbour makes no progress. One that keeps going gets the 12 s that it gets at real time, where nothing
+changes. Fourteen runs of that outage in one process, without hosts, had shown no such loss.

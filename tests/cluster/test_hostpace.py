@@ -18,9 +18,10 @@ SLOTS_PER_S = 1000
 class Rig:
     """One gateway, whose only radio neighbour is node 1 on host 1."""
 
-    def __init__(self, *steps):
+    def __init__(self, *steps, round_slots=ROUND_SLOTS):
         self.script = Script(*steps)
         world = replace(world_of([self.script], [(0, 1, 0)], gateways=1, rounds=500), nodes=[0])
+        world = replace(world, round_slots=round_slots)
         self.medium = Medium(world, Border({1: 1}, lambda host, crossing: None))
         self.neighbour = self.medium.border.neighbours[1]
         self.pace, self.now_s = Pace(self.medium, SLOTS_PER_S, 0), 0
@@ -55,6 +56,16 @@ def test_a_neighbour_that_lags_the_wall_clock_by_many_rounds_is_still_awaited_an
     rig.hear(11, frame(10))
     rig.pass_time(0.01)
     assert rig.script.results == [(10, 1, 0, b"x")]
+
+
+def test_above_real_time_a_slow_neighbour_that_keeps_going_gets_the_patience_of_real_time():
+    rig = Rig(*map(listen, range(10, 40)), round_slots=3000)
+    silent = []
+    for slot in range(11, 25):
+        rig.pass_time(0.95)
+        silent.append(rig.neighbour.silent)
+        rig.hear(slot)
+    assert silent[:13] == [False] * 12 + [True]
 
 
 def test_a_stuck_neighbour_becomes_silence_and_its_stale_frames_are_never_heard():

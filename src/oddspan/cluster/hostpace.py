@@ -28,6 +28,8 @@ class Pace:
         self._slots_per_s = slots_per_s
         self._round_slots = medium.world.round_slots
         self._patience_s = max(LEAST_PATIENCE_S, PATIENCE_ROUNDS * self._round_slots / slots_per_s)
+        # Busy hosts wait for each other for most of a round, and above real time no deadline presses.
+        self._slow_patience_s = max(self._patience_s, PATIENCE_ROUNDS * self._round_slots / SLOTS_PER_SECOND)
         self._now_s = now_s
         self._target = float(medium.now)
         self._heard = 0
@@ -35,6 +37,8 @@ class Pace:
         self._held_s = 0.0
         self._grant = 0
         self._waited_s: dict[Neighbour, float] = {}
+        """In this round, and `_stuck_s` since the neighbour was last heard."""
+        self._stuck_s: dict[Neighbour, float] = {}
 
     @property
     def target(self) -> int:
@@ -46,7 +50,8 @@ class Pace:
         self._heard = max(self._heard, pace)
 
     def hear_neighbour(self, neighbour: Neighbour) -> None:
-        if neighbour.silent and self._waited_s.get(neighbour, 0) < self._patience_s:
+        self._stuck_s.pop(neighbour, None)
+        if neighbour.silent and self._waited_s.get(neighbour, 0) < self._slow_patience_s:
             neighbour.silent = neighbour.horizon // 2 < self._medium.now - self._round_slots // 4
 
     def left_behind(self, clock: int) -> bool:
@@ -71,7 +76,8 @@ class Pace:
         blamed_s = min(passed_s, 1.0)
         for neighbour in medium.awaited:
             self._waited_s[neighbour] = waited_s = self._waited_s.get(neighbour, 0) + blamed_s
-            neighbour.silent |= waited_s >= self._patience_s
+            self._stuck_s[neighbour] = stuck_s = self._stuck_s.get(neighbour, 0) + blamed_s
+            neighbour.silent |= stuck_s >= self._patience_s or waited_s >= self._slow_patience_s
         if grant is not None and grant > self._grant + self._round_slots // 2:
             self._grant, self._held_s = grant, 0
         if self.held:
