@@ -69,10 +69,10 @@ def judge(truth, history, faults, speed):
     return dict(broken), costs
 
 
-def report(site, record, faults_file, speed):
+def report(site, record, faults_file, speed, control=None):
     history = History.load(record)
     faults = [json.loads(line) for line in faults_file.read_text().splitlines()] if faults_file else []
-    truth = Truth(site)
+    truth = Truth(site, control)
     broken, costs = judge(truth, history, faults, speed)
     statuses = Counter(round["status"] for round in history.rounds.values())
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
@@ -110,8 +110,9 @@ def main():
     parser.add_argument("record", type=Path)
     parser.add_argument("--faults", type=Path, help="JSON Lines, as outages.py describes")
     parser.add_argument("--speed", type=float, default=1, help="the cluster's; deadlines are judged at 1")
+    parser.add_argument("--control", type=Path, help="rounds.jsonl of `oddspan run`, for a site with events")
     options = parser.parse_args()
-    sys.exit(report(options.site, options.record, options.faults, options.speed))
+    sys.exit(report(options.site, options.record, options.faults, options.speed, options.control))
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ import httpx
 import numpy as np
 
 from benchmarks.promises import check
+from benchmarks.promises.history import History
 from benchmarks.promises.outages import REJOIN_ROUNDS
 from oddspan.cluster.ports import Ports
 from oddspan.site.load import load_site
@@ -337,7 +338,13 @@ def main():
     options = parser.parse_args()
     damaged = play(options, [SCENARIOS[name] for name in options.scenarios])
     paths = options.out / "record.jsonl.gz", options.out / "faults.jsonl"
-    sys.exit(check.report(options.site, *paths, options.speed) or bool(damaged))
+    control = None
+    if during_loss.__name__ in options.scenarios:
+        run = [*ODDSPAN, "run", options.site, "--out", options.out / "control", "--seed", options.seed]
+        rounds = ["--rounds", len(History.load(paths[0]).rounds)]
+        subprocess.run([str(word) for word in run + rounds], check=True, stdout=subprocess.DEVNULL)
+        control = options.out / "control" / "rounds.jsonl"
+    sys.exit(check.report(options.site, *paths, options.speed, control) or bool(damaged))
 
 
 if __name__ == "__main__":

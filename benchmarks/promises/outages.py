@@ -147,8 +147,9 @@ class Outage:
             # The first may have been heard before the fault.
             if count and (reached & own).any():
                 yield "host", f"round {number} covers {(reached & own).sum()} of the lost host's sensors"
-            if self.fault.get("whole_meshes") and (reached & others).sum() < ENOUGH * others.sum():
-                yield "host", f"round {number} lacks {(others & ~reached).sum()} sensors of other hosts"
+            lacking = (others & ~reached & ~self.truth.mask(self.truth.control.get(number, ()))).sum()
+            if self.fault.get("whole_meshes") and others.sum() - lacking < ENOUGH * others.sum():
+                yield "host", f"round {number} lacks {lacking} sensors of other hosts"
 
     def _rejoin(self):
         own = self.fault.get("sensors", slice(None))

@@ -1,6 +1,7 @@
 """What a round must say, worked out from the site's own files. It shares no code with oddspan."""
 
 import csv
+import json
 import math
 import tomllib
 from fractions import Fraction
@@ -24,11 +25,15 @@ def kth_gaps(values, k):
 class Truth:
     """Reads clean tables only, with readings by round number, long or wide."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, control=None):
+        """`control` is the rounds.jsonl of the same site and seed, played with no fault of the cluster."""
         settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
         self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
         self.alarms = {"on_rounds": 3, "off_rounds": 10, "unreached_rounds": 10} | settings.get("alarms", {})
         self.eventful = (folder / "events.csv").exists()
+        played = map(json.loads, control.read_text("utf-8").splitlines()) if control else ()
+        self.control = {round["round"]: round["unreached"] for round in played}
+        """The sensors that the site's own events cost each round. A lost host is not blamed for them."""
         with (folder / "sensors.csv").open(encoding="utf-8", newline="") as file:
             roster = list(csv.DictReader(file))
         self.names = [row["sensor"] for row in roster]
