@@ -49,6 +49,13 @@ Counting tops alone took 8 rounds for scattered deaths where this takes 2.
   a round.
 - After six calls the outage is taken to be for good, and sensors are tried through other neighbours.
 
+## What an outage leaves behind
+
+Judging afresh each round went wrong at the end of an outage. Relays that have lost the clock are scattered, so the
+gateway went back to blaming 24 a round. It soon owed 480 orders, of which a mail carries 200, and in one paced run
+242 sensors dropped out again. Now, for 16 rounds after a region or the gateway itself was out, any gap with 13
+tops is left alone. That run then drops none, and the worst of 21 is 31. Real scattered deaths in that time wait.
+
 ## What is still slow
 
 - The first round of an outage often looks like one or two dead relays, since the twigs had already reported. Its

@@ -1,8 +1,11 @@
 """A whole region of one mesh goes dark, and comes back."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
+from oddspan.mesh.routing.router import Router
 from tests.mesh.scenes import event, played, power, unreached
 from tests.sites import random_site
 
@@ -44,6 +47,20 @@ def test_an_outage_delays_no_verdict_and_its_end_costs_nothing(site, region, fau
     assert all(decision.decided_slot < 1500 for decision in decisions[START + 3 : end + 4])
     assert all(len(lost[number] - lost[number - 1]) <= SENSORS // 100 for number in range(end, len(lost)))
     assert all(len(each) <= SENSORS // 100 for each in lost[end + 8 :])
+
+
+def test_after_the_gateways_own_outage_sleepers_are_woken_in_place_and_not_bypassed(site, monkeypatch):
+    blamed, bypass = [], Router.bypass
+    monkeypatch.setattr(
+        Router, "bypass", lambda router, *sets: blamed.extend(sets[0]) or bypass(router, *sets)
+    )
+    inner, end = site.share(3, 1, True).tolist(), START + 7
+    assert SENSORS in inner
+    events = power(site, inner, START, 6, "off") + power(site, inner, end, 24, "on")
+    lost = [unreached(decision) for decision in played(site, *events).decisions[end + 1 :]]
+    assert max(len(now - before) for before, now in pairwise(lost)) <= SENSORS // 100
+    assert len(blamed) <= 24
+    assert not lost[-1]
 
 
 def test_scattered_deaths_are_repaired_and_not_taken_for_an_outage(site):

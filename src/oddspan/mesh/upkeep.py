@@ -16,7 +16,7 @@ from oddspan.mesh.census import Coverage
 from oddspan.mesh.loans import Loans
 from oddspan.mesh.messages import Mail, Note
 from oddspan.mesh.orders import Orders, Path
-from oddspan.mesh.outage import is_region
+from oddspan.mesh.outage import is_region, is_wide
 from oddspan.mesh.route import Route
 from oddspan.mesh.routing.router import Router
 from oddspan.site.survey import Survey
@@ -32,7 +32,7 @@ _MAX_SUSPECTS: Final = 24
 _GRACE_ROUNDS: Final = 3
 """After the gateway's own reboot, sensors that rebooted with it get this long to find the clock."""
 _RESTART_ROUNDS: Final = 16
-"""For this long after that, any absent sensor may have lost the clock."""
+"""For this long after that, or after an outage, any absent sensor may have lost the clock."""
 _OVERDUE_ROUNDS: Final = 6
 _IMPROVE_ROUNDS: Final = 16
 _CRAMPED_IMPROVE_ROUNDS: Final = 240
@@ -51,7 +51,7 @@ class Upkeep:
         """For how many rounds in a row, before this one, a node has been the highest one missing."""
         self._false_alarms, self._fresh_until = 0.0, 0
         self._round = self._blame_from = self._blamed = self._planned_round = self._mailed_round = 0
-        self._calm_round = 0
+        self._calm_round = self._waking_until = 0
         self._mailless_rounds = 0
         """Since a last call had time for mail. Those that a repair made late do not count."""
         self._improve_round = _IMPROVE_ROUNDS - 1
@@ -72,6 +72,8 @@ class Upkeep:
         self._missing, self._suspected = set(), set()
         if len(self._absence.dark) + len(self.loans.shaded) > _STORM_SUSPECTS:
             self._calm_round = round_ + _CALM_ROUNDS
+        if len(self.loans.shaded) > _STORM_SUSPECTS:
+            self._waking_until = round_ + _RESTART_ROUNDS
 
     def welcome(self, coverage: Coverage) -> None:
         """Sensors that reported unasked are alive, and those that sent summaries are waiting for a call."""
@@ -80,7 +82,7 @@ class Upkeep:
         self.orders.waiting = (self.orders.waiting - heard) | coverage.keepers.keys()
         absence, parent = self._absence, self._router.parent
         absence.heard(heard, self._round)
-        if absence.dark and not is_region(self._survey, parent, parent.keys() - heard, heard, known=True):
+        if absence.dark and not self._is_outage(parent.keys() - heard, heard):
             for node in absence.dark - self.loans.above:
                 absence.remove(node)
 
@@ -123,7 +125,7 @@ class Upkeep:
         self._missing = missing = parent.keys() - heard - self._absence.away() - self.loans.shaded
         if self._round < self._blame_from or not missing:
             return
-        if is_region(self._survey, parent, missing, heard, known=bool(self._absence.dark)):
+        if self._is_outage(missing, heard):
             self._absence.darken(missing, self._round)
             self.release(missing - router.own)
             self._missing = set()
@@ -142,6 +144,13 @@ class Upkeep:
         spared = {below for node in suspects.difference(blamed) for below in router.subtree(node)}
         self._blame(blamed, spared)
         self._missing = (missing - spared) & parent.keys()
+
+    def _is_outage(self, gap: set[int], heard: frozenset[int]) -> bool:
+        """What an outage leaves behind looks like scattered failures, but is sensors that lost the clock."""
+        parent = self._router.parent
+        if is_region(self._survey, parent, gap, heard, known=bool(self._absence.dark)):
+            self._waking_until = self._round + _RESTART_ROUNDS
+        return self._round < self._waking_until and is_wide(parent, gap)
 
     def _blame(self, blamed: list[int], spared: set[int]) -> None:
         """Nothing is hung below a `spared` node, which is missing too."""
