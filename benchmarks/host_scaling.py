@@ -54,7 +54,8 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()
     for hosts in args.hosts:
-        measure(load_site(args.site), hosts, args.rounds, args.seed)
+        site = load_site(args.site)
+        measure(site, hosts, min(args.rounds, site.rounds), args.seed)
 
 
 if __name__ == "__main__":
