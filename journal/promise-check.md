@@ -4,8 +4,8 @@
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
 code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
-none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-ce577f6) broke no rule, but
-[two added ones](#a-host-lost-during-a-spell-of-loss) did;
+none of the product, and sees only HTTP. [The runs on ce577f6](#the-whole-check-on-ce577f6) broke no rule, but
+[two added ones](#a-host-lost-during-a-spell-of-loss) and [one on 9317103](#the-whole-check-on-9317103) did;
 [the state of every finding](#the-state-of-every-finding) follows them.
 
 ## Choices
@@ -238,6 +238,63 @@ They were listed, and every round was exact. `oddspan run` on ce577f6, with the 
 that round too. So the link loss costs them, and the rule cannot tell that from the host's cost. It was left as it is,
 and this scenario fails with this seed.
 
+## The whole check on 9317103
+
+The same 18 runs, with the same seeds, rules and timing, each once, by a third author who wrote none of the product.
+The 14 on one machine ran side by side; the load was 42 to 73 on 32 cores when sampled. **One run broke a rule.**
+
+| site | scenarios | speed | seed | faults | rounds | breaches |
+|---|---|---|---|---|---|---|
+| `drift` | `failover one_host` | 1 | 11 | 14 | 24 | none |
+| `drift` | `disks outages runbook` | 6 | 12 | 25 | 136 | none |
+| `steady`, no spare | `outages disks` | 5 | 14 | 20 | 95 | none |
+| `faults` | `failover outages one_host` | 6 | 43 | 22 | 120 | none |
+| `drift` | `hosts` | 6 | 13 | 3 | 90 | none |
+| `drift` | `after_*` | 6 | 21 | 8 | 80 | none |
+| `drift` | `after_pause after_kill` | 1 | 22 | 4 | 28 | none |
+| `drift` | `after_long_pause` | 1 | 23 | 2 | 25 | none |
+| bridge | `one_host after_pause` | 1 | 25 | 4 | 30 | none |
+| bridge | `hosts after_*` | 6 | 26 | 11 | 165 | none |
+| bridge | `middle_host` | 6 | 41 | 2 | 81 | **finding 14, one round** |
+| `drift`, cut | `hosts after_pause after_kill` | 6 | 27 | 7 | 120 | none |
+| `drift`, cut | `one_host after_pause` | 1 | 28 | 4 | 28 | none |
+| `drift`, cut | `middle_host` | 6 | 42 | 2 | 81 | none |
+| `drift`, seven machines | partitions, power, clocks, full disks | 1 | 9105 | 17 | 38 | none |
+| the same | the same | 6 | 9106 | 17 | 226 | none |
+| the same, no spare | the same | 3 | 9107 | 15 | 113 | none |
+| bridge, seven machines | the same | 1 | 9108 | 17 | 38 | none |
+
+No verdict of these 1,518 rounds was wrong, and none was changed, repeated or lost. 101 were `refused`. Five were
+`incomplete`, all above real time and with every sensor reached: three after all stations were down or paused, one as
+the gateway's host was killed, and one as a station was cut off from the hosts.
+
+| worst case | ce577f6 | 9317103 |
+|---|---|---|
+| Failover, of 70 | 2.57 s | 1.88 s |
+| The same, where the station was not the leader | 0.47 s | 1.13 s |
+| Saving after starting the stations that a pair lacked, of 30 | 6.6 s | 7.0 s |
+| Saving after the pause or partition that broke a pair, of 10 | 1.3 s | 1.2 s |
+| Rounds until 99% were reached after restarting every host, of 7 | 5 | 5 |
+| The same after one host's return: whole meshes, `drift` cut, the bridge | 2, 8, 9 | 2, 7, 10 |
+| Sensors that dropped out in one round after it: the same three | 14, 10, 28 | 26, 7, **89** |
+| Other hosts' sensors lacking, with whole meshes, in 24 losses | 0 | 0 |
+| A refusal with no gateway up, from its readings, at real time | 29.43 s | 29.49 s |
+| A steady round's share of raw | 13.7% | 14.7% |
+
+14. **Sensors that were back dropped out again on the bridge.** In round 13, the fifth served after the gateway's host
+    returned from a pause of six rounds, 89 did; the limit is 60. Of those, 86 had been back for one round only, and 13
+    lacked for a second. They were listed, and the verdict was exact. The same seed had passed on ce577f6, so that
+    pass had not shown finding 10 to be gone.
+
+That pause was then played in one process, with simulated time, at 12 points of a round and a seed for each. Only
+coverage was read. Both commits gave the same counts in every round, so nothing points to the change between them.
+Eleven cases lost at most 33 sensors in a round. One lost 242, in the eighth round after the return. 99% were reached
+after 10 to 13 rounds, which is slower than in the runs above.
+
+Not checked: what the runs on ce577f6 left unchecked, with 6 of the 54 returns cut short by the next fault. The
+`faults` run again paused its host just after the spell of loss. At speed 6, three outages had a round that was served
+over 5 s after its readings, at worst 5.8 s.
+
 ## The state of every finding
 
 | finding | state | on ce577f6 |
@@ -254,6 +311,7 @@ and this scenario fails with this seed.
 | 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 9 rounds |
 | 12, a host lost during 30% loss | The 623 did not recur; no fix of its own | The rule still fails, by 41 sensors that the link loss alone also costs |
 | 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 10 on that site, with that seed among them |
+| 14, sensors drop out again on the bridge | e6f7eff and 04f7f9a are meant to fix it; the runs above predate them | In one process, 242 in one of 12 cases |
 
 ## Wrong guesses
 
