@@ -313,10 +313,15 @@ DOCTORED = {
 
 
 @pytest.fixture(scope="module")
-def truth(tmp_path_factory):
+def folder(tmp_path_factory):
     folder, sensors = tmp_path_factory.mktemp("site"), len(READINGS)
     links = [(sensor, sensors) for sensor in range(sensors)]
     write_site(folder, [READINGS] * ROUNDS, links, channels={"strain": {"k": 2, "threshold": 390, "top": 2}})
+    return folder
+
+
+@pytest.fixture(scope="module")
+def truth(folder):
     return Truth(folder)
 
 
@@ -368,6 +373,24 @@ def test_a_host_that_stops_all_rounds_is_a_breach_also_where_deadlines_are_not_j
     run = Run()
     run.served_s[4:7] = 206, 207, 208
     assert list(judge(truth, run.history(), run.faults[:1], speed=1.1)[0]) == ["host"]
+
+
+@pytest.mark.parametrize(
+    ("in_control", "blamed"),
+    [
+        pytest.param({5: ["S0", "S1"]}, 0, id="the same sensors"),
+        pytest.param({5: ["S0"]}, 1, id="only one of them"),
+        pytest.param({5: ["S2", "S3"]}, 2, id="as many others"),
+        pytest.param({4: ["S0", "S1"], 6: ["S0", "S1"]}, 2, id="other rounds"),
+    ],
+)
+def test_a_control_excuses_only_the_sensors_that_it_lacks_in_that_round(folder, tmp_path, in_control, blamed):
+    control = tmp_path / "rounds.jsonl"
+    control.write_text("\n".join(json.dumps(saved_round(n, in_control.get(n, ()))) for n in range(ROUNDS)))
+    run = Run()
+    run.rounds[5] = saved_round(5, ["S0", "S1", "S10", "S11"])
+    breach = f"a host, after round 3: round 5 lacks {blamed} sensors of other hosts"
+    assert broken(Truth(folder, control), run) == ({"host": [breach]} if blamed else {})
 
 
 @pytest.mark.parametrize("case", DOCTORED)
