@@ -80,3 +80,6 @@ as well.
 | 51175 | Two neighbours of a sleeper always sent their wake-ups together, on the one frequency that it scans | Every other mail omits a wake-up that would jam another. This holds for all protocols |
 | 50738 | A woken sensor knocked, but its neighbours were busy at the first door bell and asleep at the second | In `classic`, a node that has had its last call still listens at its door bells |
 | 50351 | A gateway with 137 limbs at 15% loss came to poll the last after they had stopped listening | `classic` waits 24 polls in place of 14. With 48 it recovered in 5 rounds in place of 9 |
+
+The last two changes made the `classic` baseline dearer, which flatters the detector. On the bridge its worst-off
+life fell from 4.73 years to 4.28, and at 2,000 sensors from 3.78 to 2.85. `packed`, the real rival, is unchanged.
