@@ -4,9 +4,9 @@
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
 code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
-none of the product, and sees only HTTP. [The runs on ce577f6](#the-whole-check-on-ce577f6) broke no rule, but
-[two added ones](#a-host-lost-during-a-spell-of-loss) and [one on 9317103](#the-whole-check-on-9317103) did;
-[the state of every finding](#the-state-of-every-finding) follows them.
+none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-04f7f9a) broke no rule, though one
+of them passes only since [a rule was corrected](#a-control-for-the-1-rule).
+[The state of every finding](#the-state-of-every-finding) follows them.
 
 ## Choices
 
@@ -235,8 +235,8 @@ with seed 43, for 117 rounds each.
 
 **Both broke the 1% rule for other hosts' sensors,** and no other. Round 102 lacked 41 of them, where 39 are allowed.
 They were listed, and every round was exact. `oddspan run` on ce577f6, with the same seed and no host lost, lacks 41 in
-that round too. So the link loss costs them, and the rule cannot tell that from the host's cost. It was left as it is,
-and this scenario fails with this seed.
+that round too. So the link loss costs them, and the rule cannot tell that from the host's cost. It was left as it was
+for these runs, and [changed afterwards](#a-control-for-the-1-rule).
 
 ## The whole check on 9317103
 
@@ -295,23 +295,89 @@ Not checked: what the runs on ce577f6 left unchecked, with 6 of the 54 returns c
 `faults` run again paused its host just after the spell of loss. At speed 6, three outages had a round that was served
 over 5 s after its readings, at worst 5.8 s.
 
+## A control for the 1% rule
+
+The product's author changed the rule after `during_loss` had failed it (d30af86): a sensor no longer counts against
+a lost host if a control, with the same site and seed and no host lost, lacks it in the same round. A rule that is
+changed after a failure is suspect, so a fourth author, who wrote none of the product, judged the change.
+
+| record | round | lacking, of 3,941 | of those, lacking in the control too | old rule, limit 39 | new rule, limit 39 |
+|---|---|---|---|---|---|
+| Finding 12 | 101 | 623 | 1 | 623, a breach | 622, a breach |
+| `during_loss` on ce577f6, 9317103 and 04f7f9a, each | 102 | 41 | 41 | 41, a breach | 0 |
+
+**The change stays.** The promise is about what a lost host costs, and the old rule would have failed this round with
+no host lost. The 41 are the same by name, and the control is a fair one: 99 of the 101 rounds before the fault lack
+exactly the same sensors in both. The number that the host itself may cost is unchanged. Tests now hold that a control
+excuses no other sensor and no other round. The other options were worse. A higher limit, or subtracting the
+control's count, would let the host cost sensors that the link loss does not; a rule that always fails shows nothing new.
+
+The new rule does accept records that the old one refused, and it has two weak points:
+
+- The control is the product's own output, and is not judged. If link loss alone came to cost a whole mesh, this rule
+  would no longer show it. This control's worst round lacks 48 of 6,000.
+- Earlier faults make a run drift from its control. Finding 12's run had lost stations before, and its round 102 lacks
+  only 7 of the control's 41. So `during_loss` should be run alone.
+
+## The whole check on 04f7f9a
+
+The same 18 runs and `during_loss`, with the same seeds and timing, each once, by that fourth author. Only
+`during_loss` has a control; the others were judged as before. The 15 on one machine ran side by side, at a load of
+14 to 52 on 32 cores when sampled. That is lighter than in the pass that showed finding 14.
+
+| site | scenarios | speed | seed | faults | rounds | breaches |
+|---|---|---|---|---|---|---|
+| `drift` | `failover one_host` | 1 | 11 | 14 | 24 | none |
+| `drift` | `disks outages runbook` | 6 | 12 | 25 | 135 | none |
+| `steady`, no spare | `outages disks` | 5 | 14 | 20 | 95 | none |
+| `faults` | `failover outages one_host` | 6 | 43 | 22 | 119 | none |
+| `faults` | `during_loss` | 6 | 43 | 2 | 117 | none; **one round by the old rule** |
+| `drift` | `hosts` | 6 | 13 | 3 | 95 | none |
+| `drift` | `after_*` | 6 | 21 | 8 | 80 | none |
+| `drift` | `after_pause after_kill` | 1 | 22 | 4 | 28 | none |
+| `drift` | `after_long_pause` | 1 | 23 | 2 | 25 | none |
+| bridge | `one_host after_pause` | 1 | 25 | 4 | 30 | none |
+| bridge | `hosts after_*` | 6 | 26 | 11 | 166 | none |
+| bridge | `middle_host` | 6 | 41 | 2 | 80 | none |
+| `drift`, cut | `hosts after_pause after_kill` | 6 | 27 | 7 | 123 | none |
+| `drift`, cut | `one_host after_pause` | 1 | 28 | 4 | 28 | none |
+| `drift`, cut | `middle_host` | 6 | 42 | 2 | 81 | none |
+| `drift`, seven machines | partitions, power, clocks, full disks | 1 | 9105 | 17 | 38 | none |
+| the same | the same | 6 | 9106 | 17 | 226 | none |
+| the same, no spare | the same | 3 | 9107 | 15 | 113 | none |
+| bridge, seven machines | the same | 1 | 9108 | 17 | 38 | none |
+
+No verdict of these 1,641 rounds, under 196 faults, was wrong, and none was changed, repeated or lost. 101 were
+`refused`. Three were `incomplete`: the first after all stations lost power, one as a host of a cut mesh was killed, and
+one, at real time, as the bridge's gateway came back from a partition.
+[Guarantees](../docs/guarantees.md#the-promise-check) has the figures. The worst failover was 2.15 s. The worst start
+of a pair grew again, from 6.6 and 7.0 to 7.4 s, after everything was killed at once; the cause was not traced.
+
+Finding 14's 12 cases in one process were played again. No sensor dropped out in any, where 242 had. 99% were reached
+after 8 to 10 rounds, in place of 10 to 13. The mesh's fix was made on the case that lost 242.
+
+Not checked: what the runs on ce577f6 left unchecked, fresh seeds above all, with 6 of the 54 returns cut short by the
+next fault. Nor whether [the longer patience](lost-hosts.md#a-slow-host-was-given-up-too-soon) was needed in any of
+these runs: the seed that showed finding 14 had also passed once without it. At speed 6, one outage had a round that was
+served over 5 s after its readings, at 5.2 s.
+
 ## The state of every finding
 
-| finding | state | on ce577f6 |
+| finding | state | on 04f7f9a |
 |---|---|---|
 | 1, a damaged alarm cache | Fixed in 6dd2aac | Not seen with six corrupt disks |
-| 2 and 10, sensors drop out after a return | Fixed in 3fdf944 | At most 28 in a round, over 54 returns |
+| 2 and 10, sensors drop out after a return | Fixed in 3fdf944, but for finding 14 | At most 16 in a round, over 54 returns |
 | 3, an empty `partial` round | Fixed | No round's status was wrong |
 | 4, `incomplete` rounds after power loss everywhere | No fix of its own | None in seven such restarts |
 | 5, a neighbour takes sensors along | Fixed in 60c4b3c. [A limit](../docs/guarantees.md#limits) remains while sensors are lent | None lacking in 24 losses, those that first showed it included |
-| 6, a mesh missing after all stations were down | [Fixed](lost-hosts.md) in ca6bc6d | None missing in seven restarts. Two first verdicts, at speeds 3 and 6, were `incomplete` with every sensor reached |
-| 7, tracebacks | [Fixed](station-process.md) in 46a92f9 | None in any log. On seven machines the logs also show that full disks stopped the log's own writes |
-| 8, no round without a gateway | [Fixed](lost-hosts.md) in ca6bc6d | Refused at most 29.43 s after the readings, on seven machines too |
+| 6, a mesh missing after all stations were down | [Fixed](lost-hosts.md) in ca6bc6d | None missing in seven restarts. One first verdict, at speed 6, was `incomplete` with every sensor reached |
+| 7, tracebacks | [Fixed](station-process.md) in 46a92f9 | None on one machine. The seven machines' logs were last read on ce577f6: they had none, and showed that full disks stopped the log's own writes |
+| 8, no round without a gateway | [Fixed](lost-hosts.md) in ca6bc6d | Refused at most 29.46 s after the readings, on seven machines too |
 | 9, a paused gateway plays old rounds | [Fixed](lost-hosts.md) in ca6bc6d and 981b1e4 | Those rounds were refused |
-| 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 9 rounds |
-| 12, a host lost during 30% loss | The 623 did not recur; no fix of its own | The rule still fails, by 41 sensors that the link loss alone also costs |
-| 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 10 on that site, with that seed among them |
-| 14, sensors drop out again on the bridge | e6f7eff and 04f7f9a are meant to fix it; the runs above predate them | In one process, 242 in one of 12 cases |
+| 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 10 rounds |
+| 12, a host lost during 30% loss | The 623 did not recur in three runs; no fix of its own | 41 lacking, all of which the link loss alone also costs |
+| 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 13 on that site, with that seed among them |
+| 14, sensors drop out again on the bridge | Two causes: [a slow host given up](lost-hosts.md#a-slow-host-was-given-up-too-soon), fixed in e6f7eff, and [sleepers bypassed](mesh-outages.md), fixed in 04f7f9a | At most 16 over the bridge's 18 returns, with that seed among them. None in the 12 cases in one process |
 
 ## Wrong guesses
 
