@@ -1,9 +1,38 @@
 # Scale runs: what each step showed
 
 The plan was 8, 32, 200 and 1,000 one-core virtual machines, in real time, fixing what each step showed before the
-next. [docs/scale.md](../docs/scale.md) has the table. The request for 1,000 machines was refused after 11 minutes,
+next. [docs/scale.md](../docs/scale.md) has the latest runs. The request for 1,000 machines was refused after 11 minutes,
 with none started, and was not repeated. So the fixes below that are meant for 1,000 have run on one machine only.
 `first-working` was not run on separate machines, so there is no comparison with it here.
+
+## The first runs
+
+The machines and the method were those of the latest runs. The seeds were 1, 2 and 3.
+
+| | 8 machines | 32 machines | 200 machines |
+|---|---|---|---|
+| sensors | 120,000 | 1,002,000 | 1,185,743 |
+| gateways | 20 | 167 | 197 |
+| hosts | 5, cut across meshes | 29, cut across meshes | 197, a whole mesh each |
+| commit | 4a51b0b | be82121 | e7e7c51 |
+| faults | none | none | 2 hosts never started; 2 hosts and the leader killed |
+| rounds | 4 `complete` | 9 `complete`, 1 `partial` | 1 `incomplete`, 5 `partial` |
+| least coverage | 1 | all but one sensor | 0.9797: every sensor of every live host |
+| time to saved, median | 5.4 s | 7.0 s | 8.6 s |
+| time to saved, round 0 | 16.4 s | 21.6 s | 29.0 s |
+| time to saved, worst of the rest | 5.4 s | 12.9 s | 12.2 s |
+| late rounds | 0 | 0 | 0 |
+| wrong verdicts | 0 | 0 | 0 |
+| a host's CPU over the run, median / most | 47 / 52 s | 100 / 122 s | 25 / 31 s |
+| a host's peak memory, most | 411 MB | 581 MB | 194 MB |
+| the busiest station's CPU a round, median / most | 1.0 / 1.1 s | 1.9 / 2.5 s | 3.6 / 3.8 s |
+| a station's peak memory | 111 MB | 151 MB | 190 MB |
+
+The kills came at the same moments as in the latest run, and that round was saved at 10.9 s. On 32 machines a host used
+4.4 to 6.4 CPU-seconds a round in rounds 3 to 9, and equal shares took from 76 to 122 CPU-seconds in all.
+
+The rehearsal of 6,000,000 sensors on 4b1b6f7, with seed 5, saved its 12 rounds in 10.0 s (median) and 21.9 s at
+worst, none wrong. The busiest station used 4.5 CPU-seconds a round, 5.0 at most, and 801 MB.
 
 ## Time to judge
 
@@ -71,3 +100,26 @@ until it reports.
   first. On 8 machines the whole round took 16 s. The cause was not found. It is the round nearest to its deadline.
 - **One slow gateway sets the round's time.** In round 9 on 32 machines, one of 167 won back 16 of 17 lost sensors, and
   the round was saved at 12.9 s, not 7. The more gateways there are, the more rounds will be like that.
+
+## The repeat on 04f7f9a
+
+The runs on 32 and 200 machines were repeated with fresh seeds, for six rounds each. The run on 8 was not.
+
+| | first run | repeat |
+|---|---|---|
+| 32 machines: saved, median / round 0 | 7.0 / 21.6 s | 6.0 / 22.3 s |
+| 32 machines: a station's peak memory | 151 MB | 178 MB |
+| 200 machines: saved, median / round 0 | 8.6 / 29.0 s | 6.5 / 18.9 s |
+| 200 machines: the round of the kills | 10.9 s | 7.2 s |
+| 200 machines: the worst round after round 0 | 12.2 s | 19.4 s |
+| 200 machines: the busiest station's CPU a round, most | 3.8 s | 7.2 s |
+
+These are single runs on different processors, with different seeds and faults, so no difference can be put down to
+the code. In particular every host started this time, so the repeat does not test the fix for those that never do.
+
+- **A returning host slowed everybody's round.** Its rebooted gateway first answered without a plan, at 5.8 s, and
+  with it at 10.5 s. Only then were all 196 gateways asked a second query, which they answered at 15.3 to 18.5 s. That
+  round also had the station's 7.2 CPU-seconds. Whether it would have needed the second query without the return is
+  not known.
+- **The cold round on 32 machines is still slow.** The answers to its second query came at 20.6 s (median), against
+  16.6 s on 200 machines. The cause is still not found.
