@@ -22,7 +22,7 @@ _HOSTED_WAIT_ROUNDS: Final = 4
 _WAKE_FROM_TRY: Final = 3
 """By this try an absent sensor may have lost the clock, so its caller also sends a wake-up."""
 _LAST_DARK_TRY: Final = 6
-"""After this many of calls in place, an outage is taken to be for good."""
+"""After this many calls in place, an outage is taken to be for good."""
 _LAST_GUEST_TRY: Final = _WAKE_FROM_TRY + 3
 
 

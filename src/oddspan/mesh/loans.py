@@ -30,7 +30,9 @@ class Loans:
         """Those that are unheard only because they, or a relay above them, are lent."""
         self.above: set[int] = set()
         """The relays on their paths. Moving one would take their places away."""
-        self._ready = self.recall = False
+        self._ready = False
+        """Whether nearly all have a working path home."""
+        self.recall = False
         """Whether to have the stations send them home."""
         self._hosted: Set[int] = frozenset()
         self._unheard_rounds = self._waited_rounds = 0

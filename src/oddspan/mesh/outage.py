@@ -18,15 +18,19 @@ _LEAST_CLUSTER: Final = 0.25
 """Of the tops' neighbours that could have been heard, the share that were not."""
 
 
+def tops_of(parent: Mapping[int, int], gap: Set[int]) -> set[int]:
+    return {node for node in gap if parent[node] not in gap}
+
+
 def is_wide(parent: Mapping[int, int], gap: Set[int]) -> bool:
-    return sum(parent[node] not in gap for node in gap) >= _LEAST_TOPS
+    return len(tops_of(parent, gap)) >= _LEAST_TOPS
 
 
 def is_region(survey: Survey, parent: Mapping[int, int], gap: Set[int], heard: Set[int], known: bool) -> bool:
     """One that is already `known` may have a ragged edge, as sensors there are fetched."""
-    if not is_wide(parent, gap):
+    tops = tops_of(parent, gap)
+    if len(tops) < _LEAST_TOPS:
         return False
-    tops = {node for node in gap if parent[node] not in gap}
     around = [peer for top in tops for peer in survey.neighbours(top) if peer in tops or peer in heard]
     if not known and sum(peer in tops for peer in around) < _LEAST_CLUSTER * len(around):
         return False

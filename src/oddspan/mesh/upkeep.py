@@ -16,7 +16,7 @@ from oddspan.mesh.census import Coverage
 from oddspan.mesh.loans import Loans
 from oddspan.mesh.messages import Mail, Note
 from oddspan.mesh.orders import Orders, Path
-from oddspan.mesh.outage import is_region, is_wide
+from oddspan.mesh.outage import is_region, is_wide, tops_of
 from oddspan.mesh.route import Route
 from oddspan.mesh.routing.router import Router
 from oddspan.site.survey import Survey
@@ -133,7 +133,7 @@ class Upkeep:
         if needed := missing & self.loans.above:
             self._absence.darken(needed, self._round)
             missing -= needed
-        tops = {node for node in missing if parent[node] not in missing}
+        tops = tops_of(parent, missing)
         suspects = {top for top in tops if self.orders.link_is_agreed(top) or self._streaks.get(top, 0) > 1}
         suspects.update(silent & missing)
         ranked = sorted(suspects, key=lambda node: (-len(router.subtree(node)), node))
