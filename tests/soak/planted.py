@@ -10,6 +10,8 @@ from unittest.mock import patch
 
 from msgspec import structs
 
+from oddspan.cluster.hostlink import Heard
+from oddspan.cluster.hostpaced import PacedHost
 from oddspan.mesh.absence import Absence
 from oddspan.mesh.census import Census
 from oddspan.mesh.link import LinkLayer
@@ -99,6 +101,12 @@ def gives_up_on_the_absent():
     return patch.object(Absence, "retry_due", lambda absence, round_: None)
 
 
+def replayed_slots():
+    """A restarted host boots at the cluster's clock, whatever its neighbours have already heard from it."""
+    meet = PacedHost._meet
+    return patch.object(PacedHost, "_meet", lambda host, neighbour, heard: meet(host, neighbour, Heard(0)))
+
+
 def skipped_sync():
     return patch.object(simulation, "Stations", partial(Stations, keeper=SkipsASync))
 
@@ -116,6 +124,7 @@ BUGS = [
     silence_means_unchanged,
     always_certain,
     gives_up_on_the_absent,
+    replayed_slots,
     skipped_sync,
     vote_before_catching_up,
 ]

@@ -8,9 +8,7 @@ from unittest.mock import patch
 
 from oddspan.cluster import host, hostpaced, station_desk
 from oddspan.cluster.config import host_name
-from oddspan.cluster.hostlink import Pulse
-from oddspan.cluster.transport import Handler
-from oddspan.sim.border import Crossing
+from tests.soak.checks import require
 
 
 class Shelf:
@@ -58,9 +56,8 @@ class SimulatedHost(hostpaced.PacedHost):
     def __init__(self, cluster, site, index, shelf, network):
         with patch.object(hostpaced, "Checkpoints", lambda folder, identity: shelf):
             super().__init__(cluster, site, index, Path())
-        stations = Handler(Pulse, self._pulse, self._station_up, self._station_down)
-        neighbours = Handler(Crossing, self._crossing, self._neighbour_up, self._neighbour_down)
-        self._endpoint = network.attach(host_name(index), {"station": stations, "host": neighbours})
+        self._lives = {}
+        self._endpoint = network.attach(host_name(index), self._handlers())
         for peer in (*self._stations, *(host_name(each) for each in self._border.neighbours if each > index)):
             self._endpoint.dial(peer)
         self._loop = self._play()
@@ -69,6 +66,20 @@ class SimulatedHost(hostpaced.PacedHost):
     @property
     def slot(self):
         return self._medium.now if self._running else 0
+
+    def _crossing(self, host, crossing):
+        """A replay seldom shows in a verdict, so it is caught here."""
+        if crossing.frames:
+            life = self._endpoint.ends[host_name(host)].other.owner
+            before = self._border.neighbours[host].last_frame_from
+            replays = self._lives.get(host, life) is not life and life.booted <= before
+            require(not replays, f"host {host} booted in slot {life.booted}, but was heard in slot {before}")
+            self._lives[host] = life
+        super()._crossing(host, crossing)
+
+    async def _start(self, slot):
+        await super()._start(slot)
+        self._endpoint.booted = self._medium.now
 
     @types.coroutine
     def _change(self, within_s):

@@ -83,6 +83,32 @@ def test_a_host_catches_up_after_a_short_pause_and_reboots_after_a_long_one(watc
     assert run.world.saved[-1].status == "complete"
 
 
+@pytest.mark.parametrize("cut", [False, True], ids=["neighbours in reach", "neighbours met later"])
+def test_a_host_that_restarts_in_round_0_lives_no_slot_twice(tmp_path, cut):
+    """It has no checkpoint yet. `SimulatedHost` fails if a neighbour hears it replay."""
+    scenario = Scenario(1, **CALM | {"gateways": 1, "hosts": 3})
+    world = World(scenario, scenario.write(tmp_path), lambda line: None)
+    name = host_name((gateway_host(world) + 1) % 3)
+    with simulated_time(world.now_s):
+        world.heal_hosts()
+        while not world.saved:
+            world.step()
+        assert world.round == 0
+        world.kill_host(name, quietly=False)
+        if cut:
+            world.network.cuts |= {(name, other) for other in world.shelves}
+        world.start_host(name)
+        while world.round < 1:
+            world.step()
+        world.heal_hosts()
+        while world.round < REJOIN_ROUNDS:
+            world.step()
+        booted = world.network.endpoints[name].booted
+        world.close()
+    assert booted >= (100 * ROUND_S if cut else 1)
+    assert world.saved[-1].status == "complete"
+
+
 def test_no_round_passes_while_every_host_is_dead(watch):
     run = watch(gateways=1, hosts=2)
     for host in 0, 1:

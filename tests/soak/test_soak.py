@@ -36,6 +36,7 @@ def test_a_seed_repeats_its_run():
         (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
         (planted.always_certain, MESH_ONLY, "not as certain"),
         (planted.gives_up_on_the_absent, MESH_ONLY | {"sensors": 20}, "not complete"),
+        (planted.replayed_slots, CLUSTER_ONLY | {"hosts": 3}, "but was heard in slot"),
         (planted.skipped_sync, CLUSTER_ONLY, "have not synced"),
         (
             planted.vote_before_catching_up,

@@ -9,8 +9,8 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.cluster.config import Address, Cluster, host_index, host_name
-from oddspan.cluster.hostlink import Pulse, Report
+from oddspan.cluster.config import Address, Cluster, Role, host_index, host_name
+from oddspan.cluster.hostlink import Heard, Pulse, Report
 from oddspan.cluster.hostpages import gather_pages
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.errors import DecodeError, UserError
@@ -70,14 +70,8 @@ class Host(ABC):
         self._wake = asyncio.Event()
 
     async def serve(self, listen: Address | None = None) -> None:
-        handlers = Handler(Pulse, self._pulse, self._station_up, self._station_down)
-        neighbours = Handler(Crossing, self._crossing, self._neighbour_up, self._neighbour_down)
-        self._endpoint = Endpoint(
-            self._cluster,
-            host_name(self._index),
-            self._site.fingerprint,
-            {"station": handlers, "host": neighbours},
-        )
+        name = host_name(self._index)
+        self._endpoint = Endpoint(self._cluster, name, self._site.fingerprint, self._handlers())
         try:
             await self._endpoint.listen(listen)
             for station in self._stations:
@@ -89,6 +83,12 @@ class Host(ABC):
                 await self._play()
         finally:
             await self._endpoint.close()
+
+    def _handlers(self) -> dict[Role, Handler]:
+        return {
+            "station": Handler(Pulse, self._pulse, self._station_up, self._station_down),
+            "host": Handler(Crossing | Heard, self._from_neighbour, self._neighbour_up, self._neighbour_down),
+        }
 
     @abstractmethod
     async def _play(self) -> None: ...
@@ -114,17 +114,23 @@ class Host(ABC):
         self._hear_station(station, pulse)
         self._wake.set()
 
-    def _crossing(self, name: str, crossing: Crossing) -> None:
-        if host_index(name) not in self._border.neighbours:
+    def _from_neighbour(self, name: str, message: Crossing | Heard) -> None:
+        if (host := host_index(name)) not in self._border.neighbours:
             raise DecodeError("frames from a host that is no radio neighbour")
-        self._border.receive(host_index(name), crossing, self._medium.now if self._running else 0)
+        if isinstance(message, Crossing):
+            self._crossing(host, message)
+        else:
+            self._meet(host, message)
         self._wake.set()
+
+    def _crossing(self, host: int, crossing: Crossing) -> None:
+        self._border.receive(host, crossing, self._medium.now if self._running else 0)
+
+    def _meet(self, host: int, heard: Heard) -> None:
+        raise DecodeError("a paced host's words in a lockstep run")
 
     def _cross(self, host: int, crossing: Crossing) -> None:
         self._endpoint.send(host_name(host), crossing)
-
-    def _neighbours_up(self) -> bool:
-        return all(self._endpoint.is_up(host_name(host)) for host in self._border.neighbours)
 
     def _advance(self, limit: int) -> bool:
         """Simulate for a slice of wall time. Returns whether it could have gone on."""
@@ -181,7 +187,8 @@ class LockstepHost(Host):
 
     async def _play(self) -> None:
         airtime = []
-        while not (self._neighbours_up() and self._endpoint.is_up(self._stations[0])):
+        peers = [*map(host_name, self._border.neighbours), self._stations[0]]
+        while not all(map(self._endpoint.is_up, peers)):
             await self._change()
         self._running = True
         while not self._medium.finished:

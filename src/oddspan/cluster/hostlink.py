@@ -1,4 +1,4 @@
-"""What hosts and stations say to each other.
+"""What hosts and stations say to each other, besides the frames that cross between hosts.
 
 A host sends every station the same Reports: its gateways' Answers, and how far its slot clock has come. A
 station sends Pulses: words for gateways, the grant up to which a waiting gateway may run, and the cluster's
@@ -42,3 +42,10 @@ class Pulse(Struct, tag="pulse", omit_defaults=True):
     pace: Slot = 0
     call: Slot = 0
     """A host should report as soon as it reaches this slot, as the round is then refused."""
+
+
+class Heard(Struct, array_like=True, tag="heard"):
+    """A paced host's first words to a radio neighbour, which may have restarted since they last spoke."""
+
+    before: Slot
+    """Every frame that it has had from that neighbour was sent before this slot."""

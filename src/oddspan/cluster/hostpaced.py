@@ -4,6 +4,10 @@ It starts in the slot that a station names, as without one it could not know whi
 round 0 do its sensors start with the clock; any later start is a reboot of every node. A host that has fallen
 behind catches up by simulating, so that its nodes keep their state. Its neighbours have passed those slots
 and drop its frames. One that is too far behind for that reboots at the cluster's clock.
+
+No radio can live a slot twice, and the protocol's exactness rests on that: a parent and its child would each
+remember another report of the same round. So a host says nothing to a neighbour until it knows which frames
+that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
 """
 
 import asyncio
@@ -17,7 +21,7 @@ from typing import Final
 from oddspan.cluster.config import Cluster, host_index, host_name
 from oddspan.cluster.host import Host
 from oddspan.cluster.hostcheckpoint import Checkpoint, Checkpoints
-from oddspan.cluster.hostlink import REPORT_S, Pulse, Report
+from oddspan.cluster.hostlink import REPORT_S, Heard, Pulse, Report
 from oddspan.cluster.hostpace import Pace
 from oddspan.cluster.transport import stretch
 from oddspan.mesh.wire import Answer, Ask, Finish
@@ -57,6 +61,9 @@ class PacedHost(Host):
             checkpoint.restore(self._world.meters)
         else:
             self._medium = Medium(self._world, self._border)
+        self._met: set[int] = set()
+        self._lived = self._booted = 0
+        """The slot before which neighbours heard earlier lives, and the one in which this life began."""
         self._pulses: dict[str, Pulse] = {}
         self._unheeded: dict[str, dict[int, tuple[int, Ask | Finish]]] = {}
         self._answers: dict[int, Answer] = {}
@@ -72,9 +79,9 @@ class PacedHost(Host):
             while True:
                 await self._change(self._step())
                 clock = max((pulse.clock or 0 for pulse in self._pulses.values()), default=0)
-                if self._pace.left_behind(clock):
+                if self._pace.left_behind(clock) or self._booted < self._lived:
                     self._world = replace(self._world, flash=self._medium.flash())
-                    await self._start(clock)
+                    await self._start(max(clock, self._medium.now + 1))
         finally:
             if self._saving:
                 await asyncio.wait([self._saving])
@@ -93,14 +100,16 @@ class PacedHost(Host):
             now_s = time.monotonic()
             if clocks := [pulse.clock for pulse in self._pulses.values() if pulse.clock is not None]:
                 return max(*clocks, self._saved_slot)
-            if (now_s > meet_until_s or self._neighbours_up()) and now_s >= self._report_due_s:
+            met = self._met >= self._border.neighbours.keys()
+            if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
                 self._report_due_s = now_s + REPORT_S * stretch(self._cluster)
                 self._report(Report(self._saved_slot, running=False))
             await self._change(REPORT_S / 4)
 
     async def _start(self, slot: int) -> None:
         started_s, world = time.monotonic(), self._world
-        if self._running or self._saved_slot or slot >= world.round_slots:
+        if self._running or self._saved_slot or self._lived or slot >= world.round_slots:
+            self._booted = slot = max(slot, self._lived)
             log.info("rebooting every node in round %d", slot // world.round_slots)
             self._running = False
             old, self._border = self._border, Border(self._around, self._cross)
@@ -189,15 +198,26 @@ class PacedHost(Host):
             self._heed(self._voice())
         self._wake.set()
 
-    def _crossing(self, name: str, crossing: Crossing) -> None:
-        super()._crossing(name, crossing)
+    def _crossing(self, host: int, crossing: Crossing) -> None:
+        super()._crossing(host, crossing)
         if self._running:
-            self._pace.hear_neighbour(self._border.neighbours[host_index(name)])
+            self._pace.hear_neighbour(self._border.neighbours[host])
+
+    def _cross(self, host: int, crossing: Crossing) -> None:
+        if host in self._met and self._booted >= self._lived:
+            super()._cross(host, crossing)
 
     def _neighbour_up(self, name: str) -> None:
-        if self._running and host_index(name) in self._border.neighbours:
-            self._border.repeat(host_index(name))
-        self._wake.set()
+        if neighbour := self._border.neighbours.get(host_index(name)):
+            self._endpoint.send(name, Heard(neighbour.last_frame_from + 1))
+
+    def _meet(self, host: int, heard: Heard) -> None:
+        # After a first meeting, the frames that it speaks of may be this life's own.
+        if host not in self._met:
+            self._met.add(host)
+            self._lived = max(self._lived, heard.before)
+        if self._running:
+            self._border.repeat(host)
 
     def _neighbour_down(self, name: str) -> None:
         if neighbour := self._border.neighbours.get(host_index(name)):

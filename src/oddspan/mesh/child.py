@@ -215,6 +215,9 @@ class Child(Relay):
     def _serve(self, call: Call, number: int, queries: list[Query], frame: Frame) -> Steps[None]:
         if frame[1] == self.route.parent:
             self._hear_parent(frame[0])
+        else:
+            # Its last reply went elsewhere, so this caller can only be confirming one from before a reboot.
+            self.sent_roll = None
         self.served, self.offer, self.attentive_until, self.called_round = number, [], 0, self.round
         if self.gateway not in (None, call.gateway):
             self.confirmed_roll = self.sent_roll = None

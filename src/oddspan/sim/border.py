@@ -116,9 +116,10 @@ class Border:
         neighbour = self.neighbours[host]
         neighbour.said = crossing
         for frame in crossing.frames:
-            neighbour.last_frame_from = frame[0]
-            if frame[0] >= now and self.across.get(frame[2]) is neighbour:
-                self.frames.setdefault(frame[0], []).append(frame)
+            if self.across.get(frame[2]) is neighbour:
+                neighbour.last_frame_from = frame[0]
+                if frame[0] >= now:
+                    self.frames.setdefault(frame[0], []).append(frame)
         self.acks.update(ack for ack in crossing.acks if ack[0] >= now)
 
     def forget(self, before: int) -> None:
