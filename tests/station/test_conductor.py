@@ -149,6 +149,28 @@ def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
     assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
 
 
+def test_the_other_gateways_answer_the_wide_query_while_one_mends_with_it():
+    mesh = three_gateways()
+    wide = paced(mesh)[1][-1][2].wide
+    mesh.begin(STEPS)
+    *others, mender = mesh.gateways
+    for gateway in mesh.gateways:
+        gateway.plan = Query((blind(mesh.channels[0]),)).encode()
+        answer = gateway.answer()
+        mesh.conductor.receive(replace(answer, mending=True, ready=wide) if gateway is mender else answer)
+    words, decisions = mesh.conductor.drain()
+    assert (asked(words), decisions, {word.queries[-1] for _, _, word in words}) == ([0, 1], [], {wide})
+    for gateway, (_, _, ask) in zip(others, words, strict=True):
+        mesh.conductor.receive(gateway.answer(ask))
+    mender.slot = 2900
+    mesh.conductor.receive(replace(mender.answer(), ready=wide))
+    ((row, _, ask),), _ = mesh.conductor.drain()
+    assert (row, ask.queries[-1]) == (2, wide)
+    mesh.conductor.receive(replace(mender.answer(ask), slot=2910))
+    (decision,) = mesh.conductor.drain()[1]
+    assert (decision.status, decision.channels) == ("complete", mesh.truth(STEPS, decision))
+
+
 def test_the_answer_before_a_repair_stands_if_the_one_after_it_cannot_be_settled():
     mesh = PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(len(STEPS), int))
     (gateway,) = mesh.gateways
@@ -262,7 +284,7 @@ def test_a_new_leader_finishes_the_round_that_it_overheard_and_keeps_the_plan():
     heir.lead(5, 0)
     words, decisions = heir.drain()
     assert [decision.status for decision in decisions] == ["refused", "complete", "complete"]
-    assert [word for _, _, word in words] == [Finish(2, 5, plan)] * 3
+    assert [word for _, _, word in words] == [Finish(2, 5, plan, wide=words[0][2].wide)] * 3
 
 
 def test_a_new_leader_carries_on_from_a_pass_that_reached_only_some_gateways():

@@ -37,6 +37,9 @@ class ClassicPlanner(Planner):
     def observe(self, scenes: Sequence[Scene]) -> None:
         self.plan = Query(tuple(map(_lane, self.plan.lanes, scenes)))
 
+    def glimpse(self, scenes: Sequence[Scene]) -> None:
+        """It has no wide query."""
+
 
 def _lane(current: Lane, scene: Scene) -> Lane:
     if not len(scene.sample):

@@ -11,6 +11,10 @@ notes those sparse places in each of the last rounds, with a margin, and drafts 
 
 Each is rehearsed on recent rounds. Sending a plan costs about a pass, so the old one stays until another
 would repay that. A plan only ever sets the cost of a round, never its verdict.
+
+The planner also keeps a *wide* query: a direct plan with far larger margins. When a subtree drops out, dense
+places turn sparse and the standing plan no longer decides. A gateway adds the wide query to a pass in which
+that may happen, as there may be no time left to refine afterwards.
 """
 
 from collections import deque
@@ -48,6 +52,10 @@ CLOSE_MARGIN: Final = 0.4
 SURVEY_PARTS: Final = (6, 12)
 """Buckets to the deciding distance. With fewer, the bounds are so loose that a pull which may not guess the
 top-n cut, as in a round's last pass, names most of the readings."""
+WIDE_MARGIN: Final = 8
+"""The wide query names readings wherever fewer than so many times k + 1 lie within the deciding distance."""
+WIDE_UC: Final = 4 * PASS_UC
+"""A dearer wide query would take about as long as the pass that it saves."""
 _HISTORY_READINGS: Final = 1_000_000
 _REVIEW_READINGS: Final = 4_000
 """A review's work grows with the readings that it rehearses, so it waits a round for every so many."""
@@ -134,6 +142,23 @@ def direct(history: Sequence[Scene], sharp: bool = False) -> Lane:
     return lane
 
 
+def wide(history: Sequence[Scene]) -> Lane:
+    """A direct lane with margins so wide that it decides a round that lacks most of its readings."""
+    latest = history[-1]
+    fewer, bar = WIDE_MARGIN * (latest.query.k + 1), min(scene.bar for scene in history)
+    names = spans.union(*(sparse(scene.sample, fewer, scene.bar) for scene in history))
+    names = spans.join(names, spans.lengths(spans.gaps(names)) < 2 * bar)
+    values = spans.grown(names, bar)
+    zones = spans.zones((names, NAMES, 1), (values, VALUES, 1), (spans.EVERYTHING, COUNT, max(1, bar // 3)))
+    return Lane(zones, blind(latest.query).cap, _limit(latest, values), _limit(latest, names))
+
+
+def _wide_query(histories: Sequence[Sequence[Scene]]) -> Query | None:
+    lanes = tuple(map(wide, histories))
+    cost_uc = sum(history[-1].pass_uc(lane) for history, lane in zip(histories, lanes, strict=True))
+    return Query(lanes) if cost_uc <= WIDE_UC else None
+
+
 def surveys(history: Sequence[Scene]) -> list[Lane]:
     k, recent = history[-1].query.k, history[-REVIEW_ROUNDS:]
     peopled = spans.union(*(spans.outside(sparse(scene.sample, k // 2 + 1, scene.bar)) for scene in recent))
@@ -190,7 +215,7 @@ class _Track:
     def restless(self) -> bool:
         return sum(self.jumps) > 2 and len(self.history) > 4
 
-    def _split(self) -> tuple[list[Scene], list[Scene]]:
+    def split(self) -> tuple[list[Scene], list[Scene]]:
         """The rounds to draft from, and those to rehearse on."""
         history, jumps = list(self.history), np.flatnonzero(self.jumps)
         if self.restless:
@@ -201,7 +226,7 @@ class _Track:
 
     def one_pass(self, current: Lane) -> list[Price]:
         """The current lane, then direct ones."""
-        history, trials = self._split()
+        history, trials = self.split()
         kept = _price(current, trials)
         if kept.another < 1 and not current.first:
             close = sum(not _covers(current, scene) for scene in history[-REVIEW_ROUNDS:]) / REVIEW_ROUNDS
@@ -212,7 +237,7 @@ class _Track:
         return prices
 
     def two_pass(self) -> list[Price]:
-        history, trials = self._split()
+        history, trials = self.split()
         drafts = dict.fromkeys([*surveys(history), blind(trials[0].query)])
         prices = [_price(lane, trials) for lane in drafts]
         return [price._replace(another=1) for price in prices]
@@ -245,6 +270,8 @@ def _price(lane: Lane, trials: Sequence[Scene]) -> Price:
 class Planner:
     def __init__(self, channels: Sequence[ChannelQuery]) -> None:
         self.plan = Query(tuple(blind(query) for query in channels))
+        self.wide: Query | None = None
+        """For a pass after which there may be no time for another. None where it would be too dear."""
         self._tracks = [_Track() for _ in channels]
         self._seen = 0
         self._rest = 0
@@ -262,6 +289,11 @@ class Planner:
         if missed or jumped:
             self._review()
 
+    def glimpse(self, scenes: Sequence[Scene]) -> None:
+        """Until a round has ended, the wide query is drafted from the one under way."""
+        if not self._seen:
+            self.wide = _wide_query([[scene] for scene in scenes])
+
     def idle(self) -> None:
         """Make any routine review now, while no gateway waits for the result."""
         if self._rest <= 0 and self._seen:
@@ -278,6 +310,10 @@ class Planner:
         if (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC:
             self.plan, kept = fresh, chosen
         self._expects_pull = any(price.another == 1 for price in kept)
+        # Where no direct plan pays, a wider one would name most of the readings.
+        self.wide = None
+        if not (self._expects_pull or any(track.restless for track in self._tracks)):
+            self.wide = _wide_query([track.split()[0][-REVIEW_ROUNDS:] for track in self._tracks])
         # A plan that expects a pull has no margins to wear away, so it needs looking at less often.
         usual = max(REVIEW_ROUNDS * (4 if self._expects_pull else 1), len(self._tracks))
         work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS

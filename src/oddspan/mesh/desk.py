@@ -50,8 +50,12 @@ def serve(
 
 
 def _legible(message: Ask | Finish) -> bool:
+    if isinstance(message, Ask):
+        needed, optional = message.queries, [message.wide]
+    else:
+        needed, optional = [], [message.plan, message.wide]
     try:
-        for query in message.queries if isinstance(message, Ask) else filter(None, [message.plan]):
+        for query in (*needed, *filter(None, optional)):
             Query.decode(query)
     except DecodeError:
         return False

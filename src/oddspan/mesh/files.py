@@ -39,3 +39,9 @@ class Files:
             if better and excluded.isdisjoint(coverage.heard):
                 best = Filed(coverage, folder, answered)
         return best
+
+    def answers(self, queries: list[bytes], excluded: frozenset[int]) -> bool:
+        return self.best(queries, excluded).answered == len(queries)
+
+    def __len__(self) -> int:
+        return len(self._files)

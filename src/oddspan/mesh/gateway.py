@@ -7,7 +7,7 @@ passes, the earlier queries are simply asked again.
 from collections import deque
 from collections.abc import Container
 from statistics import median_low
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary
 from oddspan.mesh import cells, desk, frames, timing
+from oddspan.mesh.budget import Budget
 from oddspan.mesh.census import Census, Coverage
 from oddspan.mesh.files import Files
 from oddspan.mesh.messages import Call, Mail
@@ -31,13 +32,10 @@ _CLOSING_SLOTS: Final = 4 * EXCHANGE_SLOTS
 _LONGEST_LAG_SLOTS: Final = 150
 _LATER_LAG_SLOTS: Final = 40
 """After the first query all gateways start together, so none waits long for the rest."""
-_SLOW_HOP_SLOTS: Final = 16
-"""What a hop adds to a call that comes too late for the trunk's closely spaced cells."""
 _LARGE_PART: Final = 50
 """More than one sensor in this many is worth another pass."""
 _RISKED_PART: Final = 12
 """More than one in this many is worth a repair that leaves time for only one more."""
-_CRAMPED_ROUNDS: Final = 8
 
 
 class Flash(msgspec.Struct, array_like=True):
@@ -45,6 +43,11 @@ class Flash(msgspec.Struct, array_like=True):
     owed: list[int]
     reply_slot: int
     call_slot: int
+
+
+class Repair(NamedTuple):
+    last_try_slot: int
+    large: bool
 
 
 class Gateway(Relay):
@@ -63,7 +66,6 @@ class Gateway(Relay):
         """How long the stations took to speak, in the last rounds."""
         self.overruns: deque[int] = deque([0], 2)
         """How late the last passes ended."""
-        self.survey, self.cramped_rounds = survey, 0
         self.roomy = False
         """Whether the standing pass left time for a large repair."""
         self.number = 0
@@ -74,6 +76,8 @@ class Gateway(Relay):
         self.forget: dict[int, frozenset[int]] = {}
         self.excluded: frozenset[int] = frozenset()
         self.spoken_to: int | None = None
+        self.wide = b""
+        """The stations' query for a pass that may be the round's last, if they have one."""
 
     def flash(self) -> bytes:
         flash = Flash(
@@ -111,9 +115,8 @@ class Gateway(Relay):
         _, outcome = yield from self.standing_pass(None)
         self.overruns.append(max(0, self.now - self.reply_slot) * 2)
         self._file(plan, outcome)
-        self.cramped_rounds = 0 if self._passes_left() else self.cramped_rounds + 1
-        if self.cramped_rounds == _CRAMPED_ROUNDS:
-            self._replant()
+        if self.upkeep.replant_if_cramped(passless=not self._budget().passes_left):
+            self.shape = timing.Shape.of(self.router.route, self.node)
         first = yield from self._settle(plan)
         until = self.end - (self.shape.down_slots * 2 if self.route.limbs else 0)
         served = yield from desk.serve(self.base, first, until, self._asked, self.active_slots - 1)
@@ -129,16 +132,8 @@ class Gateway(Relay):
         yield from self._close(finish)
         yield from self.tick(self.base + self.active_slots)
 
-    def _replant(self) -> None:
-        """Repairs can leave a trunk so tall that no pass fits, not even one to shorten it: start again."""
-        router = Router(self.survey, self.settings)
-        if router.trunk_height < self.router.trunk_height:
-            self.router, self.upkeep = router, Upkeep(router, self.survey, router.parent)
-            self.upkeep.open_round(self.round)
-            self.shape = timing.Shape.of(router.route, self.node)
-
     def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
-        self.now = now
+        self.now, self.wide = now, ask.wide
         if self.spoken_to is None:
             self.spoken_to = now
         if ask.exclude:
@@ -148,24 +143,27 @@ class Gateway(Relay):
     def _settle(self, queries: list[bytes]) -> Steps[Answer]:
         """Make passes until one set of readings answers every query, or time is short."""
         while True:
-            coverage = self.coverage
+            coverage, budget = self.coverage, self._budget()
             spoilt = coverage is None or self._disown(coverage)
-            mend = None if coverage is None else self._mending(coverage)
+            repair = None if coverage is None else self._repair(coverage)
             filed, _, answered = self.files.best(queries, self.excluded)
             at_hand = len(self.router.parent) if coverage is None else len(coverage.heard)
             gain = at_hand - len(filed.heard) - len(self.excluded) if spoilt else 0
-            again = gain > 0 and self._passes_left() > (gain * _LARGE_PART <= at_hand)
-            if answered == len(queries) and not (mend or again):
-                return self._answer(queries, last=self._passes_left() < 1)
-            if self._passes_left() < 1:
-                return self._answer(queries, last=True)
-            if mend and answered == len(queries):
-                yield TELL, self.base + self.now, replace(self._answer(queries, last=False), mending=True)
-            same_readings = not (spoilt or mend)
+            again = gain > 0 and budget.passes_left > (gain * _LARGE_PART <= at_hand)
+            if budget.passes_left < 1 or (answered == len(queries) and not (repair or again)):
+                return self._answer(queries, last=budget.passes_left < 1)
+            same_readings = not (spoilt or repair)
             asked = queries
-            if same_readings and self._passes_left() >= 2 and coverage is not None:
+            if same_readings and budget.passes_left >= 2 and coverage is not None:
                 asked = [query for query in queries if query not in self.files.folder(coverage)]
-            yield from self._pass(asked, mend, same_readings)
+            # The coverage is changing, and may do so again when there is no time left to refine.
+            unsettled = len(self.files) > 1 and budget.passes_left <= 2
+            troubled = spoilt or unsettled or budget.rough or (repair and repair.large)
+            wide = self.wide if troubled and self.wide not in queries else b""
+            if repair:
+                answer = replace(self._answer(queries, last=False), mending=True, ready=wide)
+                yield TELL, self.base + self.now, answer
+            yield from self._pass([*asked, wide] if wide else asked, repair, same_readings)
 
     def _disown(self, coverage: Coverage) -> bool:
         """Have sensors that are counted twice forgotten in one place. Returns whether there were any."""
@@ -177,59 +175,38 @@ class Gateway(Relay):
         for keeper, sensors in unwanted:
             self.forget[keeper] = sensors.union(self.forget.get(keeper, ()))
 
-    def _nominal_slots(self) -> int:
-        if not self.route.limbs:
-            return 0
-        late = self.now > self.call_slot + cells.ATTENTIVE_SLOTS
-        return self.shape.pass_slots + late * _SLOW_HOP_SLOTS * self.router.trunk_height
+    def _budget(self, shape: timing.Shape | None = None) -> Budget:
+        height = self.router.trunk_height if self.route.limbs else 0
+        times = self.now, self.end, self.active_slots, self.number, self.call_slot
+        return Budget(*times, shape or self.shape, height, max(self.overruns))
 
-    def _pass_slots(self) -> int:
-        """From now until one more pass is over, if the links are as they have lately been."""
-        if not (nominal := self._nominal_slots()):
-            return 0
-        return max(0, self.call_slot - self.now) + nominal + min(nominal, max(self.overruns))
-
-    def _passes_left(self) -> int:
-        if not self.route.limbs:
-            return frames.LAST_PASS
-        # A pass that fails takes nothing from the files, so the last is worth trying on a bare estimate.
-        fits = max(self.now, self.call_slot) + self._nominal_slots() < self.end
-        return min(max(fits, (self.end - self.now) // self._pass_slots()), frames.LAST_PASS - 1 - self.number)
-
-    def _mending(self, coverage: Coverage) -> int | None:
-        """The last slot for waking twigs in a repair, if the next pass is to be one."""
-        if self.number == frames.STANDING_PASS and self.upkeep.starved():
-            return self._mending_until(large=True) or self.active_slots * 3 // 4
+    def _repair(self, coverage: Coverage) -> Repair | None:
+        """The next pass, if it is to be a repair."""
+        standing = self.number == frames.STANDING_PASS
+        starved = standing and self.upkeep.starved()
         at_stake, heard = self.upkeep.at_stake(), len(coverage.heard)
         # Once a station is asking, other gateways are waiting too.
-        first = self.spoken_to is None and self.number == frames.STANDING_PASS
-        if at_stake * _LARGE_PART > heard or (first and self.upkeep.is_pressing()):
-            return self._mending_until(large=at_stake * _RISKED_PART > heard)
-        return None
-
-    def _mending_until(self, large: bool) -> int | None:
-        """The last slot for waking twigs in a repair, or None if a repair is not worth its time.
-
-        An unfinished round loses every sensor, so a small repair must leave time for two more passes.
-        """
-        if self.number >= frames.LAST_PASS - 3:
+        pressing = standing and self.spoken_to is None and self.upkeep.is_pressing()
+        if not (starved or pressing or at_stake * _LARGE_PART > heard):
             return None
-        first_bell, gap, last_bell = cells.bell_span(self.active_slots)
-        spare = self.end - (1 if large else 2) * self._pass_slots() - self._pass_slots() * 3 // 4
-        soonest = max(self.now + self.shape.down_slots // 2, first_bell)
-        hurried = self.route.limbs and not large
-        until = min(spare, last_bell - 3 * gap if hurried else self.active_slots * 2 // 3)
-        return until if min(until, last_bell) > soonest + gap else None
+        large = starved or at_stake * _RISKED_PART > heard
+        mended = timing.Shape.of(self.upkeep.live_route, self.node)
+        budget = self._budget(mended)
+        until = budget.mending_until(large, bool(self.wide))
+        if until is None and large and self.files.answers([self.wide], self.excluded):
+            until = budget.last_chance()
+        until = until or starved * self.active_slots * 3 // 4
+        return Repair(until, large) if until else None
 
-    def _pass(self, queries: list[bytes], mend: int | None, same_readings: bool) -> Steps[None]:
-        call = self._begin_call(self.upkeep.mail(final=False) if mend else None, queries)
-        call.same_readings, call.last_try_slot = same_readings, mend or 0
+    def _pass(self, queries: list[bytes], repair: Repair | None, same_readings: bool) -> Steps[None]:
+        call = self._begin_call(self.upkeep.mail(final=False) if repair else None, queries)
+        call.same_readings, call.last_try_slot = same_readings, repair.last_try_slot if repair else 0
         if call.mail is not None:
             self._forget(self.upkeep.orders.left_behind())
         if not same_readings:
             call.forget = [(keeper, sorted(sensors)) for keeper, sensors in self.forget.items()]
         outcome = yield from self.called_pass(call, self.number, list(map(Query.decode, queries)), None)
-        if not mend:
+        if not repair:
             self.overruns.append(max(0, self.now - (call.reply_slot or 0)))
         self._file(queries, outcome)
 
@@ -240,9 +217,7 @@ class Gateway(Relay):
             mail.route = self.router.route(self.node)
             self.shape = timing.Shape.of(self.upkeep.live_route, self.node)
         call_frames = sum(map(len, queries)) // 100
-        reply_slot = (
-            max(self.now, self.call_slot) + self._nominal_slots() + call_frames * self.router.trunk_height
-        )
+        reply_slot = self._budget().reply_slot + call_frames * self.router.trunk_height
         valid = self.coverage is not None
         next_call_slot = timing.call_after(reply_slot, min(median_low(self.lags), _LATER_LAG_SLOTS))
         return Call(self.row, reply_slot, next_call_slot, None, valid, False, not valid, queries, mail=mail)
@@ -261,12 +236,13 @@ class Gateway(Relay):
             self.upkeep.welcome(coverage)
         self.upkeep.note_heard(coverage.heard)
         if self.now < self.end - cells.ATTENTIVE_SLOTS:
-            in_time = self._mending_until(large=True) is not None
+            in_time = self._budget().mending_until(large=True, wide=bool(self.wide)) is not None
             self.roomy = in_time if self.number == frames.STANDING_PASS else self.roomy
             self.upkeep.review(coverage.heard.union(*self.forget.values()), silent, in_time)
 
     def _answer(self, queries: list[bytes], last: bool) -> Answer:
         coverage, folder, answered = self.files.best(queries, self.excluded)
+        ready = self.wide not in queries and self.files.answers([*queries, self.wide], self.excluded)
         queries, own = queries[: max(0, answered)], self.router.own
         return Answer(
             gateway=self.row,
@@ -278,15 +254,18 @@ class Gateway(Relay):
             guests=sorted(coverage.heard - own),
             no_reading=sorted(coverage.blank),
             branches=len(self.route.limbs),
-            pass_slots=self._pass_slots(),
+            pass_slots=self._budget().pass_slots,
             last=last,
             recall=self.upkeep.loans.recall,
+            ready=self.wide if ready else b"",
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:
         """The last call confirms the rolls, hands out plan, times and orders, and ends the trunk's round."""
         if finish is not None and finish.plan and (self.plan is None or finish.plan != self.plan[2]):
             self.plan = self.row, self.round, finish.plan
+        if finish is not None:
+            self.wide = finish.wide
         self.router.account(self.number, self.reply_bytes)
         self.upkeep.release(self.excluded)
         mail = None

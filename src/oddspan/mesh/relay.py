@@ -225,7 +225,9 @@ class Relay(Parent):
         active_slots = self.active_slots
         stranger = mail.planned_slot is None
         bells = cells.bells(link.child, mail.planned_slot, active_slots, stray=stranger)
-        slots = [bell >> 4 for bell in bells if self.now <= bell >> 4 <= call.last_try_slot]
+        # A twig minds no bell before it has reported, which may be later than now if its route is old.
+        first = max(self.now, mail.planned_slot or 0)
+        slots = [bell >> 4 for bell in bells if first <= bell >> 4 <= call.last_try_slot]
         if mail.absent and not stranger:
             doors = (bell >> 4 for bell in cells.door_bells(link.child, active_slots))
             slots = slots[: _BELL_CALLS - 1] + [slot for slot in doors if slot in slots][: call.final]

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from oddspan.mesh import messages
 from oddspan.mesh.absence import Absence
 from oddspan.mesh.census import Coverage
+from oddspan.mesh.cramp import Cramp
 from oddspan.mesh.loans import Loans
 from oddspan.mesh.messages import Mail, Note
 from oddspan.mesh.orders import Orders, Path
@@ -37,6 +38,8 @@ _OVERDUE_ROUNDS: Final = 6
 _IMPROVE_ROUNDS: Final = 16
 _CRAMPED_IMPROVE_ROUNDS: Final = 240
 _IMPROVE_ORDERS: Final = 40
+_REPLANT_ROUNDS: Final = 6
+"""A new tree's orders get this long to arrive before anyone is blamed."""
 
 
 class Upkeep:
@@ -55,6 +58,7 @@ class Upkeep:
         self._mailless_rounds = 0
         """Since a last call had time for mail. Those that a repair made late do not count."""
         self._improve_round = _IMPROVE_ROUNDS - 1
+        self._cramp = Cramp()
 
     def rebooted(self, round_: int) -> None:
         self._blame_from = self._planned_round = self._mailed_round = round_ + _GRACE_ROUNDS
@@ -74,6 +78,20 @@ class Upkeep:
             self._calm_round = round_ + _CALM_ROUNDS
         if len(self.loans.shaded) > _STORM_SUSPECTS:
             self._waking_until = round_ + _RESTART_ROUNDS
+
+    def replant_if_cramped(self, passless: bool) -> bool:
+        """Call once a round. Returns whether the tree is new. Every sensor then gets a fresh chance."""
+        absence, owed = self._absence, self.orders.owed.keys()
+        share = self._cramp.note(passless, owed - absence.away() if owed else owed)
+        if not (share and self._router.replant(share)):
+            return False
+        self._cramp = Cramp()
+        for node in list(absence.nodes):
+            absence.remove(node)
+        self._blame_from = self._round + _REPLANT_ROUNDS
+        self._missing, self._suspected, self._streaks = set(), set(), {}
+        self.orders.take_changes(self._round)
+        return True
 
     def welcome(self, coverage: Coverage) -> None:
         """Sensors that reported unasked are alive, and those that sent summaries are waiting for a call."""
@@ -115,9 +133,9 @@ class Upkeep:
     def review(self, heard: frozenset[int], silent: set[int], in_time: bool) -> None:
         """Blame and bypass whatever keeps sensors from being heard.
 
-        If the round cannot be mended `in_time`, or many are silent at once, or suspects keep coming back,
-        only those that were silent in the round before too are blamed: changing the tree for a passing storm
-        would outlast the storm.
+        If many are missing at once, or suspects keep coming back, only those that were missing in the round
+        before too are blamed: changing the tree for a passing storm would outlast the storm. If the round
+        cannot be mended `in_time`, those that left a call unanswered are blamed as well, but no others.
         """
         router, parent = self._router, self._router.parent
         if self._planned_round + (0 if self._absence.cramped else _OVERDUE_ROUNDS) < self._round:
@@ -138,8 +156,8 @@ class Upkeep:
         suspects.update(silent & missing)
         ranked = sorted(suspects, key=lambda node: (-len(router.subtree(node)), node))
         self._suspected |= suspects | tops
-        at_once = in_time and len(suspects) <= _STORM_SUSPECTS and self._false_alarms < _NOISY_ALARMS
-        blamed = [node for node in ranked if at_once or node in self._streaks]
+        quiet = len(suspects) <= _STORM_SUSPECTS and self._false_alarms < _NOISY_ALARMS
+        blamed = [node for node in ranked if (quiet and (in_time or node in silent)) or node in self._streaks]
         del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
         spared = {below for node in suspects.difference(blamed) for below in router.subtree(node)}
         self._blame(blamed, spared)

@@ -35,6 +35,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """It is repairing its mesh, and will follow this with another Answer before the round ends."""
     recall: bool = False
     """It has a place ready for the sensors that other gateways took in while it was away."""
+    ready: bytes = b""
+    """The wide query, if it can answer that too without the radio, or will once it has mended."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -44,6 +46,8 @@ class Ask(Struct, frozen=True, tag="ask"):
     """Every query of the round so far. Only those without a current summary cost radio bytes."""
     exclude: list[int] = []
     """Sensors that another gateway has counted, to be treated as not heard."""
+    wide: bytes = b""
+    """A query that should decide a round whatever its coverage, if there is a cheap one."""
 
 
 class Finish(Struct, frozen=True, tag="finish"):
@@ -57,3 +61,5 @@ class Finish(Struct, frozen=True, tag="finish"):
     """This gateway's own sensors that another has covered, so that it need not hurry to get them back."""
     dismiss: list[int] = []
     """Guests whose own gateway recalls them."""
+    wide: bytes = b""
+    """As in an Ask, for the next round."""

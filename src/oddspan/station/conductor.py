@@ -4,7 +4,8 @@ The conductor waits until every gateway that it expects has answered, then takes
 
 1. Gateways that hold other queries than the rest, or that count a sensor twice, are asked again.
 2. If the Answers decide every channel, the round ends.
-3. If not, all are asked one more query. A gateway that can no longer be asked drops out of every count.
+3. If not, all are asked one more query: the wide one, if a gateway has its answer ready. A gateway that can
+   no longer be asked drops out of every count.
 4. With no time or nobody left to ask, the round ends with the best record that the Answers prove.
 
 A step depends on the latest Answers alone, so a new leader carries on from those that it overheard.
@@ -58,6 +59,8 @@ class _Round:
         self.asked: dict[int, int] = {}
         """The gateways that owe an Answer to an Ask, and their cut-offs."""
         self.late: set[int] = set()
+        self.news = False
+        """Whether an Answer has come since it last looked for something to ask during a repair."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
 
 
@@ -127,8 +130,9 @@ class Conductor:
         if answer.round == self._round.number:
             self._round.asked.pop(gateway, None)
             self._round.late.discard(gateway)
+            self._round.news = True
         elif answer.round < self._round.number and self._term is not None and not self._inherit:
-            finish = Finish(answer.round, self._term, self._planner.plan.encode())
+            finish = Finish(answer.round, self._term, self._planner.plan.encode(), wide=self._wide)
             self._words.append((gateway, slot + EXCHANGE_SLOTS, finish))
         for kept in self._reports, self._arrivals:
             while len(kept) > KEPT_ROUNDS:
@@ -149,6 +153,8 @@ class Conductor:
         while self._term is not None and self._ready() and (decision := self._step(self._term)):
             decisions.append(decision)
             self._round = self._open(decision.round + 1)
+        if self._term is not None:
+            self._ask_during_repairs(self._term)
         words, self._words = self._words, []
         return words, decisions
 
@@ -158,6 +164,10 @@ class Conductor:
     @property
     def _heard(self) -> dict[int, Report]:
         return self._reports.get(self._round.number, {})
+
+    @property
+    def _wide(self) -> bytes:
+        return b"" if self._planner.wide is None else self._planner.wide.encode()
 
     @property
     def _end(self) -> int:
@@ -222,13 +232,11 @@ class Conductor:
         """Ask, or end the round."""
         this, start = self._round, self._end - self._round_slots
         passed = self._now >= self._end
-        waited = [start + report.answer.slot for report in self._heard.values()]
-        this.slot = max(this.slot, *waited, 0 if self._lockstep or passed else self._now) + EXCHANGE_SLOTS
-        this.steps += 1
         self._planner.idle()
         reports = self._sound()
-        if not passed and this.steps < MOST_STEPS and self._ask(term, reports):
+        if not passed and self._ask(term, reports):
             return None
+        this.slot = self._next_slot()
         case = this.court.best(reports)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if case and not (any(case.coverage.readings) or case.coverage.no_reading):
@@ -246,42 +254,62 @@ class Conductor:
             self._finish(term, case)
         return decision
 
+    def _next_slot(self) -> int:
+        """When its next words arrive."""
+        start, passed = self._end - self._round_slots, self._now >= self._end
+        waited = [start + report.answer.slot for report in self._heard.values()]
+        return max(self._round.slot, *waited, 0 if self._lockstep or passed else self._now) + EXCHANGE_SLOTS
+
+    def _ask_during_repairs(self, term: int) -> None:
+        """A repair that carries the wide query leaves no time for more, so the others answer it meanwhile."""
+        this, heard = self._round, self._heard
+        if this.news and not this.asked and self.awaited() <= heard.keys():
+            this.news = False
+            if any(report.answer.mending and report.answer.ready for report in heard.values()):
+                self._ask(term, self._sound())
+
     def _ask(self, term: int, reports: dict[int, Report]) -> bool:
         """Send the next Asks, if any can help."""
-        this = self._round
+        this, slot = self._round, self._next_slot()
         answers = {gateway: report.answer for gateway, report in reports.items()}
-        slots_left = self._due - this.slot - EXCHANGE_SLOTS
-        able = {
-            gateway
-            for gateway, answer in answers.items()
-            # A pass often takes less than a gateway expects, and its last Answer stands if it fails.
-            if gateway in self._up and gateway not in this.late and not answer.last
-            if answer.pass_slots // 2 < slots_left
-        }
-        if not able:
+        slots_left = self._due - slot - EXCHANGE_SLOTS
+        present = {g: a for g, a in answers.items() if g in self._up and g not in this.late}
+        ready = {g: a.ready for g, a in present.items() if a.ready and slots_left > 0}
+        # A pass often takes less than a gateway expects, and its last Answer stands if it fails.
+        able = {g for g, a in present.items() if not (a.last or a.mending) and a.pass_slots // 2 < slots_left}
+        listening = able | {gateway for gateway in ready if not answers[gateway].mending}
+        if not listening or this.steps >= MOST_STEPS:
             return False
-        queries = this.queries = this.queries or self._opening([answers[g].queries for g in sorted(able)])
+        queries = this.queries or self._opening([answers[g].queries for g in sorted(listening)])
+        this.queries = queries
         current = {g: a for g, a in answers.items() if g in able or a.queries[: len(queries)] == queries}
         doubles = self._roster.doubles(current, fixed=current.keys() - able)
         for gateway, sensors in doubles.items():
             this.exclude[gateway].update(sensors)
-        behind = {g for g in able if g in doubles or answers[g].queries[: len(queries)] != queries}
-        pass_slots = max(answers[gateway].pass_slots for gateway in able) + EXCHANGE_SLOTS
+        behind = {g for g in listening if answers[g].queries[: len(queries)] != queries}
+        behind |= able & doubles.keys()
+        pass_slots = max(answers[gateway].pass_slots for gateway in listening) + EXCHANGE_SLOTS
         if not behind:
             case = this.court.case(queries, reports)
             if case and not case.decided:
-                case = this.court.case(queries, {gateway: reports[gateway] for gateway in able})
+                case = this.court.case(queries, {g: reports[g] for g in listening | ready.keys()})
             if not case or case.decided or not case.consistent:
                 return False
-            query = self._strategy.next_query(case.scenes, max(1, slots_left // max(1, pass_slots)))
-            queries = this.queries = [*queries, query.encode()]
-            behind = able
+            self._planner.glimpse(case.scenes)
+            query = next((wide for wide in ready.values() if wide not in queries), None)
+            if query is None:
+                passes_left = max(1, slots_left // max(1, pass_slots))
+                query = self._strategy.next_query(case.scenes, passes_left).encode()
+            queries = this.queries = [*queries, query]
+            behind = listening
+        this.slot, this.steps = slot, this.steps + 1
         # A gateway that goes silent is waited for while there is still time to go on without it.
         grace = round(GRACE * self._round_slots)
-        cut_off = max(this.slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
+        cut_off = max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
+        wide = self._wide
         for gateway in sorted(behind):
-            this.asked[gateway] = cut_off if len(able) > 1 else self._end
-            ask = Ask(this.number, term, queries, sorted(this.exclude.get(gateway, ())))
+            this.asked[gateway] = cut_off if len(listening) > 1 else self._end
+            ask = Ask(this.number, term, queries, sorted(this.exclude.get(gateway, ())), wide)
             self._words.append((gateway, this.slot, ask))
         return True
 
@@ -305,12 +333,12 @@ class Conductor:
     def _finish(self, term: int, case: Case | None) -> None:
         offers = self._adoption.offers(case.coverage.unreached, case.answers, self._heard) if case else {}
         hosted, dismissed = self._roster.loans({g: report.answer for g, report in self._heard.items()})
-        plan = self._planner.plan.encode()
+        plan, wide = self._planner.plan.encode(), self._wide
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
-            lists = (each.get(gateway, []) for each in (offers, hosted, dismissed))
-            finish = Finish(self._round.number, term, standing, *lists)
+            adopt, host, dismiss = (each.get(gateway, []) for each in (offers, hosted, dismissed))
+            finish = Finish(self._round.number, term, standing, adopt, host, dismiss, wide)
             self._words.append((gateway, self._round.slot, finish))
 
     def _why_not(self, reports: dict[int, Report]) -> str:

@@ -16,6 +16,8 @@ WAKE_BYTES = 400.0
 LEVEL_BYTES = 600.0
 OVERLOAD = 1.08
 """A repair may load a relay this much above the usual level."""
+LIMB_OVERLOAD = 1.3
+"""And this much more to carry a limb. A detour round a hot relay can be too long for the round."""
 UPSET_ORDERS = 10
 DETOUR_LEVELS = 2
 """Repairs may deepen a tree without a trunk by this much before it gets one."""
@@ -83,9 +85,14 @@ class Repair:
 
     @contextmanager
     def _grafter(self, barred: Set[int]) -> Iterator[Grafter]:
+        with self._overloaded(OVERLOAD):
+            yield Grafter(self.tree, barred, ORDER_BYTES, WAKE_BYTES, self.orders)
+
+    @contextmanager
+    def _overloaded(self, factor: float) -> Iterator[None]:
         level_uc = self.tree.level_uc
-        self.tree.level_uc *= OVERLOAD
-        yield Grafter(self.tree, barred, ORDER_BYTES, WAKE_BYTES, self.orders)
+        self.tree.level_uc *= factor
+        yield
         self.tree.level_uc = level_uc
 
     def _rehang_children(self, grafter: Grafter, parents: Set[int]) -> None:
@@ -101,7 +108,8 @@ class Repair:
             if tree.parent[orphan] == OUT:
                 if orphan in parents and tree.may_ship and not tree.limbs(orphan):
                     tree.move(orphan, OUT, False, 0.0)
-                self._graft(grafter, orphan)
+                with self._overloaded(LIMB_OVERLOAD if tree.trunk[orphan] else 1):
+                    self._graft(grafter, orphan)
                 self._reinforce(orphan)
         stranded = [orphan for orphan in orphans if tree.parent[orphan] == OUT]
         for orphan in stranded:

@@ -38,19 +38,16 @@ class Router:
         self._numbers: list[int] = survey.nodes.tolist()
         self._positions = {number: position for position, number in enumerate(self._numbers)}
         self._graph = Graph(survey)
-        self._tree = Tree(self._graph, settings, Traffic())
-        self._saved = saved
+        self._settings, self._saved = settings, saved
+        tree = Tree(self._graph, settings, Traffic())
         state = None if saved is None else self._decode(saved)
         if state is None:
-            build(self._tree)
+            build(tree)
         else:
             for a, b, loss in state.measured:
                 self._graph.set_loss(a, b, loss)
-            self._tree.traffic, self._tree.may_count = state.ledger.forecast, state.may_count
-            self._tree.plant(state.parent, state.trunk, state.loss)
-        self._schedule = Schedule(self._tree, state.plan if state else None)
-        self._repair = Repair(self._tree, self._schedule.orders)
-        self._rotation = Rotation(self._tree, self._schedule.orders, state.ledger if state else None)
+            tree.traffic, tree.may_count = state.ledger.forecast, state.may_count
+            tree.plant(state.parent, state.trunk, state.loss)
         self.own = frozenset(survey.nodes[survey.own].tolist()) - {survey.gateway}
         self.parent: dict[int, int] = {}
         """Of every sensor in the tree."""
@@ -59,8 +56,16 @@ class Router:
         """All planned frames end before this slot."""
         self._routes: dict[int, Route] = {}
         self._told: dict[int, Route] = {}
-        self._publish(self._tree.below(self._tree.root))
+        self._fresh_slots = 0
+        """How much of the round a new tree took, when one was last tried."""
+        self._use(Schedule(tree, state.plan if state else None), state.ledger if state else None)
         self._told.clear()
+
+    def _use(self, schedule: Schedule, ledger: Ledger | None) -> None:
+        self._tree = tree = schedule.tree
+        self._schedule, self._repair = schedule, Repair(tree, schedule.orders)
+        self._rotation = Rotation(tree, schedule.orders, ledger)
+        self._publish([*tree.below(tree.root), *self._held(self.parent)])
 
     def route(self, node: int) -> Route:
         return self._routes.get(node, UNROUTED)
@@ -146,6 +151,23 @@ class Router:
                 if polisher.budget < 3:
                     break
         self._saved = None
+
+    def replant(self, share: float) -> bool:
+        """Start again from the survey, if that takes under this `share` of the time. Guests are left out."""
+        limit_slots = share * self._schedule.busy_slots()
+        if self._fresh_slots >= limit_slots:
+            return False
+        tree, ledger = Tree(self._graph, self._settings, Traffic()), self._rotation.ledger
+        build(tree)
+        schedule = Schedule(tree)
+        self._fresh_slots = schedule.busy_slots()
+        if self._fresh_slots >= limit_slots:
+            return False
+        tree.traffic = ledger.forecast
+        tree.recount()
+        self._use(schedule, ledger)
+        self._saved = None
+        return True
 
     def save(self) -> bytes:
         if self._saved is None:

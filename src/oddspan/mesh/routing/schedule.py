@@ -80,12 +80,15 @@ class Schedule:
         ready_slot, shape = self._timing()
         return max(0, ready_slot + shape.down_slots - self.tree.usable_slots)
 
+    def busy_slots(self) -> int:
+        """To gather a round and send orders. A trunk needs a pass. Twigs take as long down as up."""
+        ready_slot, shape = self._timing()
+        return ready_slot + (shape.pass_slots if self.tree.limbs(self.tree.root) else ready_slot)
+
     def has_room_for_orders(self) -> bool:
-        """A trunk needs one more pass. Twigs pass orders down as slowly as values up, while bells last."""
-        tree, (ready_slot, shape) = self.tree, self._timing()
-        if tree.limbs(tree.root):
-            return ready_slot + shape.pass_slots <= tree.usable_slots
-        return 2 * ready_slot <= tree.last_bell_slot
+        """Twigs can be reached only while their bells last."""
+        tree = self.tree
+        return self.busy_slots() <= (tree.usable_slots if tree.limbs(tree.root) else tree.last_bell_slot)
 
     def _timing(self) -> tuple[int, Shape]:
         """When the standing pass can end, and the trunk's appointments. Cells may still count back from 0."""

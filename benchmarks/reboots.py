@@ -1,0 +1,92 @@
+"""Coverage over many seeds, while relays near the gateway reboot and every link turns bad twice.
+
+    python -m benchmarks.reboots [--seeds 32] [--first-seed 0] [--spans 1] [--rules]
+
+The site is the built-in bridge, with 6,000 sensors. Every verdict is checked. Coverage is of the sensors that
+had power all round, and a round that is not exact counts as nothing. `--rules` adds the rules that lost.
+"""
+
+import argparse
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from functools import partial
+from pathlib import Path
+from unittest.mock import patch
+
+import numpy as np
+
+from benchmarks.alternatives.repair_rules import RULES
+from benchmarks.tables import print_table
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
+from tests.mesh.scenes import event, played, router_of, unreached
+
+SENSORS, ROUNDS, WARMUP = 6000, 120, 20
+
+
+def faults(site, rng):
+    """The events, and for each round the sensors that lack power in some of it."""
+    routers = [router_of(site, gateway=row) for row in range(site.gateways)]
+    sizes = {node: len(router.subtree(node)) for router in routers for node in router.parent}
+    odds = np.array(list(sizes.values())) / sum(sizes.values())
+    events, off = [], [set() for _ in range(ROUNDS + 9)]
+    for node in rng.choice(list(sizes), ROUNDS, replace=False, p=odds).tolist():
+        start = int(rng.integers(ROUNDS))
+        stop = start + int(rng.integers(1, 9))
+        events.append(event(site, start, rng.uniform(0, 29.99), "sensor_off", node))
+        events.append(event(site, stop, rng.uniform(0, 29.99), "sensor_on", node))
+        for dark in off[start : stop + 1]:
+            dark.add(node)
+    for start in ROUNDS // 3, 2 * ROUNDS // 3:
+        events.append(event(site, start, 4, "link_loss", value=0.3))
+        events.append(event(site, start + 3, 4, "link_loss", value=0.05))
+    return events, off
+
+
+def play_seed(spans, rule, seed):
+    with tempfile.TemporaryDirectory() as scratch, patch.object(*RULES[rule]) if rule else nullcontext():
+        write_generated(folder := Path(scratch, "bridge"), Bridge(spans, SENSORS // spans, None, seed))
+        site = load_site(folder)
+        events, off = faults(site, np.random.default_rng(seed))
+        result = played(site, *events, seed=seed, rounds=ROUNDS)
+    exact = [each for each in result.decisions if each.status in ("complete", "partial")]
+    covered = sum(site.sensors - len(unreached(each) | off[each.round]) for each in exact)
+    air, raw = np.sum([(row.air_bytes, row.raw_bytes) for row in result.radio[WARMUP:]], axis=0)
+    return (
+        covered / sum(site.sensors - len(dark) for dark in off[:ROUNDS]),
+        ROUNDS - len(exact),
+        air / raw,
+        np.percentile([each.decided_slot for each in result.decisions], 99) / 100,
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--seeds", type=int, default=32)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--spans", type=int, default=1, help="each has a gateway")
+    parser.add_argument("--rules", action="store_true")
+    options = parser.parse_args()
+    seeds, rows = range(options.first_seed, options.first_seed + options.seeds), []
+    with ProcessPoolExecutor() as pool:
+        for rule in [None, *(RULES if options.rules else ())]:
+            results = pool.map(partial(play_seed, options.spans, rule), seeds)
+            coverage, inexact, share, p99_s = np.array(list(results)).T
+            rows.append(
+                {
+                    "rule": rule or "as built",
+                    "mean coverage": f"{coverage.mean():.5f}",
+                    "least": f"{coverage.min():.5f}",
+                    "seeds below 0.995": int((coverage < 0.995).sum()),
+                    "rounds not exact": int(inexact.sum()),
+                    "share of raw": f"{share.mean():.2%}",
+                    "p99, s": f"{p99_s.mean():.1f}",
+                }
+            )
+    print_table(rows)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,25 @@
+"""Relays that die one after another, so that the last repair leaves no time to refine."""
+
+import pytest
+
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
+from tests.mesh.scenes import event, played, router_of, unreached
+
+ROUND = 3
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    write_generated(folder := tmp_path_factory.mktemp("late") / "bridge", Bridge(1, 6000, None, 1))
+    return load_site(folder)
+
+
+@pytest.mark.parametrize("seconds", [(1, 2, 5, 11), (1, 4, 7, 11)])
+def test_four_neighbours_of_the_gateway_die_in_one_round_and_cost_only_their_own_readings(site, seconds):
+    router = router_of(site)
+    limbs = sorted(router.route(site.sensors).limbs, key=lambda limb: -len(router.subtree(limb)))[:4]
+    deaths = (event(site, ROUND, at, "sensor_off", limb) for limb, at in zip(limbs, seconds, strict=True))
+    decision = played(site, *deaths, rounds=ROUND + 1).decisions[-1]
+    assert (decision.status, unreached(decision)) == ("partial", set(limbs))
