@@ -125,6 +125,7 @@ class Gateway(Relay):
         for word in said:
             if isinstance(word, Finish):
                 self.upkeep.note_borders(word.hosted, word.adopt, word.dismiss)
+                self.upkeep.loans.expect(word.homing)
         if finish is not None and self.spoken_to is None:
             self.spoken_to = self.now
         if self.spoken_to is not None:
@@ -238,7 +239,9 @@ class Gateway(Relay):
         if self.now < self.end - cells.ATTENTIVE_SLOTS:
             in_time = self._budget().mending_until(large=True, wide=bool(self.wide)) is not None
             self.roomy = in_time if self.number == frames.STANDING_PASS else self.roomy
-            self.upkeep.review(coverage.heard.union(*self.forget.values()), silent, in_time)
+            # A sensor that a keeper was told to forget may be unheard for that reason alone.
+            excused = frozenset().union(*self.forget.values()) - silent
+            self.upkeep.review(coverage.heard | excused, silent, in_time)
 
     def _answer(self, queries: list[bytes], last: bool) -> Answer:
         coverage, folder, answered = self.files.best(queries, self.excluded)
@@ -258,6 +261,7 @@ class Gateway(Relay):
             last=last,
             recall=self.upkeep.loans.recall,
             ready=self.wide if ready else b"",
+            parting=sorted(self.upkeep.orders.parting() & coverage.heard),
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:

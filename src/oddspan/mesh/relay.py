@@ -24,7 +24,7 @@ from oddspan.mesh.link import Link
 from oddspan.mesh.messages import Call, Mail, News, Note, Roll, Stamp
 from oddspan.mesh.parent import Parent
 from oddspan.mesh.radio import Steps
-from oddspan.mesh.route import PERIOD_SLOTS, RETRY_PERIODS, Route, Settings
+from oddspan.mesh.route import PERIOD_SLOTS, Route, Settings
 from oddspan.mesh.values import NO_READING
 
 _FINAL_CALLS: Final = 5
@@ -33,6 +33,8 @@ _PUNCTUAL_CALLS: Final = 4
 _BELL_CALLS: Final = 3
 """Unanswered bells after which a node counts as silent. It gets two more unless it is already absent."""
 _RING_PERIODS: Final = 3
+_QUIET_TRIES: Final = 7
+"""For a limb that was silent last time. If it is back, the first polls fall into its own long reply."""
 
 
 class Outcome:
@@ -237,7 +239,7 @@ class Relay(Parent):
         link.patience = len(rings) if stranger else _RING_PERIODS * (_BELL_CALLS + 2)
 
     def _patience(self, child: int) -> int:
-        return RETRY_PERIODS + 1 if child in self.quiet else self.patience
+        return min(_QUIET_TRIES, self.patience) if child in self.quiet else self.patience
 
     def _collect_all(
         self, links: list[Link], number: int, busy: tuple[int, int] | None

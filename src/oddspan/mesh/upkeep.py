@@ -78,6 +78,8 @@ class Upkeep:
             self._calm_round = round_ + _CALM_ROUNDS
         if len(self.loans.shaded) > _STORM_SUSPECTS:
             self._waking_until = round_ + _RESTART_ROUNDS
+        if self.loans.open_round():
+            self._calm_round = round_
 
     def replant_if_cramped(self, passless: bool) -> bool:
         """Call once a round. Returns whether the tree is new. Every sensor then gets a fresh chance."""
@@ -141,12 +143,14 @@ class Upkeep:
         if self._planned_round + (0 if self._absence.cramped else _OVERDUE_ROUNDS) < self._round:
             self.plan_ahead(roomy=False)
         self._missing = missing = parent.keys() - heard - self._absence.away() - self.loans.shaded
+        sought = self._fetch_stragglers(missing) & missing
+        missing = missing - sought
         if self._round < self._blame_from or not missing:
             return
         if self._is_outage(missing, heard):
             self._absence.darken(missing, self._round)
             self.release(missing - router.own)
-            self._missing = set()
+            self._missing = sought
             return
         if needed := missing & self.loans.above:
             self._absence.darken(needed, self._round)
@@ -160,8 +164,18 @@ class Upkeep:
         blamed = [node for node in ranked if (quiet and (in_time or node in silent)) or node in self._streaks]
         del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
         spared = {below for node in suspects.difference(blamed) for below in router.subtree(node)}
-        self._blame(blamed, spared)
-        self._missing = (missing - spared) & parent.keys()
+        self._blame(blamed, spared | sought)
+        self._missing = (missing - spared | sought) & parent.keys()
+
+    def _fetch_stragglers(self, missing: set[int]) -> set[int]:
+        """One that is not home on time has most likely missed its notice. Returns all that hang below such."""
+        stragglers, below = self.loans.stragglers, set()
+        for node in sorted(stragglers and tops_of(self._router.parent, missing) & stragglers):
+            stragglers.remove(node)
+            self.orders.fetch(node)
+            below.update(self._router.subtree(node))
+            self._fresh_until = self._round + 2
+        return below
 
     def _is_outage(self, gap: set[int], heard: frozenset[int]) -> bool:
         """What an outage leaves behind looks like scattered failures, but is sensors that lost the clock."""

@@ -332,13 +332,13 @@ class Conductor:
 
     def _finish(self, term: int, case: Case | None) -> None:
         offers = self._adoption.offers(case.coverage.unreached, case.answers, self._heard) if case else {}
-        hosted, dismissed = self._roster.loans({g: report.answer for g, report in self._heard.items()})
+        loans = self._roster.loans({g: report.answer for g, report in self._heard.items()})
         plan, wide = self._planner.plan.encode(), self._wide
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
-            adopt, host, dismiss = (each.get(gateway, []) for each in (offers, hosted, dismissed))
-            finish = Finish(self._round.number, term, standing, adopt, host, dismiss, wide)
+            adopt, hosted, homing, dismiss = (each.get(gateway, []) for each in (offers, *loans))
+            finish = Finish(self._round.number, term, standing, adopt, hosted, dismiss, wide, homing)
             self._words.append((gateway, self._round.slot, finish))
 
     def _why_not(self, reports: dict[int, Report]) -> str:

@@ -36,6 +36,17 @@ class Coverage(NamedTuple):
     no_reading: Ranges
 
 
+class Loans(NamedTuple):
+    """By gateway."""
+
+    hosted: dict[int, list[int]]
+    """Its sensors that others cover."""
+    homing: dict[int, list[int]]
+    """Those of them that come home for the next round."""
+    recalled: dict[int, list[int]]
+    """Its guests that their own gateway recalls."""
+
+
 class Roster:
     def __init__(self, channel_of: NDArray[Any], home: NDArray[Any], gateways: int, channels: int) -> None:
         self.sensors, self.gateways, self.home = len(home), gateways, home
@@ -81,17 +92,18 @@ class Roster:
                 surplus[gateway].append(sensor)
         return dict(surplus)
 
-    def loans(self, answers: Mapping[int, Answer]) -> tuple[dict[int, list[int]], dict[int, list[int]]]:
-        """For each gateway: its sensors that others cover, and its guests that their own gateway recalls."""
-        hosted: dict[int, list[int]] = defaultdict(list)
-        recalled: dict[int, list[int]] = defaultdict(list)
+    def loans(self, answers: Mapping[int, Answer]) -> Loans:
+        loans = Loans(defaultdict(list), defaultdict(list), defaultdict(list))
+        parting = {guest for answer in answers.values() for guest in answer.parting}
         for guest, host in sorted((each, row) for row in answers for each in answers[row].guests):
             if 0 <= guest < self.sensors:
                 home = int(self.home[guest])
-                hosted[home].append(guest)
+                loans.hosted[home].append(guest)
+                if guest in parting:
+                    loans.homing[home].append(guest)
                 if home in answers and answers[home].recall:
-                    recalled[host].append(guest)
-        return hosted, recalled
+                    loans.recalled[host].append(guest)
+        return loans
 
     def coverage(self, answers: Collection[Answer]) -> Coverage:
         """Of Answers that count no sensor twice."""
