@@ -59,6 +59,7 @@ class Upkeep:
         """Since a last call had time for mail. Those that a repair made late do not count."""
         self._improve_round = _IMPROVE_ROUNDS - 1
         self._cramp = Cramp()
+        self._recalled_round: int | None = None
 
     def rebooted(self, round_: int) -> None:
         self._blame_from = self._planned_round = self._mailed_round = round_ + _GRACE_ROUNDS
@@ -203,16 +204,24 @@ class Upkeep:
         self.orders.take_changes(self._round)
 
     def _dismiss(self, recalled: list[int]) -> None:
-        """Send guests home, with every guest below them. Own sensors among those are hung elsewhere."""
+        """Send guests home, with every guest below them. Own sensors among those are hung elsewhere first.
+
+        The notice follows the routes that the guests hold, so orders get a round to arrive before it. The wait
+        is the same everywhere: guests of two gateways may need each other at home.
+        """
         router, absence = self._router, self._absence
         if absence.leaving:
             return
         below = {node for guest in router.parent.keys() & recalled for node in router.subtree(guest)}
-        if leaving := below - router.own:
+        if not (leaving := below - router.own):
+            return
+        settled = self._recalled_round == self._round - 1
+        self._recalled_round = self._round
+        router.retry((n for n in below - leaving if router.parent[n] in leaving), absence.away() | leaving)
+        self.orders.take_changes(self._round)
+        if settled:
             absence.leaving = leaving
-            router.retry((node for node in below - leaving if router.parent[node] in leaving), absence.away())
             self.orders.give_notice(leaving)
-            self.orders.take_changes(self._round)
 
     def plan_ahead(self, roomy: bool) -> None:
         """Changes that can wait for the round's last call.
@@ -229,6 +238,7 @@ class Upkeep:
             absence.adopt(round_)
         stuck = {node for node, since in owed.items() if since + _IMPROVE_ROUNDS <= round_}
         settled = owed.keys() <= absence.nodes.keys() | stuck and not (self.loans.lent or absence.leaving)
+        settled &= self._recalled_round != round_
         if settled and round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS):
             self._improve_round = round_ + _IMPROVE_ROUNDS
             self._router.improve(absence.nodes.keys() | self._missing | stuck, _IMPROVE_ORDERS)
