@@ -11,6 +11,9 @@ from oddspan.mesh.wire import Answer
 from oddspan.sim.medium import Outage
 from oddspan.sim.turns import Turns
 from oddspan.sim.world import settings_for
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
 from tests.mesh.scenes import event, played, power, unreached
 from tests.sites import random_site
 
@@ -91,3 +94,24 @@ def test_flash_that_was_written_without_a_home_place_opens(site):
     older = msgspec.msgpack.encode(msgspec.msgpack.decode(flash)[:5])
     assert older != flash
     assert boot_sensor(node, 0, older, settings).flash() == flash
+
+
+HANDBACKS = {
+    "a limb that was silent for long": (603, 50),
+    "a host's own sensor among its guests": (641, 12),
+    "a host's trunk that shrinks as guests leave": (630, 12),
+    "a guest that two gateways want": (644, 25),
+    "a relay below a guest that its host has just lost": (620, 12),
+}
+
+
+@pytest.mark.parametrize("case", HANDBACKS)
+def test_no_round_of_a_hand_back_loses_one_sensor_in_a_hundred(tmp_path, case):
+    seed, away = HANDBACKS[case]
+    write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
+    site = load_site(tmp_path / "bridge")
+    gateway, back = [site.sensors + 1], 4 + away
+    events = *power(site, gateway, 4, 6, "off"), *power(site, gateway, back, 6, "on")
+    lost = [unreached(each) for each in played(site, *events, seed=seed, rounds=back + 12).decisions[back:]]
+    assert max(len(now - before) for before, now in pairwise(lost[1:])) <= site.sensors // 100
+    assert len(lost[-1]) <= site.sensors // 100

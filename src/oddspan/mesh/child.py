@@ -204,12 +204,13 @@ class Child(Relay):
             return
         if call.mail is not None and call.mail.notice is not None and self.home is None:
             return
-        if sender == self.route.parent or (call.mail is not None and self._takes(call.mail)):
+        if sender == self.route.parent or (call.mail is not None and self._takes(call.mail, call.gateway)):
             yield from self._serve(call, number, queries, frame)
 
-    def _takes(self, mail: Mail) -> bool:
-        """Whether to leave its parent for the sender of this mail."""
-        needed = mail.polite and (self.parts or self.limbs)
+    def _takes(self, mail: Mail, gateway: int) -> bool:
+        """Whether to leave its parent for the sender of this mail. Two gateways may want the same guest."""
+        rival = mail.stranger and self.home is not None and self.gateway not in (None, gateway)
+        needed = (mail.polite or rival) and (self.parts or self.limbs)
         return mail.route is not None and not needed and not (mail.stranger and self.round < self.loyal_until)
 
     def _serve(self, call: Call, number: int, queries: list[Query], frame: Frame) -> Steps[None]:

@@ -124,8 +124,7 @@ class Gateway(Relay):
         self.upkeep.loans.note_contact(bool(said) or first.slot > until // 2)
         for word in said:
             if isinstance(word, Finish):
-                self.upkeep.note_borders(word.hosted, word.adopt, word.dismiss)
-                self.upkeep.loans.expect(word.homing)
+                self.upkeep.note_borders(word)
         if finish is not None and self.spoken_to is None:
             self.spoken_to = self.now
         if self.spoken_to is not None:
@@ -261,7 +260,7 @@ class Gateway(Relay):
             last=last,
             recall=self.upkeep.loans.recall,
             ready=self.wide if ready else b"",
-            parting=sorted(self.upkeep.orders.parting() & coverage.heard),
+            needed=self.upkeep.loans.needed(),
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:

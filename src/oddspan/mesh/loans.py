@@ -34,24 +34,11 @@ class Loans:
         """Whether nearly all have a working path home."""
         self.recall = False
         """Whether to have the stations send them home."""
-        self.stragglers: set[int] = set()
-        """Those that were due home, and have been neither heard nor fetched."""
         self._hosted: Set[int] = frozenset()
-        self._homing: Set[int] = frozenset()
         self._unheard_rounds = self._waited_rounds = 0
 
     def rebooted(self) -> None:
         self._unheard_rounds = _CUT_OFF_ROUNDS
-
-    def expect(self, homing: Iterable[int]) -> None:
-        self._homing = frozenset(homing)
-
-    def open_round(self) -> bool:
-        """Returns whether sensors are due home. From now on, one that is unheard is missing, not lent."""
-        homing, self._homing = self._homing, frozenset()
-        self._hosted -= homing
-        self.stragglers |= homing
-        return bool(homing)
 
     def note_contact(self, in_touch: bool) -> None:
         """Call once a round."""
@@ -61,7 +48,6 @@ class Loans:
     def note_heard(self, heard: Set[int], absent: Set[int], owed: Set[int]) -> None:
         """A sensor that is `owed` an order would come home to a place that is no longer there."""
         router, parent = self._router, self._router.parent
-        self.stragglers -= heard
         cut_off = self._unheard_rounds >= _CUT_OFF_ROUNDS
         self.lent = (router.own.intersection(parent) - absent if cut_off else self._hosted) - heard
         self.shaded = self._below(n for n in self.lent if parent[n] in heard or parent[n] not in parent)
@@ -72,6 +58,11 @@ class Loans:
         self._ready = not cut_off and len(self.lent & self.shaded) > _CLEAR_SHARE * len(self.lent)
         misplaced = (self.lent - self.shaded) | (self.lent & self._below(self.shaded & owed))
         self.recall = self._ready and len(misplaced) <= _MOST_MISPLACED
+
+    def needed(self) -> list[int]:
+        """In a recall, the lent relays that must come home with the rest, as many hang below them."""
+        relays = self.lent & self.above if self.recall else ()
+        return sorted(node for node in relays if len(self._router.subtree(node)) > _MOST_MISPLACED)
 
     def _below(self, nodes: Iterable[int]) -> set[int]:
         return {below for node in nodes for below in self._router.subtree(node)}

@@ -46,18 +46,10 @@ class Orders:
     def open_round(self, round_: int) -> bool:
         """Returns whether the guests that were given notice have left."""
         self._round = round_
-        if not self._absence.leaving or round_ <= self._parting_round:
+        if not self._absence.leaving or round_ <= (self._last_round or self._deadline_round):
             return False
         self._notices, self._last_round = set(), None
         return True
-
-    @property
-    def _parting_round(self) -> int:
-        return self._last_round or self._deadline_round
-
-    def parting(self) -> Set[int]:
-        """The guests whose last round this is."""
-        return self._absence.leaving if self._round == self._parting_round else frozenset()
 
     def give_notice(self, guests: Set[int]) -> None:
         self._notices = {guest for guest in guests if self._router.parent[guest] not in guests}
@@ -77,14 +69,6 @@ class Orders:
     def lose_track(self, node: int) -> None:
         self._planned_slots.pop(node, None)
         self.waiting.discard(node)
-
-    def fetch(self, node: int) -> None:
-        """Give its route again to a sensor that may still serve another gateway, and have its twigs repeat."""
-        self._told.pop(node, None)
-        self.lose_track(node)
-        for each in node, *(twig for twig, _ in self._router.route(node).twigs):
-            self.owed.setdefault(each, self._round)
-            self._doubted.add(each)
 
     def settle(self, failed: Set[int]) -> None:
         """Note what became of the last mail, given the nodes that did not reply."""

@@ -20,6 +20,7 @@ from oddspan.mesh.orders import Orders, Path
 from oddspan.mesh.outage import is_region, is_wide, tops_of
 from oddspan.mesh.route import Route
 from oddspan.mesh.routing.router import Router
+from oddspan.mesh.wire import Finish
 from oddspan.site.survey import Survey
 
 _STORM_SUSPECTS: Final = 12
@@ -59,7 +60,7 @@ class Upkeep:
         """Since a last call had time for mail. Those that a repair made late do not count."""
         self._improve_round = _IMPROVE_ROUNDS - 1
         self._cramp = Cramp()
-        self._recalled_round: int | None = None
+        self._returning: set[int] = set()
 
     def rebooted(self, round_: int) -> None:
         self._blame_from = self._planned_round = self._mailed_round = round_ + _GRACE_ROUNDS
@@ -79,8 +80,6 @@ class Upkeep:
             self._calm_round = round_ + _CALM_ROUNDS
         if len(self.loans.shaded) > _STORM_SUSPECTS:
             self._waking_until = round_ + _RESTART_ROUNDS
-        if self.loans.open_round():
-            self._calm_round = round_
 
     def replant_if_cramped(self, passless: bool) -> bool:
         """Call once a round. Returns whether the tree is new. Every sensor then gets a fresh chance."""
@@ -110,11 +109,11 @@ class Upkeep:
     def note_heard(self, heard: frozenset[int]) -> None:
         self.loans.note_heard(heard, self._absence.nodes.keys(), self.orders.owed.keys())
 
-    def note_borders(self, hosted: list[int], offered: list[int], recalled: list[int]) -> None:
+    def note_borders(self, finish: Finish) -> None:
         absence = self._absence
-        self._dismiss(recalled)
-        absence.offer(offered)
-        absence.hosted = self._router.own.intersection(hosted, self._router.parent)
+        self._dismiss(finish.returning, finish.dismiss)
+        absence.offer(finish.adopt)
+        absence.hosted = self._router.own.intersection(finish.hosted, self._router.parent)
         for node in absence.dark & absence.hosted:
             absence.remove(node)
         self.loans.note_hosted(absence.hosted.difference(absence.nodes))
@@ -144,14 +143,12 @@ class Upkeep:
         if self._planned_round + (0 if self._absence.cramped else _OVERDUE_ROUNDS) < self._round:
             self.plan_ahead(roomy=False)
         self._missing = missing = parent.keys() - heard - self._absence.away() - self.loans.shaded
-        sought = self._fetch_stragglers(missing) & missing
-        missing = missing - sought
         if self._round < self._blame_from or not missing:
             return
         if self._is_outage(missing, heard):
             self._absence.darken(missing, self._round)
             self.release(missing - router.own)
-            self._missing = sought
+            self._missing = set()
             return
         if needed := missing & self.loans.above:
             self._absence.darken(needed, self._round)
@@ -165,18 +162,8 @@ class Upkeep:
         blamed = [node for node in ranked if (quiet and (in_time or node in silent)) or node in self._streaks]
         del blamed[max(0, _MAX_SUSPECTS - self._blamed) :]
         spared = {below for node in suspects.difference(blamed) for below in router.subtree(node)}
-        self._blame(blamed, spared | sought)
-        self._missing = (missing - spared | sought) & parent.keys()
-
-    def _fetch_stragglers(self, missing: set[int]) -> set[int]:
-        """One that is not home on time has most likely missed its notice. Returns all that hang below such."""
-        stragglers, below = self.loans.stragglers, set()
-        for node in sorted(stragglers and tops_of(self._router.parent, missing) & stragglers):
-            stragglers.remove(node)
-            self.orders.fetch(node)
-            below.update(self._router.subtree(node))
-            self._fresh_until = self._round + 2
-        return below
+        self._blame(blamed, spared)
+        self._missing = (missing - spared) & parent.keys()
 
     def _is_outage(self, gap: set[int], heard: frozenset[int]) -> bool:
         """What an outage leaves behind looks like scattered failures, but is sensors that lost the clock."""
@@ -203,25 +190,27 @@ class Upkeep:
         self._router.release(guests)
         self.orders.take_changes(self._round)
 
-    def _dismiss(self, recalled: list[int]) -> None:
-        """Send guests home, with every guest below them. Own sensors among those are hung elsewhere first.
+    def _dismiss(self, returning: list[int], recalled: list[int]) -> None:
+        """Send `recalled` guests home, with every guest below them.
 
-        The notice follows the routes that the guests hold, so orders get a round to arrive before it. The wait
-        is the same everywhere: guests of two gateways may need each other at home.
+        Own sensors among those are hung elsewhere. That starts once the guests' gateway is back, a round or
+        more earlier, as an order and the notice would ring the same bells and drown each other.
         """
         router, absence = self._router, self._absence
+        news, self._returning = set(returning) - self._returning, set(returning)
         if absence.leaving:
             return
-        below = {node for guest in router.parent.keys() & recalled for node in router.subtree(guest)}
-        if not (leaving := below - router.own):
-            return
-        settled = self._recalled_round == self._round - 1
-        self._recalled_round = self._round
-        router.retry((n for n in below - leaving if router.parent[n] in leaving), absence.away() | leaving)
-        self.orders.take_changes(self._round)
-        if settled:
-            absence.leaving = leaving
-            self.orders.give_notice(leaving)
+        below = {
+            node for guest in router.parent.keys() & (recalled or news) for node in router.subtree(guest)
+        }
+        if leaving := below - router.own:
+            router.retry(
+                (n for n in below - leaving if router.parent[n] in leaving), absence.away() | leaving
+            )
+            self.orders.take_changes(self._round)
+            if recalled:
+                absence.leaving = leaving
+                self.orders.give_notice(leaving)
 
     def plan_ahead(self, roomy: bool) -> None:
         """Changes that can wait for the round's last call.
@@ -238,7 +227,6 @@ class Upkeep:
             absence.adopt(round_)
         stuck = {node for node, since in owed.items() if since + _IMPROVE_ROUNDS <= round_}
         settled = owed.keys() <= absence.nodes.keys() | stuck and not (self.loans.lent or absence.leaving)
-        settled &= self._recalled_round != round_
         if settled and round_ >= self._improve_round + (0 if roomy else _CRAMPED_IMPROVE_ROUNDS):
             self._improve_round = round_ + _IMPROVE_ROUNDS
             self._router.improve(absence.nodes.keys() | self._missing | stuck, _IMPROVE_ORDERS)

@@ -37,8 +37,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """It has a place ready for the sensors that other gateways took in while it was away."""
     ready: bytes = b""
     """The wide query, if it can answer that too without the radio, or will once it has mended."""
-    parting: list[int] = []
-    """The guests that go home after this round."""
+    needed: list[int] = []
+    """The recall holds only if other gateways heard these in this round. An unheard one would stay behind."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -65,5 +65,5 @@ class Finish(Struct, frozen=True, tag="finish"):
     """Guests whose own gateway recalls them."""
     wide: bytes = b""
     """As in an Ask, for the next round."""
-    homing: list[int] = []
-    """Those of `hosted` that come home for the next round."""
+    returning: list[int] = []
+    """Guests whose own gateway has answered, and so may soon recall them."""

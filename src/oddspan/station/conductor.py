@@ -337,8 +337,8 @@ class Conductor:
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
-            adopt, hosted, homing, dismiss = (each.get(gateway, []) for each in (offers, *loans))
-            finish = Finish(self._round.number, term, standing, adopt, hosted, dismiss, wide, homing)
+            adopt, hosted, returning, dismiss = (each.get(gateway, []) for each in (offers, *loans))
+            finish = Finish(self._round.number, term, standing, adopt, hosted, dismiss, wide, returning)
             self._words.append((gateway, self._round.slot, finish))
 
     def _why_not(self, reports: dict[int, Report]) -> str:

@@ -41,10 +41,10 @@ class Loans(NamedTuple):
 
     hosted: dict[int, list[int]]
     """Its sensors that others cover."""
-    homing: dict[int, list[int]]
-    """Those of them that come home for the next round."""
+    returning: dict[int, list[int]]
+    """Its guests whose own gateway has answered."""
     recalled: dict[int, list[int]]
-    """Its guests that their own gateway recalls."""
+    """Those of them that their gateway recalls."""
 
 
 class Roster:
@@ -94,14 +94,16 @@ class Roster:
 
     def loans(self, answers: Mapping[int, Answer]) -> Loans:
         loans = Loans(defaultdict(list), defaultdict(list), defaultdict(list))
-        parting = {guest for answer in answers.values() for guest in answer.parting}
-        for guest, host in sorted((each, row) for row in answers for each in answers[row].guests):
+        guests = sorted((each, row) for row in answers for each in answers[row].guests)
+        heard = {guest for guest, _ in guests}
+        recalling = {row for row, each in answers.items() if each.recall and heard.issuperset(each.needed)}
+        for guest, host in guests:
             if 0 <= guest < self.sensors:
                 home = int(self.home[guest])
                 loans.hosted[home].append(guest)
-                if guest in parting:
-                    loans.homing[home].append(guest)
-                if home in answers and answers[home].recall:
+                if home in answers:
+                    loans.returning[host].append(guest)
+                if home in recalling:
                     loans.recalled[host].append(guest)
         return loans
 
