@@ -63,9 +63,9 @@ The rare ones show how weak a short run is: the 14 seeds among the tests would p
 look for seven of the ten on scenarios that favour them.
 
 ## What it found
-We expected double counts. It found no wrong verdict, and no lost or changed round. Every real bug was a crash
-or a mesh that never came back, and the first run failed on 24 of 99 seeds. Requiring recovery found far more
-than checking verdicts did.
+We expected double counts. It found no lost or changed round, and its first 600,000 rounds showed no miscount. The
+next 218,000 showed [one](lost-hosts.md#a-slot-lived-twice). Every other real bug was a crash or a mesh that never
+came back, and the first run failed on 24 of 99 seeds. Requiring recovery found far more than checking verdicts did.
 
 | symptom | cause |
 |---|---|
@@ -95,7 +95,8 @@ detector would reach only with thousands.
 | adf9137 | 30000 to 31842 | 100,015 | 38,297 / 36,222 / 935 / 24,561 | 0 | 0 | 1 / 23 / 82 |
 | ce577f6 | 50000 to 51871 | 99,860 | 38,421 / 36,445 / 637 / 24,357 | 0 | 3 seeds | 1 / 19 / 75 |
 | 9317103 | 60000 to 61825 | 100,058 | 38,631 / 36,130 / 885 / 24,412 | 0 | 0 | 1 / 22 / 117 |
-| 04f7f9a | 70000 to 71856 | 100,004 | 38,965 / 35,596 / 797 / 24,646 | 0 | 1 seed, open | 1 / 20 / 99 |
+| 04f7f9a | 70000 to 71856 | 100,004 | 38,965 / 35,596 / 797 / 24,646 | 0 | 1 seed | 1 / 20 / 99 |
+| 1d4bb07 | 100000 to 103999 | 217,670 | not kept | 1 seed | 2 seeds | not kept |
 
 Three seeds in five had a trunk of three levels or more. Between the first two commits, a round that reaches no sensor
 became `refused` in place of `partial`. The first run's eight failures pass at aaded89. The second run's three
@@ -113,7 +114,8 @@ kind: a rounding error left a host's next report no time away, which stalled the
 
 The fourth run's three failures are traced in [mesh-outages.md](mesh-outages.md), and are now tests. Two of them also
 fail at the code of the third run. So one clean run does not show that every seed recovers: about one in a thousand
-did not, all near the most that a round can carry. The last run's failure is on that page too.
+did not, all near the most that a round can carry. The three that did not recover in the two runs after
+that are traced in [replanting.md](replanting.md).
 
 ## What it does not show
 - Sockets, TLS, SQLite, threads and the web are not in it. Computing takes no time, so no station is ever late

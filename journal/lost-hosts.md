@@ -104,3 +104,29 @@ Patience was 5 s of waiting in a round, added up. After an outage, scanning sens
 in every slot, so they wait for each other for most of a round, and that round took 6.5 s. The 5 s now count only
 while a neighbour makes no progress. One that keeps going gets the 12 s that it gets at real time, where nothing
 changes. Fourteen runs of that outage in one process, without hosts, had shown no such loss.
+
+## A slot lived twice
+
+Seed 101301 of the fault simulation, one of 4,000 at 1d4bb07, had a round whose counts held a sensor that the
+gateway listed as unreached. A station refuses such a round when the totals differ, but two errors could cancel.
+
+A host of a cut mesh had been killed and restarted within round 0, the one case in which a host starts with the
+clock. It replayed slots whose frames its neighbours had already used. A trunk node took a call's "confirmed" to mean
+the roll of its second life, while its parent held that of the first, and sent only changes from then on. Reports of
+changed values could go wrong in the same way, and no total would show that. A real radio cannot do this, so the
+fault was in the simulated world, not in the protocol.
+
+Only the last option was built. The others were judged on paper.
+
+| option | against |
+|---|---|
+| A checksum of the covered sensors in each summary | Costs bytes in every round, is only probably right, and does not see a wrong value |
+| Confirm a roll only after a receipt, or name the pass that is confirmed | Mends rolls, and leaves reports of changes open |
+| Boot no earlier than the wall clock allows | A paused or fast neighbour leaves no sound bound |
+| Neighbours drop a restarted host's frames for a while | Its own nodes still take silence for loss, and "a while" has no bound either |
+| **Neighbours say the last slot that they heard, and the host boots after it** | One message a connection, and a new wire version |
+
+The simulation now fails any run in which a frame crosses from a slot already lived. With three hosts and frequent
+cluster faults, that happened in 52 of 200 seeds before the change and in none after it. So the cause was common, and
+only its effect was rare. `replayed_slots` plants it again. A sensor also no longer takes "confirmed" from a caller
+that was not its parent, which closes the same gap after a reboot.

@@ -65,3 +65,36 @@ dead.
 - I thought that the 245 sensors missing after a short outage hung below an adopted relay, and made probes spare
   relays. All 11 guests were leaves. The cause was a limb that had stopped waiting for calls, and I took the rule
   out again.
+
+## Hand-backs that lost a subtree
+
+One seed of `benchmarks.outages` lost 440 sensors for a round as they came home. To see how rare that was, I took the
+middle gateway's power for 12, 25 and 50 rounds on seeds 600 to 659. Of these 180 hand-backs, 7 lost more than 1% of
+the site in a round, and the worst lost 500. Each row adds to the last one that was kept.
+
+| change | over 1% | sensor-rounds unreached | kept |
+|---|---|---|---|
+| None (a72243a) | 7 | 39,828 | |
+| A quiet limb gets 7 tries in place of 3 | 5 | 38,868 | yes |
+| The gateway is told who is due, and fetches those that do not come (25569f1) | 5 | 38,095 | at first |
+| Two rounds of notice in place of one | 6 | 40,547 | no |
+| Each neighbour gives notice once its own orders have arrived | 16 | 44,631 | no |
+| All wait one round for their orders (c9174c0) | 1 | 38,989 | no |
+| The same, without the fetching | 1 | 39,112 | no |
+| Neighbours prepare as soon as the gateway answers, without the fetching | 2 | 37,592 | yes |
+| No recall while a large relay is unheard | 1 | 37,253 | yes |
+
+I guessed that the notice ran out of time, and built two cures for that. Neither helped. Traces showed four causes:
+
+- A returning limb's three polls fell into its own five-frame reply, when it cannot listen.
+- A neighbour's own sensor hung below a guest. Its order and the guests' notice rang the same bell in both rounds, and
+  drowned each other, so the guests below it were never told.
+- A guest was unheard in the round of the recall, and at home it was a relay for hundreds.
+- Both neighbours adopted the same guest, and the second took it from above its children. A guest with children now
+  refuses another gateway. That mends the last case of the table.
+
+Waiting for orders did harm because the two neighbours then handed back in different rounds, and one's guests came
+home below the other's. The fixed wait avoided that, but broke the tested three rounds for a hand-back. The round
+between a gateway's first answer and its recall was already there to be used.
+
+The causes were found on these seeds, so [the current figures](../docs/measurements.md#outages) are from others.

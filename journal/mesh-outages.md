@@ -84,19 +84,4 @@ as well.
 The last two changes made the `classic` baseline dearer, which flatters the detector. On the bridge its worst-off
 life fell from 4.73 years to 4.28, and at 2,000 sensors from 3.78 to 2.85. `packed`, the real rival, is unchanged.
 
-## Open: a twig phase that only grows
-
-Seed 70194 of the fault simulation does not recover, at 04f7f9a or at f3e15b4: `packed`, 98 sensors with three
-neighbours each, 15% loss. About 45 sensors stay unreached. They are listed, and every verdict is exact.
-
-`packed` may not grow a trunk, so repairs took its tree from 15 levels to 45, and its twig phase from 447 slots to
-1,694. The tree came back to 18 levels, but cells are only ever lifted, never lowered. Orders can then start only
-after most bells have rung. With `detector` or `classic` the same seed recovers in 7 rounds.
-
-| tried | result |
-|---|---|
-| Replant when the twig phase has filled half the round for 8 rounds | It stretched again, to just under that. Four sensors were still unreached after 150 rounds |
-| Replant when it leaves no room for orders, by the schedule's own rule | Recovered in 74 rounds, but only after at least five replants: each made most sensors missing, and blaming them stretched the phase again |
-
-Neither is in the code. The second passes by luck. The next design is to lower cells as the tree gets shallower,
-or to blame nobody while a replanted tree's orders are going out.
+A fourth kind, a twig phase that only grows, is in [replanting.md](replanting.md).

@@ -93,4 +93,4 @@ still fail, and cost a subtree for a round or two.
 That did not end incomplete rounds. Of ten more seeds, one (724) had two, and coverage 0.9817. In round 81, at 30%
 loss, a repair brought back 1,720 sensors but ended at slot 2,339, with no time for the query that followed. In
 round 105, a repair for five sensors took a pass, and a relay then died between the next two. At f3e15b4 that seed
-has none, but any change reshuffles a run. This is open. A repair's call could carry the refining query with it.
+has none, but any change reshuffles a run. [The wide query](wide-query.md) is what ended them.
