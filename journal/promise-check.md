@@ -4,8 +4,8 @@
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
 code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
-none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-04f7f9a) broke no rule, though one
-of them passes only since [a rule was corrected](#a-control-for-the-1-rule).
+none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-8089964) found no wrong or lost round,
+but two losses of coverage that the checker lets pass, and one run failed a rule.
 [The state of every finding](#the-state-of-every-finding) follows them.
 
 ## Choices
@@ -361,23 +361,110 @@ next fault. Nor whether [the longer patience](lost-hosts.md#a-slow-host-was-give
 these runs: the seed that showed finding 14 had also passed once without it. At speed 6, one outage had a round that was
 served over 5 s after its readings, at 5.2 s.
 
+## The whole check on 8089964
+
+By a fifth author who wrote none of the product, with fresh seeds for sites and runs, each run once, and the checker
+unchanged. The sites have 400 rounds and the seeds 7301 (`drift`), 7302 (`steady`), 7303 (`faults`) and 7304 (the
+bridge). The 15 on one machine ran side by side, at a load of 27 to 70 on 32 cores.
+
+| site | scenarios | speed | seed | faults | rounds | breaches |
+|---|---|---|---|---|---|---|
+| `drift` | `failover one_host` | 1 | 7401 | 14 | 24 | none |
+| `drift` | `disks outages runbook` | 6 | 7402 | 25 | 123 | none |
+| `steady`, no spare | `outages disks` | 5 | 7403 | 20 | 88 | none |
+| `faults` | `failover outages one_host` | 6 | 7404 | 22 | 116 | none by the checker; **finding 16** |
+| `faults` | `during_loss` | 6 | 7405 | 2 | 157 | none, also without its control |
+| `drift` | `hosts` | 6 | 7406 | 3 | 92 | none |
+| `drift` | `after_*` | 6 | 7407 | 8 | 80 | none |
+| `drift` | `after_pause after_kill` | 1 | 7408 | 4 | 30 | none |
+| `drift` | `after_long_pause` | 1 | 7409 | 2 | 24 | none |
+| bridge | `one_host after_pause` | 1 | 7410 | 4 | 28 | none |
+| bridge | `hosts after_*` | 6 | 7411 | 11 | 166 | none |
+| bridge | `middle_host` | 6 | 7412 | 2 | 80 | none |
+| `drift`, cut | `hosts after_pause after_kill` | 6 | 7413 | 7 | 118 | none |
+| `drift`, cut | `one_host after_pause` | 1 | 7414 | 4 | 29 | none |
+| `drift`, cut | `middle_host` | 6 | 7415 | 2 | 81 | none |
+| `drift`, seven machines | first series | 1 | 7321 | 16 | 46 | none |
+| the same | the same | 6 | 7322 | 16 | 273 | none |
+| the same, no spare | the same | 3 | 7323 | 15 | 135 | none |
+| bridge, seven machines | the same | 1 | 7324 | 16 | 46 | none by the checker; **finding 15** |
+| `drift` with `cut_across`, seven machines | second series | 1 | 7325 | 5 | 20 | none |
+| `loans`, seven machines | the same | 6 | 7326 | 5 | 125 | **the rule for rejoining** |
+| `faults`, seven machines | the same | 6 | 7327 | 5 | 122 | none |
+| bridge, seven machines | the same | 1 | 7328 | 5 | 20 | none |
+
+The runs of a series shared three machines for stations, three for hosts and one for the recorders, which no fault
+touched. The earlier schedule was not written down, so the first series is a new one of the same kinds:
+
+| series | faults in order, with their seconds |
+|---|---|
+| first, stations | a, then b, cut off (20); a unheard, then b deaf (20); a, then b, without power (15); a cut off from the hosts (35); c without power (15); b's disk full (25); all cut apart (25); all without power (95); two stations' and two hosts' clocks 400 days out (35) |
+| first, hosts | Host 1 cut off (75); 60 s later host 2 without power (70); host 0 unheard (70); every machine without power (12) |
+| second | Host 0 without power, 12 s after the start (1); a unheard (20); host 2, then host 1, without power (1); b without power (15) |
+
+The second series aims at what had changed: restarts in round 0, late repairs and the hand-back. `loans` is `drift` with
+the middle gateway off from round 6 to 31 and from 45 to 95, and a leader was lost at each of its returns. Two choices
+were made before the runs. The full disk is `free` for the fixed pair, as a full disk need not stop the log's writes at
+once. The restarts of a second carry no `sensors`, so the 1% rules do not judge them: the restart's own cost falls
+after its `end`.
+
+No verdict of these 2,023 rounds, under 213 faults, was wrong, and none was changed, repeated or lost. 107 were
+`refused`. Four were `incomplete`: the first after all stations lost power, at real time, and three at speed 6 while
+hosts of a cut mesh came and went. Every store passed `oddspan verify`, and no log had a traceback.
+[Guarantees](../docs/guarantees.md#the-promise-check) has the figures. The worst failover was 2.11 s.
+
+**The failed run.** On `loans`, host 1 was restarted in round 67, and 99% were reached 33 rounds later; the rule allows
+30. Its gateway was off until round 95 by the site's own events, which the rule does not know. So the scenario is at
+fault, but the run stands as failed. The two hand-backs took 2 and 4 rounds, and lost at most 5 and 24 sensors in one.
+
+Both findings came from reading the rounds, not from a rule.
+
+15. **A host's return cost the other hosts 1,651 sensors for a round.** On the bridge, host 2 rebooted 3 s into round 31.
+    That round lacked 1,597 of host 0's sensors and 78 of host 1's, where the rounds on either side lacked 0 and 24. It
+    was `partial`, exact, and decided after 22.2 s. The 1% rule skips the round in which a return falls; no other of
+    the 62 returns had such a loss there. **The cause was not found,** and it may not be the return. The return was
+    played again 28 times in one process and 18 times on real processes, 4 of those on seven machines, with and without
+    the partition that had come before it. Half were on 1d4bb07. None lost a sensor that way. None had the run's
+    earlier outage of all stations, and those on real processes were in rounds 3 and 8.
+16. **A relay that dies while no station is up costs its subtree.** On `faults`, all stations were paused from round
+    91 to 94, and in round 92 a relay with 766 sensors below it in the first tree went off until round 100. Round 95 lacked
+    771 of that mesh, round 100 lacked 637, round 105 lacked 266, and round 106 lacked 13. After that host's restart
+    in round 109, 302 to 355 lacked until the run ended six rounds later. The same site and seed in one process, with no
+    fault of the cluster, lack at most 15. On real processes at speed 20, it recurred in four of four runs with the
+    pause, and in neither of two without. It lasted two rounds in two, and until the relay was back in the others. Half
+    of these were on 1d4bb07, with the same results, so it is not new. Why the gateway's repair fails was not traced.
+
+A host of the bridge that restarted in round 0 took 7 rounds to rejoin, at about 450 sensors a round. Later restarts took 3.
+
+Not checked:
+
+- What [the checker does not judge](../benchmarks/promises/README.md#what-it-does-not-judge). It cannot see whether a slot
+  was lived twice, a wide query was used or a tree was replanted, only that the verdicts were right. Nothing was done to
+  force a replanting.
+- Processes of different versions in one cluster.
+- Recovery from 7 of the 58 returns on sites without events, as the next fault came first.
+- Deadlines above real time. At speed 6 a round lasts 5 s, and one was served 5.8 s after its readings.
+- More than 6,000 sensors, and slow or lossy networks between machines.
+
 ## The state of every finding
 
-| finding | state | on 04f7f9a |
+| finding | state | on 8089964 |
 |---|---|---|
 | 1, a damaged alarm cache | Fixed in 6dd2aac | Not seen with six corrupt disks |
-| 2 and 10, sensors drop out after a return | Fixed in 3fdf944, but for finding 14 | At most 16 in a round, over 54 returns |
+| 2 and 10, sensors drop out after a return | Fixed in 3fdf944, but for findings 14 and 15 | At most 43 in a round that began after the return, over 58 returns |
 | 3, an empty `partial` round | Fixed | No round's status was wrong |
 | 4, `incomplete` rounds after power loss everywhere | No fix of its own | None in seven such restarts |
-| 5, a neighbour takes sensors along | Fixed in 60c4b3c. [A limit](../docs/guarantees.md#limits) remains while sensors are lent | None lacking in 24 losses, those that first showed it included |
-| 6, a mesh missing after all stations were down | [Fixed](lost-hosts.md) in ca6bc6d | None missing in seven restarts. One first verdict, at speed 6, was `incomplete` with every sensor reached |
-| 7, tracebacks | [Fixed](station-process.md) in 46a92f9 | None on one machine. The seven machines' logs were last read on ce577f6: they had none, and showed that full disks stopped the log's own writes |
+| 5, a neighbour takes sensors along | Fixed in 60c4b3c. [A limit](../docs/guarantees.md#limits) remains while sensors are lent | None lacking in 27 losses |
+| 6, a mesh missing after all stations were down | [Fixed](lost-hosts.md) in ca6bc6d | None missing in seven restarts. One first verdict, at real time, was `incomplete` with every sensor reached |
+| 7, tracebacks | [Fixed](station-process.md) in 46a92f9 | None, on one machine or on seven. The full disk stopped the log's own writes in three of four runs |
 | 8, no round without a gateway | [Fixed](lost-hosts.md) in ca6bc6d | Refused at most 29.46 s after the readings, on seven machines too |
-| 9, a paused gateway plays old rounds | [Fixed](lost-hosts.md) in ca6bc6d and 981b1e4 | Those rounds were refused |
+| 9, a paused gateway plays old rounds | [Fixed](lost-hosts.md) in ca6bc6d and 981b1e4 | No round was late at real time |
 | 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 10 rounds |
-| 12, a host lost during 30% loss | The 623 did not recur in three runs; no fix of its own | 41 lacking, all of which the link loss alone also costs |
-| 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 13 on that site, with that seed among them |
-| 14, sensors drop out again on the bridge | Two causes: [a slow host given up](lost-hosts.md#a-slow-host-was-given-up-too-soon), fixed in e6f7eff, and [sleepers bypassed](mesh-outages.md), fixed in 04f7f9a | At most 16 over the bridge's 18 returns, with that seed among them. None in the 12 cases in one process |
+| 12, a host lost during 30% loss | The 623 did not recur in four runs; no fix of its own | At most 10 lacking |
+| 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 25 on that kind of site |
+| 14, sensors drop out again on the bridge | Two causes: [a slow host given up](lost-hosts.md#a-slow-host-was-given-up-too-soon), fixed in e6f7eff, and [sleepers bypassed](mesh-outages.md), fixed in 04f7f9a | At most 43 over the bridge's 19 returns, but see 15 |
+| 15, 1,651 lost in the round of a return | **Open.** Cause unknown | Seen once |
+| 16, a relay dies while no station is up | **Open.** It can be reproduced | Seen once in the check, and in four of four repeats |
 
 ## Wrong guesses
 
