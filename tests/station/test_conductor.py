@@ -285,6 +285,7 @@ def test_a_new_leader_finishes_the_round_that_it_overheard_and_keeps_the_plan():
     words, decisions = heir.drain()
     assert [decision.status for decision in decisions] == ["refused", "complete", "complete"]
     assert [word for _, _, word in words] == [Finish(2, 5, plan, wide=words[0][2].wide)] * 3
+    assert Query.decode(words[0][2].wide).lanes
 
 
 def test_a_new_leader_carries_on_from_a_pass_that_reached_only_some_gateways():

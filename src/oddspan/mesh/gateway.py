@@ -236,7 +236,8 @@ class Gateway(Relay):
             self.upkeep.welcome(coverage)
         self.upkeep.note_heard(coverage.heard)
         if self.now < self.end - cells.ATTENTIVE_SLOTS:
-            in_time = self._budget().mending_until(large=True, wide=bool(self.wide)) is not None
+            # A round that could be mended only by a last, wide pass is too slow to risk changing the tree.
+            in_time = self._budget().mending_until(large=True, wide=False) is not None
             self.roomy = in_time if self.number == frames.STANDING_PASS else self.roomy
             # A sensor that a keeper was told to forget may be unheard for that reason alone.
             excused = frozenset().union(*self.forget.values()) - silent
