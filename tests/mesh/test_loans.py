@@ -14,7 +14,7 @@ from oddspan.sim.world import settings_for
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import event, played, power, unreached
+from tests.mesh.scenes import event, played, power, router_of, unreached
 from tests.sites import random_site
 
 AWAY_FROM = 3
@@ -27,18 +27,18 @@ def site(tmp_path_factory):
 
 @pytest.fixture
 def wire(monkeypatch):
-    """Set `cut` to the rounds in which no station hears gateway 1. `guests` are those of each round."""
+    """Set `cut` to the rounds in which no station hears gateways `rows`. `guests` are by round."""
 
     class Wire:
-        cut, guests = (), defaultdict(set)
+        cut, rows, guests = (), (1,), defaultdict(set)
 
     put = Turns.put
 
     def carry(turns, message):
         if isinstance(message, Answer):
             Wire.guests[message.round].update(message.guests)
-            if message.gateway == 1 and message.round in Wire.cut:
-                message = Outage(1, message.round * 3000 + message.slot)
+            if message.gateway in Wire.rows and message.round in Wire.cut:
+                message = Outage(message.gateway, message.round * 3000 + message.slot)
         put(turns, message)
 
     monkeypatch.setattr(Turns, "put", carry)
@@ -94,6 +94,16 @@ def test_flash_that_was_written_without_a_home_place_opens(site):
     older = msgspec.msgpack.encode(msgspec.msgpack.decode(flash)[:5])
     assert older != flash
     assert boot_sensor(node, 0, older, settings).flash() == flash
+
+
+@pytest.mark.parametrize("away", [3, 4, 8])
+def test_a_relay_that_dies_while_no_station_is_up_costs_only_its_own_reading(site, wire, away):
+    wire.cut, wire.rows, router = range(AWAY_FROM, AWAY_FROM + away), (0, 1, 2), router_of(site, gateway=1)
+    relay = max(router.route(site.sensors + 1).children, key=lambda node: len(router.subtree(node)))
+    assert len(router.subtree(relay)) > 24
+    death = event(site, AWAY_FROM + 1, 20, "sensor_off", relay)
+    decisions = played(site, death, rounds=wire.cut.stop + 3).decisions
+    assert [unreached(decision) for decision in decisions[wire.cut.stop :]] == [{relay}] * 3
 
 
 HANDBACKS = {

@@ -4,13 +4,16 @@ Such a sensor keeps its own route beside the borrowed one, and this gateway keep
 was. So one notice, passed down the other gateway's tree, brings them all back in the same round.
 
 A gateway that no station hears cannot tell a dead sensor from one that a neighbour has been told to adopt.
-It takes every gap for a loan, and neither repairs its tree nor calls the sensor back.
+It takes a gap for a loan, and neither repairs its tree nor calls the sensor back. But adoption spreads from
+the border by one hop a round. So until many are lent, a large gap whose top was out of reach is repaired.
 """
 
 from collections.abc import Iterable, Set
 from typing import Final
 
+from oddspan.mesh.outage import tops_of
 from oddspan.mesh.routing.router import Router
+from oddspan.site.survey import Survey
 
 _CUT_OFF_ROUNDS: Final = 2
 """Without a word from a station. Stations wait longer than this before they offer its sensors."""
@@ -23,8 +26,8 @@ _MOST_MISPLACED: Final = 24
 
 
 class Loans:
-    def __init__(self, router: Router) -> None:
-        self._router = router
+    def __init__(self, router: Router, survey: Survey) -> None:
+        self._router, self._survey = router, survey
         self.lent: Set[int] = frozenset()
         self.shaded: Set[int] = frozenset()
         """Those that are unheard only because they, or a relay above them, are lent."""
@@ -35,21 +38,27 @@ class Loans:
         self.recall = False
         """Whether to have the stations send them home."""
         self._hosted: Set[int] = frozenset()
+        self._lent_before: Set[int] | None = frozenset()
+        """At the end of the last round. After a reboot, any sensor may have been."""
         self._unheard_rounds = self._waited_rounds = 0
 
     def rebooted(self) -> None:
-        self._unheard_rounds = _CUT_OFF_ROUNDS
+        self._unheard_rounds, self._lent_before = _CUT_OFF_ROUNDS, None
 
     def note_contact(self, in_touch: bool) -> None:
         """Call once a round."""
         self._unheard_rounds = 0 if in_touch else self._unheard_rounds + 1
         self._waited_rounds = self._waited_rounds + self._ready if self.lent else 0
+        self._lent_before = self.lent
 
     def note_heard(self, heard: Set[int], absent: Set[int], owed: Set[int]) -> None:
         """A sensor that is `owed` an order would come home to a place that is no longer there."""
         router, parent = self._router, self._router.parent
         cut_off = self._unheard_rounds >= _CUT_OFF_ROUNDS
         self.lent = (router.own.intersection(parent) - absent if cut_off else self._hosted) - heard
+        if cut_off and (before := self._lent_before) is not None and len(before) <= _MOST_MISPLACED:
+            relays = filter(self._is_large, tops_of(parent, self.lent))
+            self.lent -= self._below(top for top in relays if not self._in_reach(top, before))
         self.shaded = self._below(n for n in self.lent if parent[n] in heard or parent[n] not in parent)
         self.above = set()
         for node in self.lent:
@@ -59,10 +68,19 @@ class Loans:
         misplaced = (self.lent - self.shaded) | (self.lent & self._below(self.shaded & owed))
         self.recall = self._ready and len(misplaced) <= _MOST_MISPLACED
 
+    def _in_reach(self, node: int, lent: Set[int]) -> bool:
+        """Whether another gateway could have called it, given those that were `lent`."""
+        own, gateway = self._router.own, self._survey.gateway
+        peers = node, *self._survey.neighbours(node)
+        return any(peer in lent or (peer not in own and peer != gateway) for peer in peers)
+
     def needed(self) -> list[int]:
         """In a recall, the lent relays that must come home with the rest, as many hang below them."""
         relays = self.lent & self.above if self.recall else ()
-        return sorted(node for node in relays if len(self._router.subtree(node)) > _MOST_MISPLACED)
+        return sorted(filter(self._is_large, relays))
+
+    def _is_large(self, node: int) -> bool:
+        return len(self._router.subtree(node)) > _MOST_MISPLACED
 
     def _below(self, nodes: Iterable[int]) -> set[int]:
         return {below for node in nodes for below in self._router.subtree(node)}

@@ -46,7 +46,7 @@ _REPLANT_ROUNDS: Final = 6
 class Upkeep:
     def __init__(self, router: Router, survey: Survey, owed: Iterable[int] = ()) -> None:
         self._router, self._survey = router, survey
-        self.loans = Loans(router)
+        self.loans = Loans(router, survey)
         self._absence = Absence(router, survey, self.loans)
         self.orders = Orders(router, survey.gateway, self._absence, owed)
         self._missing: set[int] = set()
