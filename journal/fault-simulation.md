@@ -44,23 +44,24 @@ With only that, 5% of rounds took more than one query (245 of 4,921). With cheap
 the planner, 22% do. Some seeds keep the product's prices.
 
 ## Planted bugs
-Seeds 0 to 35; `python benchmarks/soak.py --planted 36`. With no bug planted, none of them failed.
+Seeds 0 to 35, at 8089964; `python benchmarks/soak.py --planted 36`. With no bug planted, none of them failed.
 
 | bug | seeds that fail | first seen by |
 |---|---|---|
-| a summary sent again is counted twice | 22 | counts against coverage |
-| a subtree is counted under both parents | 1 | counts against coverage |
-| a sensor is counted by two gateways | 10 | the lists against the roster |
+| a summary sent again is counted twice | 23 | counts against coverage |
+| a subtree is counted under both parents | 0, and 1 at an earlier commit | counts against coverage |
+| a sensor is counted by two gateways | 1 | the lists against the roster |
 | a plan's version number wraps | 5 | counts against coverage |
-| a silent subtree is listed as covered | 16 | counts against coverage |
+| a silent subtree is listed as covered | 18 | counts against coverage |
 | silence means "unchanged" | 25 | a wrong verdict |
-| every outlier is `certain` | 28 | `certain` |
-| absent sensors are never called again | 16 | no recovery |
+| every outlier is `certain` | 29 | `certain` |
+| absent sensors are never called again | 14 | no recovery |
+| a restarted host replays slots | 4 | frames from a slot already lived |
 | a skipped sync | 36 | served without two syncs |
-| a vote before catching up | 2 | too few disks hold a saved round |
+| a vote before catching up | 3 | too few disks hold a saved round |
 
-The rare ones show how weak a short run is: the 14 seeds among the tests would probably miss both. The tests
-look for seven of the ten on scenarios that favour them.
+The rare ones show how weak a short run is: the 14 seeds among the tests would probably miss them. The tests
+look for eight of the eleven on scenarios that favour them.
 
 ## What it found
 We expected double counts. It found no lost or changed round, and its first 600,000 rounds showed no miscount. The
@@ -97,6 +98,8 @@ detector would reach only with thousands.
 | 9317103 | 60000 to 61825 | 100,058 | 38,631 / 36,130 / 885 / 24,412 | 0 | 0 | 1 / 22 / 117 |
 | 04f7f9a | 70000 to 71856 | 100,004 | 38,965 / 35,596 / 797 / 24,646 | 0 | 1 seed | 1 / 20 / 99 |
 | 1d4bb07 | 100000 to 103999 | 217,670 | not kept | 1 seed | 2 seeds | not kept |
+| 8089964 | 300000 to 301848 | 100,008 | 38,372 / 36,853 / 666 / 24,117 | 0 | 0 | 1 / 17 / 37 |
+| c3c17ae | 400000 to 401851 | 100,060 | 39,050 / 36,326 / 705 / 23,979 | 0 | 0 | 1 / 18 / 46 |
 
 Three seeds in five had a trunk of three levels or more. Between the first two commits, a round that reaches no sensor
 became `refused` in place of `partial`. The first run's eight failures pass at aaded89. The second run's three

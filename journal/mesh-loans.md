@@ -98,3 +98,14 @@ home below the other's. The fixed wait avoided that, but broke the tested three 
 between a gateway's first answer and its recall was already there to be used.
 
 The causes were found on these seeds, so [the current figures](../docs/measurements.md#outages) are from others.
+
+## A death that looked like a loan
+
+The promise check paused every station for four rounds, and a relay died meanwhile ([finding 16](promise-check.md)).
+Its gateway, heard by nobody, took the gap for a loan. By the time that it repaired, the subtree had lost the clock. In
+one process, 498 sensors were unreached for two or three rounds after the stations' return, and a few for four more.
+
+Adoption spreads from the border one hop a round, so a top with no foreign or lent neighbour cannot have been adopted.
+Repairing every such gap cured this, but broke long loans: a neighbour adopted 312 of 413 where it had taken over
+90%. The rule now holds only for gaps of more than 24, and while at most 24 are lent. The same cases then lose only the
+dead relay. A relay that dies in the middle of a large loan, or that borders another mesh, still waits.

@@ -51,4 +51,5 @@ stuck sensor: in 128 hours of `faults` no tree was replanted.
 - Refusing a detour that leaves no room for orders. A relay that is dead for good would then strand its subtree.
 
 If deaths really do force a slow tree, and an order is stuck too, the gateway will replant, find the same deaths and
-repair again, every 14 rounds or more. No seed tests that, as every fault in the simulation ends.
+repair again, every 14 rounds or more. No seed tests that, as every fault in the simulation ends. On the bridge, with
+one sensor in 30, 8 or 4 dead for good, no tree was replanted in 70 rounds, and coverage was much as before.
