@@ -446,6 +446,42 @@ Not checked:
 - Deadlines above real time. At speed 6 a round lasts 5 s, and one was served 5.8 s after its readings.
 - More than 6,000 sensors, and slow or lossy networks between machines.
 
+## The repeat on b12c0d2
+
+One line of the gateway had changed. A sixth author, who wrote none of the product, ran the 15 runs on one machine and
+the first series on seven again. Each ran once, on the same sites, with fresh run seeds and the checker unchanged. The
+load on the one machine was 14 to 81 on 32 cores. To save time, the series had no full disk and no wrong clocks.
+
+| runs | seeds | faults | rounds | breaches |
+|---|---|---|---|---|
+| The 15 on one machine, in the order above | 7501 to 7515 | 130 | 1,238 | none |
+| `drift`, seven machines, real time | 7521 | 14 | 41 | none |
+| the same, speed 6 | 7522 | 14 | 246 | none |
+| the same, no spare, speed 3 | 7523 | 13 | 123 | none |
+| bridge, seven machines, real time | 7524 | 14 | 41 | none |
+
+No verdict of these 1,689 rounds, under 185 faults, was wrong, and none was changed, repeated or lost. 110 were
+`refused`. Three were `incomplete`, all at speed 6: one as all stations were paused, one as a host of the bridge was
+paused, and one, with 3,914 unreached, as the leader was cut off from the hosts. Every store passed `oddspan verify`, and
+no log had a traceback. The worst failover was 2.10 s, with the leader cut off one way.
+
+- **Finding 15 did not recur** in 62 returns, counting the round of the return. Its cause is still unknown.
+- **Finding 16 did not recur, but was not met squarely.** The pause began after round 92 was decided, two rounds later
+  than before. The first round after it lacked 27.
+- **Two rounds on `faults` lacked hundreds with no host lost:** round 46 lacked 535 and round 100 lacked 943. Both were
+  exact, and the next lacked 12 and 8. The same site and seed in one process lack 10 and 8 there. Each came within four
+  rounds of a station's return, and in each the site's events turn a sensor off in mid-round. The cause was not traced,
+  and no rule judges it. The record on 8089964 also lacks 535 in round 46.
+
+The source changed again during these runs: c3c17ae aims at finding 16. Four runs were made on it, on one machine at
+speed 6, with no breach in 400 rounds under 55 faults. They were `hosts` (7506) and `after_*` (7507) on `drift`, and
+`failover outages one_host` on `faults` with 7504 and with finding 16's own seed, 7404. In both of the last, the relay
+died while all stations were paused. No round with a verdict lacked more than 30, except while a host was away.
+
+Not checked: all else on c3c17ae, so nothing at real time or on seven machines. On either commit: the second series, full
+disks and wrong clocks on seven machines, fresh sites, and what the check on 8089964 left unchecked. The next fault cut
+short 6 of the 58 returns on sites without events.
+
 ## The state of every finding
 
 | finding | state | on 8089964 |
