@@ -66,3 +66,6 @@ for three rounds. `python -m benchmarks.reboots --rules` plays the rules that lo
 
 The margin is thin on the worst seeds: the least coverage in each set of 128 was 0.9951 to 0.9958. Those rounds have
 two or three relays dying within seconds, or one during 30% loss, and lose up to half the mesh for a round.
+
+Two seeds of `benchmarks.reboots --rules` are too few to rank the rules. Without the wide query one of them had an
+`incomplete` round. A margin of 3, and limbs that avoid hot relays, each covered a little more than the code as built.
