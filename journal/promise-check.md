@@ -482,6 +482,18 @@ Not checked: all else on c3c17ae, so nothing at real time or on seven machines. 
 disks and wrong clocks on seven machines, fresh sites, and what the check on 8089964 left unchecked. The next fault cut
 short 6 of the 58 returns on sites without events.
 
+## The repeat on c3c17ae
+
+A seventh author, who wrote none of the product, made the 15 runs on one machine again, each once, at a load of up to
+94. The seeds were 7601 to 7615, but the run that showed finding 16 kept 7404. None had a breach, in 1,234 rounds under
+130 faults. 69 rounds were `refused`, and one was `incomplete`, as all stations were paused. The worst failover was 1.63 s.
+
+- Finding 16 did not recur: the five rounds after the pause lacked 8 to 14, where the first had lacked 771.
+- On cut `drift`, the first two verdicts after everything was killed lacked 669 sensors, and the third none. The cause
+  was not traced.
+
+**No run on seven machines was made on this commit,** for lack of time. It differs from b12c0d2 in `mesh/loans.py`.
+
 ## The state of every finding
 
 | finding | state | on 8089964 |
@@ -500,7 +512,7 @@ short 6 of the 58 returns on sites without events.
 | 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 25 on that kind of site |
 | 14, sensors drop out again on the bridge | Two causes: [a slow host given up](lost-hosts.md#a-slow-host-was-given-up-too-soon), fixed in e6f7eff, and [sleepers bypassed](mesh-outages.md), fixed in 04f7f9a | At most 43 over the bridge's 19 returns, but see 15 |
 | 15, 1,651 lost in the round of a return | **Open.** Cause unknown | Seen once |
-| 16, a relay dies while no station is up | **Open.** It can be reproduced | Seen once in the check, and in four of four repeats |
+| 16, a relay dies while no station is up | [Fixed](mesh-loans.md#a-death-that-looked-like-a-loan) in c3c17ae, with [a limit](../docs/guarantees.md#limits) | Seen once. Not seen on c3c17ae, in three runs with the same conditions |
 
 ## Wrong guesses
 
