@@ -40,7 +40,7 @@ class Scenario:
         self.speed = rng.choice([1, 4, 10, 10, 10, 30]) * self.round_seconds / 30
         self.mesh_faults = rng.choice([0, 0.1, 0.3, 0.3, 1, 2])
         """How many begin in a round, on average. So for the cluster's."""
-        self.cluster_faults = rng.choice([0, 0.1, 0.3, 1, 2])
+        self.process_faults = rng.choice([0, 0.1, 0.3, 1, 2])
         self.stormy_rounds = 25 if self.speed <= 1 else rng.randint(20, 80)
         vars(self).update(fixed)
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
@@ -55,7 +55,7 @@ class Scenario:
             f"gateways {self.gateways}, costs {self.value_cost} and {self.byte_cost}, loss {self.loss}, "
             f"bursts {self.burst_slots}, {self.round_seconds} s; stations {self.stations}, "
             f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
-            f"{self.mesh_faults} mesh and {self.cluster_faults} cluster faults each"
+            f"{self.mesh_faults} mesh and {self.process_faults} cluster faults each"
         )
 
     def write(self, folder):

@@ -124,8 +124,8 @@ class World:
     def storm(self):
         """Returns how many faults of each kind there were."""
         scenario, faults = self.scenario, []
-        if scenario.cluster_faults:
-            gap_s = self.round_s / scenario.cluster_faults
+        if scenario.process_faults:
+            gap_s = self.round_s / scenario.process_faults
             faults = [Faults(self.stations, gap_s), HostFaults(self, gap_s)]
         self.heal_hosts()
         # Time stands still while all hosts are down, and then the mesh's faults outlast the cluster's.

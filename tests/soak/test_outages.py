@@ -12,7 +12,7 @@ from tests.soak.simulation import World
 
 ROUND_S = 30
 CALM = {"protocol": "detector", "shape": "strip", "sensors": 60, "degree": 8, "loss": 0, "burst_slots": None}
-CALM |= {"round_seconds": ROUND_S, "speed": 1, "stations": "abc", "mesh_faults": 0, "cluster_faults": 0}
+CALM |= {"round_seconds": ROUND_S, "speed": 1, "stations": "abc", "mesh_faults": 0, "process_faults": 0}
 
 
 class Watch:

@@ -10,8 +10,8 @@ from tests.soak.simulation import simulate
 
 QUICK = {"stormy_rounds": 16, "speed": 10, "round_seconds": 30}
 MESH_ONLY = {"protocol": "detector", "shape": "strip", "sensors": 50, "value_cost": 20, "loss": 0.05}
-MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "cluster_faults": 0}
-CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "cluster_faults": 3}
+MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "process_faults": 0}
+CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "process_faults": 3}
 
 
 def test_random_faults_break_no_promise_and_rounds_become_complete_again():
@@ -24,7 +24,7 @@ def test_random_faults_break_no_promise_and_rounds_become_complete_again():
 
 
 def test_a_seed_repeats_its_run():
-    fixed = QUICK | {"sensors": 30, "gateways": 2, "hosts": 2, "mesh_faults": 1, "cluster_faults": 1}
+    fixed = QUICK | {"sensors": 30, "gateways": 2, "hosts": 2, "mesh_faults": 1, "process_faults": 1}
     assert simulate(0, **fixed) == simulate(0, **fixed)
 
 
