@@ -68,6 +68,15 @@ def test_above_real_time_a_slow_neighbour_that_keeps_going_gets_the_patience_of_
     assert silent[:13] == [False] * 12 + [True]
 
 
+def test_a_neighbour_whose_clock_is_a_little_behind_is_never_given_up():
+    rig = Rig(*map(listen, range(10, 30_000, 10)), round_slots=3000)
+    for _ in range(2000):
+        rig.pass_time(0.01)
+        rig.hear(rig.pace.target - 20)
+        assert rig.medium.awaited or rig.now_s < 0.02
+        assert not rig.neighbour.silent
+
+
 def test_a_stuck_neighbour_becomes_silence_and_its_stale_frames_are_never_heard():
     rig = Rig(listen(10), listen(150), listen(90_000))
     assert rig.pass_time(LEAST_PATIENCE_S + 1) > 1000

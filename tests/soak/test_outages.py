@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.promises.outages import REJOIN_ROUNDS
 from oddspan.cluster.config import host_name
+from oddspan.station.decision import members
 from tests.soak.processes import simulated_time
 from tests.soak.scenario import Scenario
 from tests.soak.simulation import World
@@ -30,6 +31,15 @@ class Watch:
         while self.world.now_s() - self.zero_s < rounds * ROUND_S:
             self.world.step()
             self.saved_s += [self.world.now_s() - self.zero_s] * (len(self.world.saved) - len(self.saved_s))
+
+    def throttle(self, host, slots_per_step):
+        process, limits = self.world._processes[host_name(host)], {}
+        advance = process._advance
+
+        def throttled(limit):
+            return advance(min(limit, limits.setdefault(self.world.now_s(), process.slot + slots_per_step)))
+
+        process._advance = throttled
 
     def lose(self, host, how):
         if how == "pause":
@@ -81,6 +91,24 @@ def test_a_host_catches_up_after_a_short_pause_and_reboots_after_a_long_one(watc
     assert caplog.text.count("rebooting every node") == reboots
     assert {each.status for each in run.world.saved[3 : 3 + rounds]} == {"refused"}
     assert run.world.saved[-1].status == "complete"
+
+
+@pytest.mark.parametrize("stalled", [0, 2])
+def test_a_host_that_waits_for_a_stalled_one_is_not_given_up_with_it(watch, caplog, stalled):
+    """The stalled host keeps its connections, as one does that is short of CPU. Catching up takes time."""
+    run = watch(gateways=1, hosts=3)
+    assert gateway_host(run.world) == 1
+    run.until(2.99)
+    run.throttle(stalled, slots_per_step=0)
+    run.throttle(1, slots_per_step=50)
+    middle = run.world._processes[host_name(2 - stalled)]._border.neighbours[1]
+    for tenths in range(30, 61):
+        run.until(tenths / 10)
+        assert not middle.silent
+    assert [line.split()[0] for line in caplog.messages if "is too slow" in line] == [host_name(stalled)]
+    far = set(run.world.site.share(3, 2 - stalled).tolist())
+    assert [each.status for each in run.world.saved[3:]] == ["partial"] * 3
+    assert all(far.isdisjoint(members(each.unreached)) for each in run.world.saved[3:])
 
 
 @pytest.mark.parametrize("cut", [False, True], ids=["neighbours in reach", "neighbours met later"])

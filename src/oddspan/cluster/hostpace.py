@@ -4,6 +4,10 @@ Being behind the wall clock is no fault. A round's work comes in a bunch, so bus
 must go on waiting for each other. A neighbour is given up only if its connection drops, or if it has used up
 a round's patience. It is waited for again once it has nearly caught up.
 
+Waiting uses patience only while it makes the host late: the host whose wall clock is a little ahead waits
+all the time. And a host that waits for one neighbour holds up the rest, so it tells them, and they give it
+long enough to give that one up first.
+
 A host that lags would skip through a gateway's wait for the station in no time at all, and so would a fast
 one. So beyond the station's grant a wait passes at real time, as it would on a bridge, while patience lasts.
 """
@@ -18,6 +22,8 @@ PATIENCE_ROUNDS: Final = 0.4
 """How much of a round's wall time a host will spend waiting for one neighbour, or for the stations."""
 LEAST_PATIENCE_S: Final = 5.0
 """Longer than a silent connection lives, so a host that waits for a paused one is not given up with it."""
+ON_TIME_ROUNDS: Final = 1 / 30
+"""A host that lags the wall clock by less is on time."""
 CATCH_UP_ROUNDS: Final = 5
 """Catching up on more, alone, does a mesh that is cut across hosts more harm than a reboot."""
 
@@ -39,6 +45,7 @@ class Pace:
         self._waited_s: dict[Neighbour, float] = {}
         """In this round, and `_stuck_s` since the neighbour was last heard."""
         self._stuck_s: dict[Neighbour, float] = {}
+        self._warned: set[Neighbour] = set()
 
     @property
     def target(self) -> int:
@@ -51,8 +58,18 @@ class Pace:
 
     def hear_neighbour(self, neighbour: Neighbour) -> None:
         self._stuck_s.pop(neighbour, None)
+        if neighbour.said.held and not neighbour.silent:
+            self._waited_s.pop(neighbour, None)
         if neighbour.silent and self._waited_s.get(neighbour, 0) < self._slow_patience_s:
             neighbour.silent = neighbour.horizon // 2 < self._medium.now - self._round_slots // 4
+
+    def warn(self, neighbour: Neighbour) -> bool:
+        """Whether to tell it now that another neighbour holds this host up. That is done once a round."""
+        others_s = (waited_s for other, waited_s in self._waited_s.items() if other is not neighbour)
+        due = neighbour not in self._warned and max(others_s, default=0) >= self._patience_s / 2
+        if due:
+            self._warned.add(neighbour)
+        return due
 
     def left_behind(self, clock: int) -> bool:
         """Whether the host should reboot at the cluster's clock, rather than catch up by simulating."""
@@ -62,6 +79,7 @@ class Pace:
 
     def turn_round(self) -> None:
         self._waited_s.clear()
+        self._warned.clear()
         if self._held_s < self._patience_s:
             self._held_s = 0
 
@@ -74,8 +92,9 @@ class Pace:
         )
         # A long gap means that this process was paused, which is nobody else's fault.
         blamed_s = min(passed_s, 1.0)
+        late = self._target - medium.now >= ON_TIME_ROUNDS * self._round_slots
         for neighbour in medium.awaited:
-            self._waited_s[neighbour] = waited_s = self._waited_s.get(neighbour, 0) + blamed_s
+            self._waited_s[neighbour] = waited_s = self._waited_s.get(neighbour, 0) + late * blamed_s
             self._stuck_s[neighbour] = stuck_s = self._stuck_s.get(neighbour, 0) + blamed_s
             neighbour.silent |= stuck_s >= self._patience_s or waited_s >= self._slow_patience_s
         if grant is not None and grant > self._grant + self._round_slots // 2:

@@ -128,6 +128,8 @@ class PacedHost(Host):
         """Simulate what is due and tell the stations. Returns how long there is nothing to do."""
         medium, pace, now_s = self._medium, self._pace, time.monotonic()
         pace.update(now_s, self._grant())
+        if medium.awaited:
+            self._mind_neighbours()
         more = self._advance(pace.target)
         report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
         call = self._pulses[voice].call if (voice := self._voice()) else 0
@@ -141,6 +143,17 @@ class PacedHost(Host):
             self._checkpoint(now_s)
         beat_s = self._report_due_s - now_s
         return 0 if more else beat_s if medium.finished else min(beat_s, pace.sleep_s(call))
+
+    def _mind_neighbours(self) -> None:
+        for host, neighbour in self._border.neighbours.items():
+            if self._pace.warn(neighbour):
+                self._border.repeat(host, held=True)
+            if (
+                neighbour.silent
+                and neighbour in self._medium.awaited
+                and self._endpoint.is_up(host_name(host))
+            ):
+                log.warning("%s is too slow; its radios are silent here until it catches up", host_name(host))
 
     def _dress(self, report: Report) -> Report:
         report.pace, report.dark = self._pace.target, self._medium.dark_gateways()

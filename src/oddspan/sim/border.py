@@ -50,6 +50,8 @@ class Crossing(Struct, array_like=True, tag="x", gc=False):
     frames: list[Transmission] = []
     acks: list[tuple[Slot, int]] = []
     """The slot and the sender of each frame whose acknowledgement got through."""
+    held: bool = False
+    """The sender has waited long for another neighbour."""
 
 
 class Neighbour:
@@ -165,8 +167,8 @@ class Border:
             neighbour.told = Crossing(NEVER)
             self._send(host, neighbour.told)
 
-    def repeat(self, host: int) -> None:
+    def repeat(self, host: int, held: bool = False) -> None:
         """Make the last promise again, to a neighbour that may have missed it."""
         neighbour = self.neighbours[host]
-        neighbour.told = Crossing(neighbour.told.promise)
+        neighbour.told = Crossing(neighbour.told.promise, held=held)
         self._send(host, neighbour.told)
