@@ -11,7 +11,7 @@ from oddspan.cluster.transport import HOSTS_PER_S
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
 from oddspan.sim.medium import Outage
-from oddspan.station.conductor import LAST_CALL
+from oddspan.station.conductor import REFUSAL_CALL
 from tests.sites import random_site
 
 ROUND = 3000
@@ -130,7 +130,7 @@ def test_with_no_gateway_up_each_round_is_refused_at_its_last_call(cut, fault):
     host, dark = (other, []) if fault == "lost" else (home, [0])
     for round in range(3):
         call = tell(desk, host, 3 * round + 1, round * ROUND + 1000, dark=dark)[0][host].call
-        assert call == (round + LAST_CALL) * ROUND
+        assert call == (round + REFUSAL_CALL) * ROUND <= (round + 1) * ROUND - 300
         assert tell(desk, host, 3 * round + 2, call - 1, dark=dark, pace=9 * ROUND)[1] == []
         assert desk.drain(1e6)[1] == []
         (refusal,) = tell(desk, host, 3 * round + 3, call, dark=dark)[1]

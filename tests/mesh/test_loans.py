@@ -14,7 +14,7 @@ from oddspan.sim.world import settings_for
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import event, played, power, router_of, unreached
+from tests.mesh.scenes import deaf_to_notice, event, played, power, router_of, unreached
 from tests.sites import random_site
 
 AWAY_FROM = 3
@@ -106,20 +106,46 @@ def test_a_relay_that_dies_while_no_station_is_up_costs_only_its_own_reading(sit
     assert [unreached(decision) for decision in decisions[wire.cut.stop :]] == [{relay}] * 3
 
 
+def test_a_relay_that_dies_soon_after_the_stations_return_costs_only_its_own_reading(site, wire):
+    """Meanwhile the gateway took scattered deaths for loans, and so for an outage."""
+    wire.cut, wire.rows, router = range(AWAY_FROM, AWAY_FROM + 4), (0, 1, 2), router_of(site, gateway=1)
+    relay = max(router.route(site.sensors + 1).children, key=lambda node: len(router.subtree(node)))
+    leaves = sorted(router.own - set(router.parent.values()))[::4][:14]
+    death = event(site, wire.cut.stop + 3, 20, "sensor_off", relay)
+    deaths = power(site, leaves, AWAY_FROM + 2, 20, "off")
+    decisions = played(site, *deaths, death, rounds=wire.cut.stop + 5).decisions
+    assert unreached(decisions[-1]) == {relay, *leaves}
+
+
 HANDBACKS = {
     "a limb that was silent for long": (603, 50),
     "a host's own sensor among its guests": (641, 12),
     "a host's trunk that shrinks as guests leave": (630, 12),
     "a guest that two gateways want": (644, 25),
     "a relay below a guest that its host has just lost": (620, 12),
+    "a relay that misses its notice": (707, 25),
 }
+
+
+def three_spans(folder, seed):
+    write_generated(folder / "bridge", Bridge(3, 2000, None, seed))
+    return load_site(folder / "bridge")
 
 
 @pytest.mark.parametrize("case", HANDBACKS)
 def test_no_round_of_a_hand_back_loses_one_sensor_in_a_hundred(tmp_path, case):
     seed, away = HANDBACKS[case]
-    write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
-    site = load_site(tmp_path / "bridge")
+    check_hand_back(three_spans(tmp_path, seed), seed, away)
+
+
+def test_a_relay_that_misses_its_notice_is_bypassed_in_the_round_of_the_hand_back(tmp_path):
+    site = three_spans(tmp_path, 800)
+    with deaf_to_notice(site, seed=800, relays=1) as deaf:
+        check_hand_back(site, 800, 25)
+    assert all(deaf.values())
+
+
+def check_hand_back(site, seed, away):
     gateway, back = [site.sensors + 1], 4 + away
     events = *power(site, gateway, 4, 6, "off"), *power(site, gateway, back, 6, "on")
     lost = [unreached(each) for each in played(site, *events, seed=seed, rounds=back + 12).decisions[back:]]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from oddspan.mesh.routing.router import Router
-from tests.mesh.scenes import event, played, power, unreached
+from tests.mesh.scenes import event, played, power, router_of, unreached
 from tests.sites import random_site
 
 SENSORS, START = 1500, 3
@@ -47,6 +47,18 @@ def test_an_outage_delays_no_verdict_and_its_end_costs_nothing(site, region, fau
     assert all(decision.decided_slot < 1500 for decision in decisions[START + 3 : end + 4])
     assert all(len(lost[number] - lost[number - 1]) <= SENSORS // 100 for number in range(end, len(lost)))
     assert all(len(each) <= SENSORS // 100 for each in lost[end + 8 :])
+
+
+@pytest.mark.parametrize("death", [START + 5, START + 13], ids=["during it", "just after it"])
+def test_a_relay_that_dies_far_from_an_outage_costs_only_its_own_reading(site, region, death):
+    router, end = router_of(site), START + 10
+    far = set(np.argsort(site.positions(np.arange(SENSORS))[:, 0])[SENSORS // 2 :].tolist())
+    below = max((set(router.subtree(node)) for node in far if far.issuperset(router.subtree(node))), key=len)
+    (relay,) = (node for node in below if router.parent[node] not in below)
+    assert len(below) > SENSORS // 25
+    events = power(site, region, START, 6, "off") + power(site, region, end, 6, "on")
+    decisions = played(site, *events, event(site, death, 25, "sensor_off", relay), rounds=death + 2).decisions
+    assert unreached(decisions[-1]) & below == {relay}
 
 
 def test_after_the_gateways_own_outage_sleepers_are_woken_in_place_and_not_bypassed(site, monkeypatch):

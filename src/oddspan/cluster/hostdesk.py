@@ -275,7 +275,7 @@ class PacedDesk(GatewayDesk):
             pulse = Pulse(
                 self._term, [], self._grant[0], self._latest, max(self._latest, self._pace_at(now_s))
             )
-            pulse.call = 0 if self._up else self._conductor.last_call
+            pulse.call = 0 if self._up else self._conductor.refusal_call
         else:
             pulse = Pulse(self._term, clock=self._start_slot(now_s))
         if self._term is None:

@@ -56,13 +56,18 @@ class Budget:
         passes = max(self.reply_slot < self.end, (self.end - self.now) // self.pass_slots)
         return min(passes, frames.LAST_PASS - 1 - self.number)
 
+    @property
+    def _may_mend(self) -> bool:
+        """Whether a repair would leave pass numbers for the queries after it."""
+        return self.number < frames.LAST_PASS - 3
+
     def mending_until(self, large: bool, wide: bool) -> int | None:
         """The last slot for waking twigs in a repair, or None if there is no time for one.
 
         An unfinished round loses every sensor, so a small repair must leave time for two more passes, and a
         large one for one. With the `wide` query, a large repair decides the round by itself.
         """
-        if self.number >= frames.LAST_PASS - 3:
+        if not self._may_mend:
             return None
         first_bell, gap, last_bell = cells.bell_span(self.active_slots)
         quarters = (5 if wide else 7) if large else 11
@@ -74,5 +79,4 @@ class Budget:
     def last_chance(self) -> int | None:
         """Likewise for a repair that risks nothing, as the round can be decided without it."""
         until = min(cells.bell_span(self.active_slots)[2], self.end - self.nominal_slots * 3 // 4)
-        hopeful = self.number < frames.LAST_PASS - 3 and until > self.now + self.shape.down_slots
-        return until if hopeful else None
+        return until if self._may_mend and until > self.now + self.shape.down_slots else None

@@ -245,7 +245,8 @@ class Gateway(Relay):
 
     def _answer(self, queries: list[bytes], last: bool) -> Answer:
         coverage, folder, answered = self.files.best(queries, self.excluded)
-        ready = self.wide not in queries and self.files.answers([*queries, self.wide], self.excluded)
+        wide = b"" if self.wide in queries else self.wide
+        ready = wide if wide and self.files.answers([*queries, wide], self.excluded) else b""
         queries, own = queries[: max(0, answered)], self.router.own
         return Answer(
             gateway=self.row,
@@ -260,8 +261,9 @@ class Gateway(Relay):
             pass_slots=self._budget().pass_slots,
             last=last,
             recall=self.upkeep.loans.recall,
-            ready=self.wide if ready else b"",
+            ready=ready,
             needed=self.upkeep.loans.needed(),
+            parting=sorted(self.upkeep.orders.parting() & coverage.heard),
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:

@@ -1,7 +1,8 @@
 """A gateway's sensors that serve another gateway because this one was away.
 
 Such a sensor keeps its own route beside the borrowed one, and this gateway keeps its place in the tree as it
-was. So one notice, passed down the other gateway's tree, brings them all back in the same round.
+was. So one notice, passed down the other gateway's tree, brings them all back in the same round. The
+stations say who is due, so that one who missed the notice is bypassed in that round, as a dead relay is.
 
 A gateway that no station hears cannot tell a dead sensor from one that a neighbour has been told to adopt.
 It takes a gap for a loan, and neither repairs its tree nor calls the sensor back. But adoption spreads from
@@ -11,7 +12,7 @@ the border by one hop a round. So until many are lent, a large gap whose top was
 from collections.abc import Iterable, Set
 from typing import Final
 
-from oddspan.mesh.outage import tops_of
+from oddspan.mesh.outage import LARGE_GAP, tops_of
 from oddspan.mesh.routing.router import Router
 from oddspan.site.survey import Survey
 
@@ -21,8 +22,6 @@ _LONGEST_ROUNDS: Final = 16
 """Sensors that are still away this long after the tree was ready are fetched one by one."""
 _CLEAR_SHARE: Final = 0.9
 """Of the lent sensors, those that must have a working path home before all are recalled."""
-_MOST_MISPLACED: Final = 24
-"""The most that a recall may leave unreached until a repair."""
 
 
 class Loans:
@@ -37,6 +36,8 @@ class Loans:
         """Whether nearly all have a working path home."""
         self.recall = False
         """Whether to have the stations send them home."""
+        self.homing: Set[int] = frozenset()
+        """Those that are due home in the next round."""
         self._hosted: Set[int] = frozenset()
         self._lent_before: Set[int] | None = frozenset()
         """At the end of the last round. After a reboot, any sensor may have been."""
@@ -44,6 +45,12 @@ class Loans:
 
     def rebooted(self) -> None:
         self._unheard_rounds, self._lent_before = _CUT_OFF_ROUNDS, None
+
+    def open_round(self) -> Set[int]:
+        """Returns those that are due home. From now on, one that is unheard is missing, not lent."""
+        homing, self.homing = self.homing, frozenset()
+        self._hosted -= homing
+        return homing
 
     def note_contact(self, in_touch: bool) -> None:
         """Call once a round."""
@@ -56,7 +63,7 @@ class Loans:
         router, parent = self._router, self._router.parent
         cut_off = self._unheard_rounds >= _CUT_OFF_ROUNDS
         self.lent = (router.own.intersection(parent) - absent if cut_off else self._hosted) - heard
-        if cut_off and (before := self._lent_before) is not None and len(before) <= _MOST_MISPLACED:
+        if cut_off and (before := self._lent_before) is not None and len(before) <= LARGE_GAP:
             relays = filter(self._is_large, tops_of(parent, self.lent))
             self.lent -= self._below(top for top in relays if not self._in_reach(top, before))
         self.shaded = self._below(n for n in self.lent if parent[n] in heard or parent[n] not in parent)
@@ -66,7 +73,7 @@ class Loans:
                 self.above.add(node)
         self._ready = not cut_off and len(self.lent & self.shaded) > _CLEAR_SHARE * len(self.lent)
         misplaced = (self.lent - self.shaded) | (self.lent & self._below(self.shaded & owed))
-        self.recall = self._ready and len(misplaced) <= _MOST_MISPLACED
+        self.recall = self._ready and len(misplaced) <= LARGE_GAP
 
     def _in_reach(self, node: int, lent: Set[int]) -> bool:
         """Whether another gateway could have called it, given those that were `lent`."""
@@ -80,7 +87,7 @@ class Loans:
         return sorted(filter(self._is_large, relays))
 
     def _is_large(self, node: int) -> bool:
-        return len(self._router.subtree(node)) > _MOST_MISPLACED
+        return len(self._router.subtree(node)) > LARGE_GAP
 
     def _below(self, nodes: Iterable[int]) -> set[int]:
         return {below for node in nodes for below in self._router.subtree(node)}

@@ -46,10 +46,18 @@ class Orders:
     def open_round(self, round_: int) -> bool:
         """Returns whether the guests that were given notice have left."""
         self._round = round_
-        if not self._absence.leaving or round_ <= (self._last_round or self._deadline_round):
+        if not self._absence.leaving or round_ <= self._parting_round:
             return False
         self._notices, self._last_round = set(), None
         return True
+
+    @property
+    def _parting_round(self) -> int:
+        return self._last_round or self._deadline_round
+
+    def parting(self) -> Set[int]:
+        """The guests whose last round this is."""
+        return self._absence.leaving if self._round == self._parting_round else frozenset()
 
     def give_notice(self, guests: Set[int]) -> None:
         self._notices = {guest for guest in guests if self._router.parent[guest] not in guests}

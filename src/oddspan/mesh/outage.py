@@ -10,6 +10,8 @@ from typing import Final
 
 from oddspan.site.survey import Survey
 
+LARGE_GAP: Final = 24
+"""More missing sensors than this are too many to leave for a round."""
 _LEAST_TOPS: Final = 13
 """With fewer, a few dead relays explain the gap, and are quickly bypassed."""
 _MOST_BORDER: Final = 0.5

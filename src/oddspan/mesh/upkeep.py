@@ -17,7 +17,7 @@ from oddspan.mesh.cramp import Cramp
 from oddspan.mesh.loans import Loans
 from oddspan.mesh.messages import Mail, Note
 from oddspan.mesh.orders import Orders, Path
-from oddspan.mesh.outage import is_region, is_wide, tops_of
+from oddspan.mesh.outage import LARGE_GAP, is_region, is_wide, tops_of
 from oddspan.mesh.route import Route
 from oddspan.mesh.routing.router import Router
 from oddspan.mesh.wire import Finish
@@ -76,10 +76,16 @@ class Upkeep:
             self._absence.leaving = set()
         self._streaks = {node: self._streaks.get(node, 0) + 1 for node in self._suspected}
         self._missing, self._suspected = set(), set()
-        if len(self._absence.dark) + len(self.loans.shaded) > _STORM_SUSPECTS:
+        # While no station is up, every death looks like a loan, so a few of those make no outage.
+        lending = len(self.loans.shaded) > LARGE_GAP
+        if lending or len(self._absence.dark) > _STORM_SUSPECTS:
             self._calm_round = round_ + _CALM_ROUNDS
-        if len(self.loans.shaded) > _STORM_SUSPECTS:
+        if lending:
             self._waking_until = round_ + _RESTART_ROUNDS
+        if homing := self.loans.open_round():
+            # One that missed its notice is a dead relay to those below it, and is bypassed at once.
+            self._absence.hosted -= homing
+            self._calm_round = round_
 
     def replant_if_cramped(self, passless: bool) -> bool:
         """Call once a round. Returns whether the tree is new. Every sensor then gets a fresh chance."""
@@ -113,6 +119,7 @@ class Upkeep:
         absence = self._absence
         self._dismiss(finish.returning, finish.dismiss)
         absence.offer(finish.adopt)
+        self.loans.homing = frozenset(finish.homing)
         absence.hosted = self._router.own.intersection(finish.hosted, self._router.parent)
         for node in absence.dark & absence.hosted:
             absence.remove(node)
@@ -247,9 +254,17 @@ class Upkeep:
 
     def at_stake(self) -> int:
         """How many sensors a pass with mail might bring into this round."""
-        missing = self._missing if self._round >= max(self._blame_from, self._calm_round) else set()
+        missing = self._missing
+        if self._round < self._blame_from or (self._round < self._calm_round and not self._is_fresh(missing)):
+            return 0
         helpful = missing and any(self.orders.is_urgent(path[-1], missing) for path in self.orders.paths())
         return len(missing) if helpful else 0
+
+    def _is_fresh(self, gap: set[int]) -> bool:
+        """Whether it is the large gap of a few dead relays, and no part of an outage."""
+        parent = self._router.parent
+        around = (peer for top in tops_of(parent, gap) for peer in self._survey.neighbours(top))
+        return len(gap) > LARGE_GAP and not is_wide(parent, gap) and self._absence.dark.isdisjoint(around)
 
     def is_pressing(self) -> bool:
         """Whether a few sensors are worth a pass, which every other gateway would have to wait for."""

@@ -39,6 +39,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """The wide query, if it can answer that too without the radio, or will once it has mended."""
     needed: list[int] = []
     """The recall holds only if other gateways heard these in this round. An unheard one would stay behind."""
+    parting: list[int] = []
+    """The guests that go home after this round."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -67,3 +69,5 @@ class Finish(Struct, frozen=True, tag="finish"):
     """As in an Ask, for the next round."""
     returning: list[int] = []
     """Guests whose own gateway has answered, and so may soon recall them."""
+    homing: list[int] = []
+    """Those of `hosted` that are due home in the next round."""

@@ -26,6 +26,7 @@ from oddspan.detect.query import ChannelQuery, Query
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.route import Settings
 from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.station.audience import Audience
 from oddspan.station.coverage import Adoption, Roster
 from oddspan.station.decision import Decision, refused
 from oddspan.station.evidence import Case, Court, Report
@@ -38,6 +39,8 @@ GRACE: Final = 0.05
 """The part of a round by which a gateway may be later than expected."""
 LAST_CALL: Final = 0.98
 """Once there are Answers in hand, the rest of the round is left for saving the verdict."""
+REFUSAL_CALL: Final = 0.9
+"""With no gateway up, a round is refused this early, so that even a failover leaves the refusal on time."""
 JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
 MOST_JUDGING: Final = 0.2
@@ -179,7 +182,12 @@ class Conductor:
         return self._end - self._judging_slots
 
     @property
-    def last_call(self) -> int:
+    def refusal_call(self) -> int:
+        """The slot in which a paced round is refused, if no gateway is up or has answered."""
+        return self._due - round((1 - REFUSAL_CALL) * self._round_slots)
+
+    @property
+    def _last_call(self) -> int:
         """The slot after which a paced round waits only for a first Answer from a gateway that is up."""
         return self._due - round((1 - LAST_CALL) * self._round_slots)
 
@@ -188,7 +196,7 @@ class Conductor:
         if self._now >= self._end:
             return True
         if not self._heard:
-            return not (self._up or self._lockstep) and self._now >= self.last_call
+            return not (self._up or self._lockstep) and self._now >= self.refusal_call
         awaited = self.awaited()
         if awaited and not self._lockstep and self._overdue(awaited):
             self._round.late |= awaited
@@ -199,7 +207,7 @@ class Conductor:
         """Whether every one of these gateways is past its cut-off."""
         slots, number, asked = self._round_slots, self._round.number, self._round.asked
         start, grace = number * slots, round(GRACE * slots)
-        if self._now >= self.last_call:
+        if self._now >= self._last_call:
             return True
         before = self._arrivals.get(number - 1)
         others = max(self._arrivals[number].values())
@@ -272,46 +280,45 @@ class Conductor:
         """Send the next Asks, if any can help."""
         this, slot = self._round, self._next_slot()
         answers = {gateway: report.answer for gateway, report in reports.items()}
-        slots_left = self._due - slot - EXCHANGE_SLOTS
-        present = {g: a for g, a in answers.items() if g in self._up and g not in this.late}
-        ready = {g: a.ready for g, a in present.items() if a.ready and slots_left > 0}
-        # A pass often takes less than a gateway expects, and its last Answer stands if it fails.
-        able = {g for g, a in present.items() if not (a.last or a.mending) and a.pass_slots // 2 < slots_left}
-        listening = able | {gateway for gateway in ready if not answers[gateway].mending}
-        if not listening or this.steps >= MOST_STEPS:
+        audience = Audience.of(answers, self._up - this.late, self._due - slot - EXCHANGE_SLOTS)
+        if not audience.listening or this.steps >= MOST_STEPS:
             return False
-        queries = this.queries or self._opening([answers[g].queries for g in sorted(listening)])
-        this.queries = queries
-        current = {g: a for g, a in answers.items() if g in able or a.queries[: len(queries)] == queries}
-        doubles = self._roster.doubles(current, fixed=current.keys() - able)
-        for gateway, sensors in doubles.items():
-            this.exclude[gateway].update(sensors)
-        behind = {g for g in listening if answers[g].queries[: len(queries)] != queries}
-        behind |= able & doubles.keys()
-        pass_slots = max(answers[gateway].pass_slots for gateway in listening) + EXCHANGE_SLOTS
-        if not behind:
-            case = this.court.case(queries, reports)
-            if case and not case.decided:
-                case = this.court.case(queries, {g: reports[g] for g in listening | ready.keys()})
-            if not case or case.decided or not case.consistent:
+        this.queries = this.queries or self._opening([answers[g].queries for g in sorted(audience.listening)])
+        if not (asked := self._out_of_step(answers, audience)):
+            if (query := self._next_query(reports, audience)) is None:
                 return False
-            self._planner.glimpse(case.scenes)
-            query = next((wide for wide in ready.values() if wide not in queries), None)
-            if query is None:
-                passes_left = max(1, slots_left // max(1, pass_slots))
-                query = self._strategy.next_query(case.scenes, passes_left).encode()
-            queries = this.queries = [*queries, query]
-            behind = listening
+            this.queries, asked = [*this.queries, query], audience.listening
         this.slot, this.steps = slot, this.steps + 1
         # A gateway that goes silent is waited for while there is still time to go on without it.
-        grace = round(GRACE * self._round_slots)
+        grace, pass_slots, wide = round(GRACE * self._round_slots), audience.pass_slots, self._wide
         cut_off = max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
-        wide = self._wide
-        for gateway in sorted(behind):
-            this.asked[gateway] = cut_off if len(listening) > 1 else self._end
-            ask = Ask(this.number, term, queries, sorted(this.exclude.get(gateway, ())), wide)
-            self._words.append((gateway, this.slot, ask))
+        for gateway in sorted(asked):
+            this.asked[gateway] = cut_off if len(audience.listening) > 1 else self._end
+            ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())), wide)
+            self._words.append((gateway, slot, ask))
         return True
+
+    def _out_of_step(self, answers: dict[int, Answer], audience: Audience) -> set[int]:
+        """The gateways that lack one of the round's queries, or must now leave out a sensor."""
+        queries, able = self._round.queries, audience.able
+        behind = {gateway for gateway, each in answers.items() if each.queries[: len(queries)] != queries}
+        current = {g: answer for g, answer in answers.items() if g in able or g not in behind}
+        doubles = self._roster.doubles(current, fixed=current.keys() - able)
+        for gateway, sensors in doubles.items():
+            self._round.exclude[gateway].update(sensors)
+        return (audience.listening & behind) | (able & doubles.keys())
+
+    def _next_query(self, reports: dict[int, Report], audience: Audience) -> bytes | None:
+        """None if the round is decided, or no query could decide it."""
+        queries, court = self._round.queries, self._round.court
+        case = court.case(queries, reports)
+        if case and not case.decided:
+            case = court.case(queries, {g: reports[g] for g in audience.listening | audience.ready.keys()})
+        if not case or case.decided or not case.consistent:
+            return None
+        self._planner.glimpse(case.scenes)
+        wide = next((query for query in audience.ready.values() if query not in queries), None)
+        return wide or self._strategy.next_query(case.scenes, audience.passes_left).encode()
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:
         """The queries that cost least to complete: the longest list that begins with the commonest plan."""
@@ -337,8 +344,8 @@ class Conductor:
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
-            adopt, hosted, returning, dismiss = (each.get(gateway, []) for each in (offers, *loans))
-            finish = Finish(self._round.number, term, standing, adopt, hosted, dismiss, wide, returning)
+            lists = {name: each.get(gateway, []) for name, each in loans._asdict().items()}
+            finish = Finish(self._round.number, term, standing, offers.get(gateway, []), wide=wide, **lists)
             self._words.append((gateway, self._round.slot, finish))
 
     def _why_not(self, reports: dict[int, Report]) -> str:

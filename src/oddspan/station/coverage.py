@@ -37,14 +37,16 @@ class Coverage(NamedTuple):
 
 
 class Loans(NamedTuple):
-    """By gateway."""
+    """By gateway, the lists of a Finish."""
 
     hosted: dict[int, list[int]]
     """Its sensors that others cover."""
     returning: dict[int, list[int]]
     """Its guests whose own gateway has answered."""
-    recalled: dict[int, list[int]]
+    dismiss: dict[int, list[int]]
     """Those of them that their gateway recalls."""
+    homing: dict[int, list[int]]
+    """Those of `hosted` that are due home in the next round."""
 
 
 class Roster:
@@ -93,18 +95,21 @@ class Roster:
         return dict(surplus)
 
     def loans(self, answers: Mapping[int, Answer]) -> Loans:
-        loans = Loans(defaultdict(list), defaultdict(list), defaultdict(list))
+        loans = Loans(defaultdict(list), defaultdict(list), defaultdict(list), defaultdict(list))
         guests = sorted((each, row) for row in answers for each in answers[row].guests)
         heard = {guest for guest, _ in guests}
         recalling = {row for row, each in answers.items() if each.recall and heard.issuperset(each.needed)}
+        parting = {guest for answer in answers.values() for guest in answer.parting}
         for guest, host in guests:
             if 0 <= guest < self.sensors:
                 home = int(self.home[guest])
                 loans.hosted[home].append(guest)
+                if guest in parting:
+                    loans.homing[home].append(guest)
                 if home in answers:
                     loans.returning[host].append(guest)
                 if home in recalling:
-                    loans.recalled[host].append(guest)
+                    loans.dismiss[host].append(guest)
         return loans
 
     def coverage(self, answers: Collection[Answer]) -> Coverage:
