@@ -107,6 +107,19 @@ def replayed_slots():
     return patch.object(PacedHost, "_meet", lambda host, neighbour, heard: meet(host, neighbour, Heard(0)))
 
 
+def lost_frames_counted():
+    """A host counts frames as delivered that it sent while its neighbour was away."""
+    meet = PacedHost._meet
+
+    def counting(host, index, heard):
+        neighbour = host._border.neighbours[index]
+        sent = neighbour.last_frame_to
+        meet(host, index, heard)
+        neighbour.last_frame_to = sent
+
+    return patch.object(PacedHost, "_meet", counting)
+
+
 def skipped_sync():
     return patch.object(simulation, "Stations", partial(Stations, keeper=SkipsASync))
 
@@ -125,6 +138,7 @@ BUGS = [
     always_certain,
     gives_up_on_the_absent,
     replayed_slots,
+    lost_frames_counted,
     skipped_sync,
     vote_before_catching_up,
 ]

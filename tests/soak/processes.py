@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from oddspan.cluster import host, hostpaced, station_desk
-from oddspan.cluster.config import host_name
+from oddspan.cluster.config import host_index, host_name
 from tests.soak.checks import require
 
 
@@ -66,6 +66,14 @@ class SimulatedHost(hostpaced.PacedHost):
     @property
     def slot(self):
         return self._medium.now if self._running else 0
+
+    def awaits(self, name):
+        """Whether it waits for that host, and has had all that was sent on their present connection."""
+        end, neighbour = self._endpoint.ends.get(name), self._border.neighbours.get(host_index(name))
+        drained = end and not end.coming and end.other.owner.ends.get(self._endpoint.name) is end.other
+        return bool(drained and self._running and not self._endpoint.paused) and (
+            neighbour in self._medium.awaited and not neighbour.silent
+        )
 
     def _crossing(self, host, crossing):
         """A replay seldom shows in a verdict, so it is caught here."""

@@ -23,6 +23,11 @@ def test_random_faults_break_no_promise_and_rounds_become_complete_again():
     assert sum(result.refined_rounds for result in results) >= 20
 
 
+def test_hosts_that_meet_again_never_wait_for_each_other():
+    fixed = QUICK | CLUSTER_ONLY | {"sensors": 40, "hosts": 3}
+    assert sum(simulate(seed, **fixed).faults["kill_host"] for seed in range(8)) >= 8
+
+
 def test_a_seed_repeats_its_run():
     fixed = QUICK | {"sensors": 30, "gateways": 2, "hosts": 2, "mesh_faults": 1, "process_faults": 1}
     assert simulate(0, **fixed) == simulate(0, **fixed)
@@ -37,6 +42,7 @@ def test_a_seed_repeats_its_run():
         (planted.always_certain, MESH_ONLY, "not as certain"),
         (planted.gives_up_on_the_absent, MESH_ONLY | {"sensors": 20}, "not complete"),
         (planted.replayed_slots, CLUSTER_ONLY | {"hosts": 3}, "but was heard in slot"),
+        (planted.lost_frames_counted, CLUSTER_ONLY | {"sensors": 40, "hosts": 3}, "await each other"),
         (planted.skipped_sync, CLUSTER_ONLY, "have not synced"),
         (
             planted.vote_before_catching_up,

@@ -114,7 +114,8 @@ class PacedHost(Host):
             self._running = False
             old, self._border = self._border, Border(self._around, self._cross)
             for host, neighbour in self._border.neighbours.items():
-                neighbour.said = old.neighbours[host].said
+                before = old.neighbours[host]
+                neighbour.said, neighbour.last_frame_from = before.said, before.last_frame_from
             slot = min(slot, world.rounds * world.round_slots)
             self._medium = await asyncio.to_thread(Medium, world, self._border, start=slot)
         for host, neighbour in self._border.neighbours.items():
@@ -229,6 +230,9 @@ class PacedHost(Host):
         if host not in self._met:
             self._met.add(host)
             self._lived = max(self._lived, heard.before)
+        # Frames that were lost would void the neighbour's claim of quiet here, but not in its own books.
+        # It would see no need for a new promise, and each host would wait for the other.
+        self._border.neighbours[host].last_frame_to = heard.before - 1
         if self._running:
             self._border.repeat(host)
 
