@@ -18,6 +18,9 @@ was delivered, though two hosts ran. At real time one round was served 77 s afte
 The last call leaves 0.6 s, and an idle host reports once a second. So while no gateway is up, the station names
 that slot and each host reports on reaching it. A gateway that returns before then is still asked.
 
+A failover takes up to 2.1 s, so one in those 0.6 s would have made the refusal late. It now comes at 90%. The price is
+a refusal in place of a verdict if a cut-off gateway is back in the 2.4 s between.
+
 ## Catching up, or rebooting
 
 A paused host used to simulate up to 20 missed rounds, alone. Their Answers were saved as if on time; now those
@@ -104,6 +107,41 @@ Patience was 5 s of waiting in a round, added up. After an outage, scanning sens
 in every slot, so they wait for each other for most of a round, and that round took 6.5 s. The 5 s now count only
 while a neighbour makes no progress. One that keeps going gets the 12 s that it gets at real time, where nothing
 changes. Fourteen runs of that outage in one process, without hosts, had shown no such loss.
+
+## Three ways to give up a healthy host
+
+[Finding 15](promise-check.md) lost 1,651 sensors of host 0 in the round in which host 2 rebooted, with host 1 between
+them. 46 replays had lost none, as they looked only at coverage, and a host that is given up costs sensors only if a
+pass follows. This time I printed how long each host waited for each neighbour. The runs are the bridge on three real
+hosts at real time, with host 2 restarted about 3 s into a round; one run each, at e2dfced.
+
+| set-up | host 0 waited for host 1, in a quiet round | in the round of the return | host 1 for host 2 | host 2 for host 1 |
+|---|---|---|---|---|
+| As it is | 0.0 s | 0.7 s | 3.0 s | 0.3 s |
+| Host 0's clock 0.03 s ahead | 4.7 to 9.0 s | 8.5 s | 2.9 s | 0.4 s |
+| Host 0's clock 0.1 s ahead | 7.2 s to **given up** | **given up** | 5.9 s | 0.2 s |
+| Everything on one core | 0.1 s | **given up** | **given up** | 11.8 s |
+
+That showed three faults.
+
+1. **Waiting on time used patience.** The host whose clock is ahead waits in nearly every slot. Now only waiting that
+   leaves a host over a second late counts, and the third row's waits are all 0.0 s. Measuring patience by the lag
+   alone was judged on paper: above real time the lag is capped at a round, so a slow host would never be given up.
+2. **Giving up spread.** Host 0 ran out of patience with host 1 while host 1 waited for host 2. A host now tells its other
+   neighbours when half its patience is gone, once a round, and they count afresh. Taking a host back sooner would not
+   help, as the other has by then run past the slots in question.
+3. **Two hosts waited for each other.** I took the last row for a want of CPU, and mended only the first two. The next
+   run on one core still had both hosts waiting 11.5 s, and the new log line came 14 s into the round: too early for slow
+   progress. A host's claim to be quiet lapses when its neighbour sends a frame. The sender counted frames that had
+   been lost with the connection, and the receiver did not. So one awaited a promise that the other saw no need to make.
+   Hosts already say which frame they last had when they meet, and the sender now takes that as its own count.
+
+The third fits finding 15: a return in the busy part of a round, a stall of 12 s, and host 0 given up with host 2. The
+record has no waits, so that is an inference. Four more runs on one core did not meet the stall, even before its fix.
+
+The fault simulation had met it all along, but a given-up host breaks no verdict. It now fails any run in which two
+hosts await each other with nothing on the wire. With three hosts and two cluster faults a round, 65 of 300 seeds
+failed before the fix and none after it. `lost_frames_counted` plants it again.
 
 ## A slot lived twice
 

@@ -99,6 +99,29 @@ between a gateway's first answer and its recall was already there to be used.
 
 The causes were found on these seeds, so [the current figures](../docs/measurements.md#outages) are from others.
 
+## A relay that misses its notice
+
+Fresh seeds still had one such hand-back in 180, which lost 438 sensors for two rounds. A notice goes by radio, so no
+number of cures for its causes would end this. The home gateway has to mend the gap. To have cases to judge by, I made
+one or three large relays ignore their notice, on seeds 800 to 815 with 25 rounds away (`benchmarks.handbacks --deaf`).
+Each cell is the hand-backs over 1%, of 16, and the worst loss in a round.
+
+| home gateway | one deaf relay | three |
+|---|---|---|
+| Waits for the stations to say that it is no longer hosted (e2dfced) | 12; 719 | 16; 904 |
+| Is told who is due, and bypasses the missing | 12; 718 | 16; 891 |
+| Is told, and calls them back into their places, as in 25569f1 | 2; 230 | 6; 342 |
+| The same, and a guest without a parent listens at more bells | 2; 229 | 5; 324 |
+| The same, with orders that may not be refused | 0; 7 | 2; 81 |
+| **Is told, and bypasses the missing, with orders that may not be refused** | 0; 5 | 2; 76 |
+
+I had dropped 25569f1 because it gained nothing, and blamed the timing. A trace of one relay showed the real cause: it
+heard its whole order, and refused it. Orders to a hosted sensor are polite, and one with children declines them. Once
+those that are due home no longer count as hosted, the ordinary repair does as well as a special one. The extra bells
+then changed nothing, and went too.
+
+On seeds 1000 to 1063, with no deaf relay, none of 192 hand-backs lost more than 20.
+
 ## A death that looked like a loan
 
 The promise check paused every station for four rounds, and a relay died meanwhile ([finding 16](promise-check.md)).

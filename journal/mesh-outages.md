@@ -45,8 +45,8 @@ Counting tops alone took 8 rounds for scattered deaths where this takes 2.
 - It calls dark sensors only through their own parents, with back-off and wake-ups. One that knocks is alive, and
   is moved.
 - It makes no repair before the verdict until 8 rounds after the end. The last call carries the same orders at
-  about the same rate, and cannot cost a verdict. The price: a relay that dies in that time costs its subtree for
-  a round.
+  about the same rate, and cannot cost a verdict. A large gap elsewhere is
+  [the exception](#a-death-near-an-outage).
 - After six calls the outage is taken to be for good, and sensors are tried through other neighbours.
 
 ## What an outage leaves behind
@@ -85,3 +85,19 @@ The last two changes made the `classic` baseline dearer, which flatters the dete
 life fell from 4.73 years to 4.28, and at 2,000 sensors from 3.78 to 2.85. `packed`, the real rival, is unchanged.
 
 A fourth kind, a twig phase that only grows, is in [replanting.md](replanting.md).
+
+## A death near an outage
+
+At first no repair at all came before the verdict in those rounds. The promise check then lost 943 sensors on `faults`,
+three rounds after the stations' own outage. Played in one process, that round lacked 365. With no station up, a gateway
+took 13 missing sensors for a loan, and so for an outage. A relay with 359 below it died later, with 24 s to spare, and
+was left until the round's end.
+
+| repair before the verdict, if more than 24 are missing below fewer than 13 tops, and | result |
+|---|---|
+| Always | Verdicts came after 15 s while a third of a mesh was out, which a test forbids |
+| Only while no sensor is dark | The case still fails if the 13 are scattered, as they are then darkened |
+| **Only if no top has a dark neighbour. And up to 24 seeming loans make no outage** | Both pass |
+
+On ten seeds of six cases of `benchmarks.outages`, the last rule changed no relapse. It made 2 of the 60 recoveries a
+round shorter and none longer, and 19 verdicts came after 20 s in place of 17. All were exact.
