@@ -6,6 +6,7 @@ from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from tests.mesh.scenes import event, played, router_of, unreached
+from tests.sites import random_site
 
 ROUND = 3
 
@@ -23,3 +24,13 @@ def test_four_neighbours_of_the_gateway_die_in_one_round_and_cost_only_their_own
     deaths = (event(site, ROUND, at, "sensor_off", limb) for limb, at in zip(limbs, seconds, strict=True))
     decision = played(site, *deaths, rounds=ROUND + 1).decisions[-1]
     assert (decision.status, unreached(decision)) == ("partial", set(limbs))
+
+
+def test_a_mesh_too_deep_for_a_repair_and_a_query_is_mended_once_the_round_is_decided(tmp_path):
+    deep = random_site(tmp_path, "strip", 2000, rounds=8, degree=14)
+    router = router_of(deep)
+    sizes = {node: len(router.subtree(node)) for node in sorted(router.parent)}
+    relay = max((node for node in sizes if sizes[node] < deep.sensors // 13), key=sizes.get)
+    assert router.trunk_height > 30 and sizes[relay] > 100
+    decision = played(deep, event(deep, 5, 25, "sensor_off", relay)).decisions[7]
+    assert (decision.status, unreached(decision)) == ("partial", {relay})

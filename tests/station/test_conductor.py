@@ -185,6 +185,27 @@ def test_the_answer_before_a_repair_stands_if_the_one_after_it_cannot_be_settled
     assert (decision.status, decision.covered) == ("partial", 40)
 
 
+@pytest.mark.parametrize("outcome", ["mended", "spoilt", "silent"])
+def test_a_repair_that_was_put_off_is_made_once_the_round_is_decided_and_risks_nothing(outcome):
+    mesh = warm()
+    gateway = mesh.gateways[2]
+
+    def answers(each, ask):
+        if ask is not None and ask.mend:
+            each.heard |= {1500}
+        return not (ask and ask.mend and outcome == "silent")
+
+    def alter(answer):
+        if answer.gateway == 2 and not answer.missing and outcome == "spoilt":
+            return replace(answer, queries=[], summaries=[], last=True)
+        return replace(answer, hopeful=bool(answer.missing))
+
+    decision, said = paced(mesh, answers, before=lambda: gateway.heard.discard(1500), alter=alter)
+    assert [row for row, _, word in said if isinstance(word, Ask) and word.mend] == [2]
+    assert decision.status == ("complete" if outcome == "mended" else "partial")
+    assert decision.covered == len(STEPS) - (outcome != "mended") and decision.decided_slot < ROUND_SLOTS
+
+
 @pytest.mark.parametrize("noticed", [False, True])
 def test_a_gateway_that_dies_between_passes_is_taken_out_of_every_count(noticed):
     mesh = three_gateways()

@@ -138,20 +138,24 @@ class Gateway(Relay):
             self.spoken_to = now
         if ask.exclude:
             self.excluded = self.excluded.union(ask.exclude)
-        return (yield from self._settle(ask.queries))
+        return (yield from self._settle(ask.queries, safe=ask.mend))
 
-    def _settle(self, queries: list[bytes]) -> Steps[Answer]:
-        """Make passes until one set of readings answers every query, or time is short."""
+    def _settle(self, queries: list[bytes], safe: bool = False) -> Steps[Answer]:
+        """Make passes until one set of readings answers every query, or time is short.
+
+        If `safe`, the last Answer decides the round.
+        """
         while True:
             coverage, budget = self.coverage, self._budget()
             spoilt = coverage is None or self._disown(coverage)
-            repair = None if coverage is None else self._repair(coverage)
+            repair, safe = self._repair(safe), False
             filed, _, answered = self.files.best(queries, self.excluded)
             at_hand = len(self.router.parent) if coverage is None else len(coverage.heard)
             gain = at_hand - len(filed.heard) - len(self.excluded) if spoilt else 0
             again = gain > 0 and budget.passes_left > (gain * _LARGE_PART <= at_hand)
             if budget.passes_left < 1 or (answered == len(queries) and not (repair or again)):
-                return self._answer(queries, last=budget.passes_left < 1)
+                hopeful = budget.passes_left > 0 and self._repair(safe=True) is not None
+                return replace(self._answer(queries, last=budget.passes_left < 1), hopeful=hopeful)
             same_readings = not (spoilt or repair)
             asked = queries
             if same_readings and budget.passes_left >= 2 and coverage is not None:
@@ -180,8 +184,10 @@ class Gateway(Relay):
         times = self.now, self.end, self.active_slots, self.number, self.call_slot
         return Budget(*times, shape or self.shape, height, max(self.overruns))
 
-    def _repair(self, coverage: Coverage) -> Repair | None:
+    def _repair(self, safe: bool) -> Repair | None:
         """The next pass, if it is to be a repair."""
+        if (coverage := self.coverage) is None:
+            return None
         standing = self.number == frames.STANDING_PASS
         starved = standing and self.upkeep.starved()
         at_stake, heard = self.upkeep.at_stake(), len(coverage.heard)
@@ -193,6 +199,8 @@ class Gateway(Relay):
         mended = timing.Shape.of(self.upkeep.live_route, self.node)
         budget = self._budget(mended)
         until = budget.mending_until(large, bool(self.wide))
+        if until is None and safe:
+            until = budget.mending_until(large=True, wide=True)
         if until is None and large and self.files.answers([self.wide], self.excluded):
             until = budget.last_chance()
         until = until or starved * self.active_slots * 3 // 4

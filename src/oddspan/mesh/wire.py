@@ -41,6 +41,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """The recall holds only if other gateways heard these in this round. An unheard one would stay behind."""
     parting: list[int] = []
     """The guests that go home after this round."""
+    hopeful: bool = False
+    """It has time for a repair that would bring in many sensors, but not for any queries after it."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -52,6 +54,8 @@ class Ask(Struct, frozen=True, tag="ask"):
     """Sensors that another gateway has counted, to be treated as not heard."""
     wide: bytes = b""
     """A query that should decide a round whatever its coverage, if there is a cheap one."""
+    mend: bool = False
+    """The round is decided, so a repair risks nothing."""
 
 
 class Finish(Struct, frozen=True, tag="finish"):

@@ -14,6 +14,8 @@ class Audience(NamedTuple):
     """The wide query, for each that can answer it without one, or will once it has mended."""
     listening: set[int]
     """Those of either kind that would take an Ask now."""
+    hopeful: set[int]
+    """Those that would mend their meshes if the round were decided."""
     pass_slots: int
     """What the slowest of them needs for it."""
     passes_left: int
@@ -26,4 +28,5 @@ class Audience(NamedTuple):
         able = {g for g, a in present.items() if not (a.last or a.mending) and a.pass_slots // 2 < slots_left}
         listening = able | {gateway for gateway in ready if not answers[gateway].mending}
         pass_slots = max((answers[gateway].pass_slots for gateway in listening), default=0) + EXCHANGE_SLOTS
-        return cls(able, ready, listening, pass_slots, max(1, slots_left // max(1, pass_slots)))
+        hopeful = {gateway for gateway in able if answers[gateway].hopeful}
+        return cls(able, ready, listening, hopeful, pass_slots, max(1, slots_left // max(1, pass_slots)))

@@ -3,7 +3,7 @@
 The conductor waits until every gateway that it expects has answered, then takes one step:
 
 1. Gateways that hold other queries than the rest, or that count a sensor twice, are asked again.
-2. If the Answers decide every channel, the round ends.
+2. If the Answers decide every channel, the round ends, once any gateway that put off a repair has made it.
 3. If not, all are asked one more query: the wide one, if a gateway has its answer ready. A gateway that can
    no longer be asked drops out of every count.
 4. With no time or nobody left to ask, the round ends with the best record that the Answers prove.
@@ -64,6 +64,8 @@ class _Round:
         self.late: set[int] = set()
         self.news = False
         """Whether an Answer has come since it last looked for something to ask during a repair."""
+        self.proved: Case | None = None
+        """What decided the round before gateways were allowed to mend. It stands unless they better it."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
 
 
@@ -230,7 +232,7 @@ class Conductor:
         passes = [answer.pass_slots for answer in answers if not (answer.mending or answer.last)]
         if not passes or self._now < self._due - max(passes) - 2 * grace:
             return False
-        case = self._round.court.best(self._sound())
+        case = self._round.court.best(self._sound(), self._round.proved)
         return not (case and case.decided)
 
     def _sound(self) -> dict[int, Report]:
@@ -245,7 +247,7 @@ class Conductor:
         if not passed and self._ask(term, reports):
             return None
         this.slot = self._next_slot()
-        case = this.court.best(reports)
+        case = this.court.best(reports, this.proved)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if case and not (any(case.coverage.readings) or case.coverage.no_reading):
             decision = refused(
@@ -284,17 +286,20 @@ class Conductor:
         if not audience.listening or this.steps >= MOST_STEPS:
             return False
         this.queries = this.queries or self._opening([answers[g].queries for g in sorted(audience.listening)])
-        if not (asked := self._out_of_step(answers, audience)):
-            if (query := self._next_query(reports, audience)) is None:
-                return False
+        asked, mend = self._out_of_step(answers, audience), False
+        if not asked and (query := self._next_query(reports, audience)):
             this.queries, asked = [*this.queries, query], audience.listening
+        elif not asked and (case := this.court.best(reports, this.proved)) and case.decided:
+            this.proved, asked, mend = case, audience.hopeful, True
+        if not asked:
+            return False
         this.slot, this.steps = slot, this.steps + 1
         # A gateway that goes silent is waited for while there is still time to go on without it.
         grace, pass_slots, wide = round(GRACE * self._round_slots), audience.pass_slots, self._wide
         cut_off = max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
         for gateway in sorted(asked):
             this.asked[gateway] = cut_off if len(audience.listening) > 1 else self._end
-            ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())), wide)
+            ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())), wide, mend)
             self._words.append((gateway, slot, ask))
         return True
 
