@@ -67,5 +67,16 @@ for three rounds. `python -m benchmarks.reboots --rules` plays the rules that lo
 The margin is thin on the worst seeds: the least coverage in each set of 128 was 0.9951 to 0.9958. Those rounds have
 two or three relays dying within seconds, or one during 30% loss, and lose up to half the mesh for a round.
 
-Two seeds of `benchmarks.reboots --rules` are too few to rank the rules. Without the wide query one of them had an
-`incomplete` round. A margin of 3, and limbs that avoid hot relays, each covered a little more than the code as built.
+`benchmarks.reboots --rules` on seeds 100 to 131, at 7223836:
+
+| rule | mean coverage | least | seeds below 0.995 | rounds not exact | share of raw |
+| --- | --- | --- | --- | --- | --- |
+| As built | 0.99580 | 0.98768 | 10 | 0 | 10.94% |
+| No wide query | 0.99565 | 0.99040 | 11 | 1 | 10.81% |
+| A margin of 3 | 0.99683 | 0.98614 | 4 | 1 | 11.04% |
+| Wide in every pass | 0.99545 | 0.98806 | 10 | 1 | 11.09% |
+| No last chance | 0.99580 | 0.98768 | 10 | 0 | 10.94% |
+| Limbs avoid hot relays | 0.99637 | 0.99024 | 7 | 0 | 11.20% |
+
+The wide query hardly helps on the bridge, where it is mostly too dear to be drafted. That led to
+[repairs after the decision](safe-repairs.md). The margin stays at 8, as 3 decides far fewer rounds on `faults`.

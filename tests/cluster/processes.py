@@ -26,9 +26,12 @@ def until(condition, within_s=120):
 
 
 def gone(pid):
-    """A zombie counts: an orphan stays one where nobody collects it, as in many containers."""
+    """A zombie counts: an orphan stays one where nobody collects it, as in many containers.
+
+    One that still has other threads does not, as its sockets are still open.
+    """
     state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True).stdout
-    return state.strip()[:1] in ("", "Z")
+    return state.strip()[:1] in ("", "Z") and "l" not in state
 
 
 def children_of(process):
