@@ -128,8 +128,11 @@ class Outage:
     def _reached(self, number):
         return ~self.truth.mask(self.history.rounds[number]["unreached"])
 
+    def _own(self):
+        return np.isin(np.arange(len(self.truth.names)), self.fault["sensors"])
+
     def _without_host(self):
-        own = np.isin(np.arange(len(self.truth.names)), self.fault["sensors"])
+        own = self._own()
         others = self._reached(self.before) & ~own
         begun = [n for n in self.history.rounds if self.start <= self._began_s(n + 1) and n > self.before]
         due = [number for number in begun if self._began_s(number + 1) < self.end]
@@ -178,11 +181,21 @@ class Outage:
 
     def _stay(self):
         """docs/guarantees.md allows "a few dozen" unreached sensors while a host is taken back in."""
+        most = (1 - ENOUGH) * len(self.truth.names)
         for number in self._served(self.end, self.calm_s):
-            if self._began_s(number) > self.end and number - 1 in self.history.rounds:
-                dropped = (self._reached(number - 1) & ~self._reached(number)).sum()
-                if dropped > (1 - ENOUGH) * len(self.truth.names):
-                    yield "stay", f"with no fault in force, round {number} lost {dropped} sensors"
+            if number - 1 not in self.history.rounds:
+                continue
+            dropped = self._reached(number - 1) & ~self._reached(number)
+            if self._began_s(number) > self.end:
+                if dropped.sum() > most:
+                    yield "stay", f"with no fault in force, round {number} lost {dropped.sum()} sensors"
+            elif self._shows_the_return(number) and (others := (dropped & ~self._own()).sum()) > most:
+                yield "stay", f"round {number}, in which it returned, lost {others} sensors of other hosts"
+
+    def _shows_the_return(self, number):
+        """On a cut mesh the loss itself costs others' sensors, so the round before must have borne that."""
+        borne = self.fault.get("whole_meshes") or self._began_s(number - 1) > self.start
+        return borne and self._began_s(number + 1) > self.end
 
 
 def _blinding(faults, history):

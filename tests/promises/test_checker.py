@@ -164,6 +164,12 @@ def others_never_return(run):
     run.rounds[4:] = [saved_round(n, ["S0", "S10", "S11"] if n < 7 else ["S0"]) for n in range(4, ROUNDS)]
 
 
+def return_costs_others(run, **fault):
+    """The host returns 5 s into round 6, before its verdict."""
+    run.faults[0] |= {"whole_meshes": False, "end": 185} | fault
+    run.rounds[6] = saved_round(6, ["S0", "S10", "S11"])
+
+
 def pending_then_refused(run):
     run.stations = 2
     run.hold_up([0])
@@ -277,6 +283,7 @@ DOCTORED = {
         "stay",
         lambda run: run.rounds.__setitem__(8, saved_round(8, ["S0"])),
     ),
+    "others' sensors drop out in the round of a return": ("stay", return_costs_others),
     "an alarm is not listed": ("alarms", lambda run: run.list_alarms(5, S7=None)),
     "an alarm rises a round early": ("alarms", lambda run: run.list_alarms(1)),
     "an alarm clears while its outlier stays": ("alarms", lambda run: run.list_alarms(20, S7="returned")),
@@ -391,6 +398,21 @@ def test_a_control_excuses_only_the_sensors_that_it_lacks_in_that_round(folder, 
     run.rounds[5] = saved_round(5, ["S0", "S1", "S10", "S11"])
     breach = f"a host, after round 3: round 5 lacks {blamed} sensors of other hosts"
     assert broken(Truth(folder, control), run) == ({"host": [breach]} if blamed else {})
+
+
+@pytest.mark.parametrize(("whole_meshes", "promises"), [(False, []), (True, ["stay"])])
+def test_a_short_loss_may_cost_others_sensors_only_on_a_cut_mesh(truth, whole_meshes, promises):
+    run = Run()
+    run.rounds[4:6] = saved_round(4), saved_round(5)
+    return_costs_others(run, start=170, whole_meshes=whole_meshes)
+    assert list(broken(truth, run)) == promises
+
+
+def test_a_hosts_own_sensors_may_drop_out_in_the_round_of_its_return(truth):
+    run = Run()
+    run.rounds[4:6] = saved_round(4), saved_round(5)
+    run.faults[0] |= {"start": 170, "end": 185}
+    assert broken(truth, run) == {}
 
 
 @pytest.mark.parametrize("case", DOCTORED)
