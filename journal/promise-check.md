@@ -4,8 +4,7 @@
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
 code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
-none of the product, and sees only HTTP. [The last runs](#the-whole-check-on-8089964) found no wrong or lost round,
-but two losses of coverage that the checker lets pass, and one run failed a rule.
+none of the product, and sees only HTTP. [The last runs](#the-check-on-a15c988), on one machine, broke no rule.
 [The state of every finding](#the-state-of-every-finding) follows them.
 
 ## Choices
@@ -494,25 +493,59 @@ A seventh author, who wrote none of the product, made the 15 runs on one machine
 
 **No run on seven machines was made on this commit,** for lack of time. It differs from b12c0d2 in `mesh/loans.py`.
 
+## The check on a15c988
+
+An eighth author, who wrote none of the product, made the 15 runs on one machine, each once, side by side at a load of
+11 to 45 on 32 cores. That is lighter than in the last three checks. The sites were fresh, with the seeds 8421 (`drift`),
+8422 (`faults`), 8423 (`steady`) and 8424 (the bridge). The runs had the seeds 8401 to 8415, in the order of
+[the check on 8089964](#the-whole-check-on-8089964). `promise-check-machines.md` has the runs on seven machines.
+
+**The checker was tightened** (4d0b68a) while the runs went on, and judged them all. The 1% rule now counts other hosts'
+sensors in the round in which a host returns. Finding 15's record fails it, with 1,651. The 12 runs on one machine that
+lost a lone host on 8089964, all but `during_loss`, still pass. On a cut mesh the rule skips a host that was lost in that round
+or the one before, as the loss's own cost falls there.
+
+**No run had a breach,** in 1,229 rounds under 130 faults. 69 rounds were `refused`, each around the loss of all
+stations or of a host, and none was `incomplete`. The worst failover was 1.56 s. Every store passed `oddspan verify`, no log
+had a traceback, and no host logged that another `is too slow`. `during_loss` also passes without its control.
+
+These are all the rounds with a verdict in which over 60 sensors of healthy hosts dropped out:
+
+| when | cases | sensors | cause |
+|---|---|---|---|
+| A host with a gateway is lost, on cut `drift` | 9 | 780 or 811 | The rest of that gateway's mesh |
+| The bridge's first host is paused | 2 | 107 | Probably those that it relayed for |
+| The first verdict after the bridge's gateway was away | 7 | Up to 4,160 unreached | They had not yet come back |
+| The first two verdicts after everything was killed, on `drift` | 2 | 462, then 405; 352 twice, on cut `drift` | Mostly of one mesh. Not traced; c3c17ae had 669 |
+
+After the last kind, 99% were reached in the fourth and fifth round. On `faults`, no verdict lacked more than 21 sensors
+unless a host was away.
+
+Not checked: finding 15's own conditions, which were on separate machines. In 33 of the 50 returns the round had
+been served before the host came back. Of the other 17, which lost at most one sensor, only one was a restart on a cut mesh
+at real time. Nor were the relay deaths behind finding 16 and the 943 forced, as the site was new.
+
 ## The state of every finding
 
-| finding | state | on 8089964 |
-|---|---|---|
-| 1, a damaged alarm cache | Fixed in 6dd2aac | Not seen with six corrupt disks |
-| 2 and 10, sensors drop out after a return | Fixed in 3fdf944, but for findings 14 and 15 | At most 43 in a round that began after the return, over 58 returns |
-| 3, an empty `partial` round | Fixed | No round's status was wrong |
-| 4, `incomplete` rounds after power loss everywhere | No fix of its own | None in seven such restarts |
-| 5, a neighbour takes sensors along | Fixed in 60c4b3c. [A limit](../docs/guarantees.md#limits) remains while sensors are lent | None lacking in 27 losses |
-| 6, a mesh missing after all stations were down | [Fixed](lost-hosts.md) in ca6bc6d | None missing in seven restarts. One first verdict, at real time, was `incomplete` with every sensor reached |
-| 7, tracebacks | [Fixed](station-process.md) in 46a92f9 | None, on one machine or on seven. The full disk stopped the log's own writes in three of four runs |
-| 8, no round without a gateway | [Fixed](lost-hosts.md) in ca6bc6d | Refused at most 29.46 s after the readings, on seven machines too |
-| 9, a paused gateway plays old rounds | [Fixed](lost-hosts.md) in ca6bc6d and 981b1e4 | No round was late at real time |
-| 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 10 rounds |
-| 12, a host lost during 30% loss | The 623 did not recur in four runs; no fix of its own | At most 10 lacking |
-| 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 25 on that kind of site |
-| 14, sensors drop out again on the bridge | Two causes: [a slow host given up](lost-hosts.md#a-slow-host-was-given-up-too-soon), fixed in e6f7eff, and [sleepers bypassed](mesh-outages.md), fixed in 04f7f9a | At most 43 over the bridge's 19 returns, but see 15 |
-| 15, 1,651 lost in the round of a return | **Open.** Cause unknown | Seen once |
-| 16, a relay dies while no station is up | [Fixed](mesh-loans.md#a-death-that-looked-like-a-loan) in c3c17ae, with [a limit](../docs/guarantees.md#limits) | Seen once. Not seen on c3c17ae, in three runs with the same conditions |
+| finding | state | on 8089964 | on a15c988, one machine |
+|---|---|---|---|
+| 1, a damaged alarm cache | Fixed in 6dd2aac | Not seen with six corrupt disks | The same |
+| 2 and 10, sensors drop out after a return | Fixed in 3fdf944, but for findings 14 and 15 | At most 43 in a round that began after the return, over 58 returns | At most 18, over 50 returns |
+| 3, an empty `partial` round | Fixed | No round's status was wrong | The same |
+| 4, `incomplete` rounds after power loss everywhere | No fix of its own | None in seven such restarts | None in six restarts of all stations |
+| 5, a neighbour takes sensors along | Fixed in 60c4b3c. [A limit](../docs/guarantees.md#limits) remains while sensors are lent | None lacking in 27 losses | None lacking in 18 losses |
+| 6, a mesh missing after all stations were down | [Fixed](lost-hosts.md) in ca6bc6d | None missing in seven restarts. One first verdict, at real time, was `incomplete` with every sensor reached | No mesh missing in six restarts |
+| 7, tracebacks | [Fixed](station-process.md) in 46a92f9 | None, on one machine or on seven. The full disk stopped the log's own writes in three of four runs | None |
+| 8, no round without a gateway | [Fixed](lost-hosts.md) in ca6bc6d | Refused at most 29.46 s after the readings, on seven machines too | Refused at most 27.03 s after the readings, in one outage at real time |
+| 9, a paused gateway plays old rounds | [Fixed](lost-hosts.md) in ca6bc6d and 981b1e4 | No round was late at real time | The same |
+| 11, a cut mesh recovers slowly | Fixed in 981b1e4 and 3fdf944 | 99% were back within 10 rounds | Within 9 |
+| 12, a host lost during 30% loss | The 623 did not recur in four runs; no fix of its own | At most 10 lacking | At most 14 |
+| 13, 70 lost at a hand-back | Fixed in 19755f7 | At most 25 on that kind of site | At most 11 |
+| 14, sensors drop out again on the bridge | Two causes: [a slow host given up](lost-hosts.md#a-slow-host-was-given-up-too-soon), fixed in e6f7eff, and [sleepers bypassed](mesh-outages.md), fixed in 04f7f9a | At most 43 over the bridge's 19 returns, but see 15 | At most 1 over 16 returns |
+| 15, 1,651 lost in the round of a return | [Three ways to give up a healthy host](lost-hosts.md#three-ways-to-give-up-a-healthy-host), fixed in c1fe570 and fe2ab57. That the third caused it is an inference | Seen once | Not seen |
+| 16, a relay dies while no station is up | [Fixed](mesh-loans.md#a-death-that-looked-like-a-loan) in c3c17ae, with [a limit](../docs/guarantees.md#limits) | Seen once. Not seen on c3c17ae, in three runs with the same conditions | Not seen |
+| 943 lost soon after the stations' outage, on b12c0d2 | [A repair was put off](mesh-outages.md#a-death-near-an-outage); fixed in 7223836. No cause is recorded for the 535 of the same run | The 535 | At most 21 on a fresh `faults` |
+| Hundreds lacking for two verdicts after everything is killed, on c3c17ae | Not traced. No promise is broken | Not looked for | Up to 462, in two of three restarts |
 
 ## Wrong guesses
 
@@ -522,6 +555,7 @@ A seventh author, who wrote none of the product, made the 15 runs on one machine
   rebuild. The audit now asks again until it gets an answer.
 - Replication was expected to be where things broke. It held everywhere, also when the only other holder of a
   round was down while a station came back old, empty or corrupt. Both breaches were beside it.
+- The 1% rule after a return first began a round later, and so passed finding 15.
 - The bridge was thought to have survived host losses, but the scenarios took the first and the last host, and its
   gateway is on the middle one.
 - The rule for finding 10 first counted rounds that were served after the return but had passed during the fault.
