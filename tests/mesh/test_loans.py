@@ -88,6 +88,16 @@ def test_guests_come_home_to_their_places_after_the_relays_above_them_were_out_t
     assert not lost[-1]
 
 
+def test_guests_that_reboot_are_woken_in_their_own_places(site):
+    gateway, back = site.sensors + 1, AWAY_FROM + 17
+    events = [event(site, AWAY_FROM, 0, "gateway_off", gateway), event(site, back, 0, "gateway_on", gateway)]
+    sensors = span(site, 1) - {gateway}
+    events += power(site, sensors, back - 2, 3, "off") + power(site, sensors, back - 2, 4, "on")
+    lost = [len(unreached(decision)) for decision in played(site, *events).decisions]
+    assert lost[back - 3] < len(sensors) // 10
+    assert lost[-1] <= site.sensors // 100, lost
+
+
 def test_flash_that_was_written_without_a_home_place_opens(site):
     settings = settings_for(site, "detector")
     node, flash = min(commission(site.survey(0), settings).items())

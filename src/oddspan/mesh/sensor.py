@@ -234,6 +234,9 @@ class Sensor(Child):
 
     def _rejoin(self, base: int | None) -> Steps[int]:
         """Find the clock, and pass it on. Returns the start of the next round."""
+        if self.home:
+            # Its host has given it up by now, and its own gateway can wake it only in its own place.
+            self.go_home(self.home)
         round_slots, route = self.settings.round_slots, self.route
         sources, self.time_sources = self.time_sources, Anyone()
         slot, _, _, payload = yield from find_clock(sources, route.parent_cell, round_slots, base)
