@@ -122,6 +122,25 @@ then changed nothing, and went too.
 
 On seeds 1000 to 1063, with no deaf relay, none of 192 hand-backs lost more than 20.
 
+## Guests that reboot
+
+The [promise check](promise-check-machines.md) restarted a host while its gateway was off and its sensors were lent.
+They needed 21 rounds from the gateway's return, at about 100 a round, and the run failed the rule for rejoining. Each
+had booted with its borrowed route. Its host had given it up, and at home it could not pass a wake-up to its own
+children, so all were fetched one hop a round.
+
+The rule also counts the 16 rounds in which the gateway was off, so I first meant to change the rule. But the recovery
+was slow by any rule. A guest that has lost the clock now goes back to its own place.
+
+| rounds from the gateway's return until 99%, in one process | reboot 16 rounds before it | 5 before it |
+|---|---|---|
+| The borrowed route is kept (a15c988) | 18 | 24 |
+| Home after a reboot | 9 | 7 |
+| **Home after any loss of the clock** | 9 | 7 |
+
+The price is that neighbours take the rebooted sensors back about 7 rounds later. In the first case, 1,612 were unreached
+at the gateway's return in place of 1,076.
+
 ## A death that looked like a loan
 
 The promise check paused every station for four rounds, and a relay died meanwhile ([finding 16](promise-check.md)).

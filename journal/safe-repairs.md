@@ -31,7 +31,9 @@ That leaves no slack for saving it, so I took the third. The second is `_RISKED_
 - 2 of 11,520 rounds were `incomplete`, against none. I traced one, under the last rule. It had no allowed repair: an
   ordinary one during 30% loss ran until 20 s. An earlier repair changes every later tree, so this may be chance.
 - On 96 seeds of `faults`, 7 rounds lost over 300 sensors in place of 13. None was `incomplete`, and the bytes, the
-  worst-off life and the p99 were unchanged.
+  worst-off life and the p99 were unchanged. On 96 fresh seeds it was 12 against 16 at e2dfced, but the mean coverage
+  was the same, and one seed fell to 0.9939 where the old code's least was 0.9962. That seed lost 3,489 sensors in one
+  round of 30% loss, in an ordinary repair that blamed live relays. The two runs first differ there by one sensor.
 - On three strips with 33 or 34 levels of trunk, a dead relay's 151 to 175 sensors were back in the second round after its
   death, but for 5 in one. Before, all still lacked then.
 
