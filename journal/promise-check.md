@@ -4,7 +4,7 @@
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
 code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
-none of the product, and sees only HTTP. [The last runs](#the-check-on-a15c988), on one machine, broke no rule.
+none of the product, and sees only HTTP. [The last runs](#the-repeat-on-6e5a005), on one machine, broke no rule.
 [The state of every finding](#the-state-of-every-finding) follows them.
 
 ## Choices
@@ -498,7 +498,7 @@ A seventh author, who wrote none of the product, made the 15 runs on one machine
 An eighth author, who wrote none of the product, made the 15 runs on one machine, each once, side by side at a load of
 11 to 45 on 32 cores. That is lighter than in the last three checks. The sites were fresh, with the seeds 8421 (`drift`),
 8422 (`faults`), 8423 (`steady`) and 8424 (the bridge). The runs had the seeds 8401 to 8415, in the order of
-[the check on 8089964](#the-whole-check-on-8089964). `promise-check-machines.md` has the runs on seven machines.
+[the check on 8089964](#the-whole-check-on-8089964). [Another entry](promise-check-machines.md) has the runs on seven machines.
 
 **The checker was tightened** (4d0b68a) while the runs went on, and judged them all. The 1% rule now counts other hosts'
 sensors in the round in which a host returns. Finding 15's record fails it, with 1,651. The 12 runs on one machine that
@@ -524,6 +524,45 @@ unless a host was away.
 Not checked: finding 15's own conditions, which were on separate machines. In 33 of the 50 returns the round had
 been served before the host came back. Of the other 17, which lost at most one sensor, only one was a restart on a cut mesh
 at real time. Nor were the relay deaths behind finding 16 and the 943 forced, as the site was new.
+
+## The repeat on 6e5a005
+
+One rule of the sensor had changed: [a guest that loses the clock goes home](mesh-loans.md#guests-that-reboot). A ninth
+author, who wrote none of the product, made the 15 runs on one machine again, each once, on the same sites, with the seeds
+8501 to 8515. The load was 27 to 106 on 32 cores, with other work.
+
+**No run had a breach,** in 1,243 rounds under 130 faults, with 65,424 confirmed acknowledgements and 68,497 webhook
+deliveries. 71 rounds were `refused`, each around the loss of all stations or of a host. 74 steady rounds sent at most
+13.9% of raw. The worst failover was 1.75 s, and saving resumed at most 7.2 s after stations were started. Every store passed
+`oddspan verify`, and no log had a traceback or `is too slow`. `during_loss` also passes without its control.
+
+**Three rounds were `incomplete`,** against none on a15c988. All were on cut `drift`, and ended with readings still in
+doubt. The documents' limits name only the first kind. No cause was traced, and one run each cannot show whether the
+change, the load or the seeds made the difference.
+
+| seed, speed | round | when | unreached |
+|---|---|---|---|
+| 8514, real time | 20 | A host was killed in it. It was served 29.7 s after its readings | 974 |
+| 8513, 6 | 33 | 7 rounds after a killed host's return, as the unreached fell from 659 | 77 |
+| 8515, 6 | 70 | 27 rounds after a killed host's return, with no fault in force | 10 |
+
+In the last, rounds 69 to 71 took 22, 29 and 27 s by the radio's clock in place of 9, and the record ends at round 72 with
+20 unreached. The same site and seed in one process, with no host lost, reach every sensor there in under 9 s.
+
+These are all the rounds with a verdict in which over 60 sensors of healthy hosts dropped out:
+
+| when | cases | sensors |
+|---|---|---|
+| A host is lost, on cut `drift` | 9 | 780 or 811; once 385 |
+| A host of the bridge without the gateway is lost | 2 | 107 and 105 |
+| The first verdict after the bridge's gateway was away | 7 | Up to 4,115 unreached |
+| The first two verdicts after everything was killed, on `drift` | 1 | 280, and none in the third |
+
+After a return, 99% were reached within 2 rounds with whole meshes, 9 on the bridge and 11 on cut `drift`, where a15c988
+needed 9 at worst. At most 56 dropped out in a round after a return, on the bridge, where the rule allows 60.
+
+Not checked: separate machines, and the case that the change aims at, as no run restarts a host while the site's events
+keep its gateway off. The next fault cut short 4 of the 46 returns on sites without events.
 
 ## The state of every finding
 
