@@ -61,7 +61,8 @@ Seeds 0 to 35, at 8089964; `python benchmarks/soak.py --planted 36`. With no bug
 | a vote before catching up | 3 | too few disks hold a saved round |
 
 The rare ones show how weak a short run is: the 14 seeds among the tests would probably miss them. The tests
-look for eight of the eleven on scenarios that favour them.
+look for eight of these on scenarios that favour them, and for
+[lost frames that are counted](lost-hosts.md#three-ways-to-give-up-a-healthy-host).
 
 ## What it found
 We expected double counts. It found no lost or changed round, and its first 600,000 rounds showed no miscount. The
@@ -100,6 +101,9 @@ detector would reach only with thousands.
 | 1d4bb07 | 100000 to 103999 | 217,670 | not kept | 1 seed | 2 seeds | not kept |
 | 8089964 | 300000 to 301848 | 100,008 | 38,372 / 36,853 / 666 / 24,117 | 0 | 0 | 1 / 17 / 37 |
 | c3c17ae | 400000 to 401851 | 100,060 | 39,050 / 36,326 / 705 / 23,979 | 0 | 0 | 1 / 18 / 46 |
+| 7223836 | 500000 to 501854 | 100,014 | 37,867 / 36,936 / 835 / 24,376 | 0 | 0 | 1 / 17 / 61 |
+| a15c988 | 600000 to 601830 | 100,000 | 38,501 / 36,289 / 928 / 24,282 | 0 | 0 | 1 / 17 / 61 |
+| 6e5a005 | 700000 to 701854 | 100,029 | 37,964 / 36,558 / 801 / 24,706 | 0 | 0 | 1 / 16 / 47 |
 
 Three seeds in five had a trunk of three levels or more. Between the first two commits, a round that reaches no sensor
 became `refused` in place of `partial`. The first run's eight failures pass at aaded89. The second run's three
