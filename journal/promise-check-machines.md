@@ -100,3 +100,32 @@ The cause was not traced.
 - Long losses of a host of cut `drift`. The third series killed processes, and cut no power.
 - Deadlines above real time. At speed 6 a round lasts 5 s, and one was served 6.4 s after its readings.
 - More than 6,000 sensors, slow or lossy networks, and mixed versions.
+
+## The repeat on 6e5a005
+
+The first and second series again, on the same sites and fourteen such VMs, each run once. The seeds were 8521 to 8528,
+but `loans` kept 8326. The faults from the full disk on came 5 s later, and all stations were down for 104 s. A first
+start was abandoned before any log existed. **All eight runs passed the checker, but one lost more coverage than promised.**
+
+There were 853 rounds under 83 faults, 84,363 confirmed acknowledgements and 87,046 webhook deliveries. 45 rounds were
+`refused`. One was `incomplete`: the bridge's round 0, in which a host restarted. 123 steady rounds sent at most 13.4%
+of raw. Every store passed `oddspan verify`, and no log had a traceback. The worst failover took 2.17 s, with the leader
+cut off one way. Saving resumed at most 4.0 s after stations were started, and 1.0 s after a partition ended.
+
+**`loans` now passes.** Host 1 restarted in round 79 again, and 60 more rounds were recorded. It rejoined in 21 rounds,
+in place of 38. 99% of all sensors were reached 4 rounds after the gateway's return, in place of 21.
+
+**On `faults`, 472 sensors of host 1 dropped out for one round while host 2 restarted.** The meshes are whole, so 1% is
+promised. Host 2 lost power 1.3 s before round 43, and rebooted 2.3 s into it, at speed 6. The verdict took 27.5 s by the
+radio's clock. It was exact and listed them, and they were back in round 44. The checker does not judge that round, even
+given `sensors`. The site's events kill S0002986, 24 m along from host 1's gateway, 15.3 s into that round, and the lost
+sensors lie nearly all on one side of it. So a relay may have died in a round that ran long, but **the cause is not known**:
+
+| same site and seed | trials | round 43's verdict | other hosts' sensors unreached |
+|---|---|---|---|
+| the run | 1 | 27.5 s | 477 |
+| `oddspan run`, with and without events that turn host 2's nodes off | 3 | 11.0 s | 5 |
+| seven machines, host 2 killed or without power at about that time; half without that death | 8 | 11.0 to 11.1 s | 5 |
+
+Otherwise over 60 sensors of healthy hosts dropped out only for the causes listed above (cut `drift`: 231 and 193; the
+bridge's host 0: 107), and once on the bridge in the round after host 0 had restarted in round 0 (81).
