@@ -120,7 +120,8 @@ heard its whole order, and refused it. Orders to a hosted sensor are polite, and
 those that are due home no longer count as hosted, the ordinary repair does as well as a special one. The extra bells
 then changed nothing, and went too.
 
-On seeds 1000 to 1063, with no deaf relay, none of 192 hand-backs lost more than 20.
+On seeds 1000 to 1063, with no deaf relay, none of 192 hand-backs lost more than 20. On two later sets of 192 the
+worst were 54 and 53. With one deaf relay, 1 of 64 fresh seeds still lost over 1%, which I did not trace.
 
 ## Guests that reboot
 

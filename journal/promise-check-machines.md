@@ -129,3 +129,7 @@ sensors lie nearly all on one side of it. So a relay may have died in a round th
 
 Otherwise over 60 sensors of healthy hosts dropped out only for the causes listed above (cut `drift`: 231 and 193; the
 bridge's host 0: 107), and once on the bridge in the round after host 0 had restarted in round 0 (81).
+
+The product's author then compared the 472 with the first tree. They are S0002986 and nearly its whole subtree: 445 of
+that subtree's 450, and 27 more. So the site's own event cost them, in a round that still had passes to make at 15.3 s.
+Why it had, when the 11 replays were over at 11 s, was not traced.
