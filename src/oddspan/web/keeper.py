@@ -6,6 +6,7 @@ disk is waited out. Meanwhile questions about alarms are refused, since an old l
 
 import asyncio
 import sqlite3
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -25,13 +26,38 @@ T = TypeVar("T")
 
 PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
+STALL_S: Final = 15.0
+"""Half a usual round. Less would let a busy disk move the lead; more delays the alarms of a stuck leader."""
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
+_BEHIND: Final = "its alarms are behind its log"
 _DAMAGE: Final = (Untrusted, sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 """The last two are how `sqlite3` reports a damaged schema, and a row with an absurd length."""
 _NO_ROOM: Final = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
 """SQLite gives the same codes for a damaged header or a bad sector, which waiting never cures."""
+
+
+class Delay:
+    """Work that is waiting: since when, and why. Any thread may read `stall`."""
+
+    def __init__(self) -> None:
+        self._waiting: tuple[float, str] | None = None
+
+    def begin(self, cause: str) -> None:
+        """Does nothing while the work is already waiting."""
+        self._waiting = self._waiting or (time.monotonic(), cause)
+
+    def blame(self, cause: str) -> None:
+        self._waiting = self._waiting[0] if self._waiting else time.monotonic(), cause
+
+    def end(self) -> None:
+        self._waiting = None
+
+    @property
+    def stall(self) -> str | None:
+        waiting = self._waiting
+        return waiting[1] if waiting and time.monotonic() - waiting[0] > STALL_S else None
 
 
 class Keeper:
@@ -47,6 +73,17 @@ class Keeper:
         self.rounds = 0
         self.notes = 0
         self._opened = False
+        self._indexing = Delay()
+        self.feeding = Delay()
+        """The webhook tells this when it is held up here. A refusing receiver does not count."""
+
+    @property
+    def stalled(self) -> str | None:
+        """Why alarms have been behind the log, or kept from the webhook, for `STALL_S`. For any thread.
+
+        A long rebuild counts, as no alarm is sent until it is over.
+        """
+        return (self._indexing.stall or self.feeding.stall) if self._pulse.serving else None
 
     async def ask(self, question: Callable[[Ledger], T]) -> T:
         """Asks a ledger that holds all that is saved so far."""
@@ -64,7 +101,9 @@ class Keeper:
         except _DAMAGE as error:
             self._damage = error
             self._pulse.changed.fire()
-            raise Unavailable("the alarms could not be read, and are being worked out again") from error
+            raise Unavailable(
+                f"the alarms could not be read ({error}), and are being worked out again"
+            ) from error
 
     async def run(self) -> None:
         try:
@@ -79,16 +118,22 @@ class Keeper:
 
     async def _follow(self) -> None:
         while not self._pulse.serving:
+            self._indexing.end()
             await self._pulse.changed.wait()
+        self._indexing.begin(_BEHIND)
         await self._start()
         while True:
             if self._damage:
                 raise self._damage
             rounds, notes = self._pulse.rounds, self._pulse.status.notes
             if self._pulse.serving and (self.rounds < rounds or self.notes < notes):
+                self._indexing.begin(_BEHIND)
                 self.rounds, self.notes = await self._on_thread(partial(self._take, rounds, notes))
+                if (self.rounds, self.notes) == (rounds, notes):
+                    self._indexing.end()
                 self._advanced.fire()
             else:
+                self._indexing.end()
                 if self._pulse.serving:
                     self._trouble.end()
                 await self._pulse.changed.wait()
@@ -119,6 +164,7 @@ class Keeper:
     async def _recover(self, error: Exception) -> None:
         self._opened = False
         self.rounds = self.notes = 0
+        self._indexing.blame(f"{_BEHIND}: {str(error) or type(error).__name__}")
         await self._on_thread(self._close)
         self._damage = None
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF

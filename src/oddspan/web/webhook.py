@@ -26,6 +26,7 @@ FIRST_RETRY_S: Final = 0.25
 LAST_RETRY_S: Final = 30.0
 UNSAVED: Final = 20
 """With a backlog, progress is saved after this many deliveries. That bounds the repeats after a crash."""
+_HELD_UP: Final = "it cannot work out what to send to the webhook"
 
 
 class Webhook:
@@ -51,8 +52,8 @@ class Webhook:
                     trouble.end()
                     retry_s = FIRST_RETRY_S
                     continue
-                except Unavailable:
-                    pass
+                except Unavailable as error:
+                    self._keeper.feeding.blame(f"{_HELD_UP}: {error}")
                 except Exception as error:
                     self.failures += 1
                     cause = (
@@ -65,12 +66,16 @@ class Webhook:
     async def _step(self, client: httpx.AsyncClient) -> None:
         status = self._pulse.status
         if not (status.serving and status.saving and status.leader == status.name):
+            self._keeper.feeding.end()
             await self._pulse.changed.wait()
             return
+        self._keeper.feeding.begin(_HELD_UP)
         due = await self._keeper.ask(self._due)
         if self._posted is not None and self._unsaved >= (UNSAVED if due else 1):
             await self._save(self._posted)
-        elif due:
+            return
+        self._keeper.feeding.end()
+        if due:
             await self._post(client, due)
         elif status == self._pulse.status:
             await self._pulse.changed.wait()
