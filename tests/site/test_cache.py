@@ -79,3 +79,11 @@ def test_the_entries_used_longest_ago_make_room(tmp_path, cache_folder, monkeypa
             entries.append(file.name)
         os.utime(entries[-1], (number, number))
     assert [os.path.exists(entry) for entry in entries] == [False, True, True]
+
+
+def test_the_time_of_round_0_is_kept_in_the_cache(site_with, monkeypatch):
+    assert site_with().start is None
+    first = site_with(readings_csv="time,H1\n2027-07-02T08:00:30+02:00,1\n2027-07-02T08:00:00+02:00,2\n")
+    first.check()
+    monkeypatch.delattr(tables, "SpoolWriter")
+    assert load_site(first.folder).start.isoformat() == "2027-07-02T06:00:00+00:00"

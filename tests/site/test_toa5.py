@@ -87,3 +87,9 @@ def test_a_faulty_file_is_named_and_leaves_the_site_alone(
     with pytest.raises(UserError, match=message):
         import_toa5(folder, [logger(tmp_path, "a.dat", [field], records)], replace=True)
     assert (folder / "readings.csv").read_text(encoding="utf-8") == clean["readings.csv"]
+
+
+def test_rounds_keep_the_loggers_times(tmp_path):
+    import_toa5(tmp_path / "site", [logger(tmp_path, "a.dat", ["SG"], [("10:00", "1"), ("20:00", "2")])])
+    site = load_site(tmp_path / "site")
+    assert (site.rounds, site.time_of(1).isoformat()) == (2, "2027-03-02T08:20:00+00:00")

@@ -8,6 +8,7 @@ import hashlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import astuple
+from datetime import datetime, timedelta
 from functools import cached_property
 from pathlib import Path
 from typing import Final, Literal, NamedTuple
@@ -89,6 +90,20 @@ class Site(ABC):
     @property
     @abstractmethod
     def rounds(self) -> int: ...
+
+    @property
+    def start(self) -> datetime | None:
+        """The UTC time of round 0 by the readings' own times; None if they have none."""
+        return None
+
+    @property
+    def interval_s(self) -> float:
+        """The readings' time that one round stands for: `round_seconds`, but 3,600 for hourly records."""
+        return self.round_seconds
+
+    def time_of(self, number: int) -> datetime | None:
+        """When a round's readings were taken, if they say. Stamp rounds with this, not by `round_seconds`."""
+        return None if self.start is None else self.start + timedelta(seconds=number * self.interval_s)
 
     @cached_property
     @abstractmethod

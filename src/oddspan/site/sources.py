@@ -2,6 +2,8 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from datetime import datetime
 from functools import cached_property
 from itertools import chain
 from pathlib import Path
@@ -14,7 +16,7 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.roster import Index
 from oddspan.site.table import Rows, Table, heading, shown
-from oddspan.site.times import BadStamp, rounds_of
+from oddspan.site.times import BadStamp, earliest, rounds_of
 
 REMARKS: Final = frozenset({"comment", "comments", "note", "notes", "remark", "remarks"})
 """In a wide file, any other column that is not a sensor's is more likely a misspelt one."""
@@ -34,6 +36,8 @@ class Source(ABC):
     def __init__(self, path: Path, header: list[str], sensors: Index, round_seconds: float) -> None:
         self.path, self.sensors, self.round_seconds = path, sensors, round_seconds
         self.notices: list[str] = []
+        self.start: datetime | None = None
+        self.interval_s = round_seconds
         headings = [heading(cell) for cell in header]
         self.long = "sensor" in headings and "value" in headings
         # A sensor may be called "time", so long as the file has a `round` too.
@@ -44,8 +48,6 @@ class Source(ABC):
         if clock not in headings:
             raise UserError(f"{path} has no column 'round' or 'time'")
         self.clock_column = headings.index(clock)
-        if self.timed and "round" in headings:
-            self.notices.append("not read: the column 'round', because there is a 'time'")
         used = {clock, "round", "sensor", "value"} if self.long else {clock, "round"}
         for name in used:
             if headings.count(name) > 1:
@@ -83,16 +85,15 @@ class Source(ABC):
 
     def rounds_of_stamps(self, first_rows: dict[str, int]) -> dict[str, int]:
         try:
-            rounds = rounds_of(list(first_rows), self.round_seconds) if first_rows else {}
+            rounds = rounds_of(list(first_rows), self.interval_s) if first_rows else {}
         except BadStamp as bad:
             cause = f"time {shown(bad.stamp)} {bad.cause}" if bad.stamp else "time is empty"
             raise self.error(first_rows[bad.stamp], cause) from None
+        self.start = earliest(list(rounds)) if rounds else None
         for stamp, number in rounds.items():
             if number >= limits.MAX_ROUNDS:
-                earliest = min(rounds, key=rounds.__getitem__)
-                cause = (
-                    f"time {shown(stamp)} is more than {limits.MAX_ROUNDS:,} rounds after {shown(earliest)}"
-                )
+                first = min(rounds, key=rounds.__getitem__)
+                cause = f"time {shown(stamp)} is more than {limits.MAX_ROUNDS:,} rounds after {shown(first)}"
                 raise self.error(first_rows[stamp], cause)
         return rounds
 
@@ -111,6 +112,11 @@ class CsvSource(Source):
         for rows in self._table.batches():
             for stamp, row in zip(rows.text("time"), rows.numbers, strict=True):
                 first_rows.setdefault(stamp, row)
+        if self._table.has("round") and len(first_rows) > 1:
+            # Beside `round`, the times say how long a round stands for.
+            with suppress(BadStamp):
+                span_ms = max(rounds_of(list(first_rows), 0.001).values())
+                self.interval_s = span_ms / 1000 / max(rows.whole("round").max().item(), 1)
         return self.rounds_of_stamps(first_rows)
 
     def _rounds(self, rows: Rows) -> NDArray[np.int64]:

@@ -7,6 +7,7 @@ is sparse: a cell that was never written reads as absent. A `Contents` and its l
 import os
 import weakref
 from collections.abc import Sequence
+from datetime import datetime
 from itertools import pairwise
 from typing import IO, Final
 
@@ -28,6 +29,8 @@ BLOCK_CELLS: Final = 2**16
 
 class Contents(Struct):
     rounds: int
+    start: datetime | None
+    interval_s: float
     notices: list[str]
 
 
@@ -80,7 +83,8 @@ class SpoolWriter:
             self._add(file, batch)
         if not self._rounds:
             raise UserError(f"{self._source.path} has no readings")
-        contents = msgpack.encode(Contents(self._rounds, self._notices()))
+        source = self._source
+        contents = msgpack.encode(Contents(self._rounds, source.start, source.interval_s, self._notices()))
         file.seek(self._rounds * len(self._zero) * CELL.itemsize)
         file.write(contents + len(contents).to_bytes(8))
 

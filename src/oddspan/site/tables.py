@@ -1,5 +1,6 @@
 """A site whose roster, links and readings are tables in its folder."""
 
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 from typing import IO, Any
@@ -77,6 +78,14 @@ class TableSite(Site):
     @property
     def rounds(self) -> int:
         return self._spool.contents.rounds
+
+    @property
+    def start(self) -> datetime | None:
+        return self._spool.contents.start
+
+    @property
+    def interval_s(self) -> float:
+        return self._spool.contents.interval_s
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:

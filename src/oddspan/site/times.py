@@ -44,6 +44,14 @@ def rounds_of(stamps: Sequence[str], round_seconds: float) -> dict[str, int]:
     return dict(zip(stamps, readings[0], strict=True))
 
 
+def earliest(stamps: Sequence[str]) -> datetime:
+    """Of stamps that `rounds_of` accepts."""
+    try:
+        return min(_times(stamps, True)).astimezone(UTC)
+    except BadStamp:
+        return min(_times(stamps, False)).astimezone(UTC)
+
+
 def _times(stamps: Sequence[str], day_first: bool) -> list[datetime]:
     times: list[datetime] = []
     for stamp in stamps:

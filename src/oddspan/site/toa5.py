@@ -11,6 +11,7 @@ import re
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import timedelta
 from itertools import takewhile
 from pathlib import Path
 from statistics import multimode
@@ -26,7 +27,7 @@ from oddspan.site.numerals import BadNumber
 from oddspan.site.roster import Index, read_roster
 from oddspan.site.settings import read_settings
 from oddspan.site.table import Table, open_text, shown
-from oddspan.site.times import BadStamp, rounds_of
+from oddspan.site.times import BadStamp, earliest, rounds_of
 from oddspan.site.write import write_csv
 
 FP2_LIMIT: Final = 7999
@@ -125,8 +126,13 @@ def import_toa5(
     if not files:
         _write_outline(folder, loggers, table)
         report.append("Wrote an outline of a site too: edit its positions, channels and queries.")
-    rows = ([number, *("" if math.isnan(v) else v for v in row.tolist())] for number, row in enumerate(table))
-    write_csv(folder / "readings.csv", ["round", *(names[sensor] for sensor in sensors)], rows)
+    start = earliest([stamp for logger in loggers for stamp in logger.stamps]).replace(tzinfo=None)
+    step = timedelta(seconds=interval / TICKS_PER_SECOND)
+    rows = (
+        [number, start + number * step, *("" if math.isnan(v) else v for v in row.tolist())]
+        for number, row in enumerate(table)
+    )
+    write_csv(folder / "readings.csv", ["round", "time", *(names[sensor] for sensor in sensors)], rows)
     for path in old:
         if not path.samefile(folder / "readings.csv"):
             path.unlink()
