@@ -7,7 +7,7 @@ import numpy as np
 
 from benchmarks.oracle import Oracle
 from oddspan.mesh.frames import purpose
-from oddspan.mesh.radio import BATTERY_UC, SLOTS_PER_SECOND
+from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.sim.local import play
 from oddspan.web.views import YEAR_S
 
@@ -55,7 +55,7 @@ def measure(site, protocol, seed, rounds, warmup):
         np.fmax.reduce(shares[warmup:]),
         {name: count / len(air[warmup:]) for name, count in purposes.items()},
         meters.radio_uc / meters.rounds,
-        BATTERY_UC / (meters.total_uc / meters.rounds) * site.round_seconds / YEAR_S,
+        site.battery.capacity_uc / (meters.total_uc / meters.rounds) * site.round_seconds / YEAR_S,
         np.percentile(after_s[warmup:], 99),
         [
             f"round {each.round}: {each.status}, {each.covered:,} covered, "

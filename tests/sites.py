@@ -33,7 +33,7 @@ def write_site(
 ) -> Site:
     """`readings` is rounds by sensors, NaN for none. A link is (a, b) or (a, b, loss).
 
-    An event is (round, second, action[, a[, b[, value]]]), with node numbers, names or None.
+    An event is (round, second, action[, a[, b[, value[, frequencies]]]]), with node numbers, names or None.
     """
     folder, readings = Path(folder), np.atleast_2d(np.asarray(readings, float))
     folder.mkdir(parents=True, exist_ok=True)
@@ -55,9 +55,9 @@ def write_site(
         with (folder / file).open("w", newline="") as out:
             csv.writer(out).writerows([header, *rows])
 
-    def event_row(number, second, action, a=None, b=None, value=None):
+    def event_row(number, second, action, a=None, b=None, value=None, frequencies=()):
         ends = [node if node is None or isinstance(node, str) else names[node] for node in (a, b)]
-        return number, second, action, *ends, value
+        return number, second, action, *ends, value, " ".join(map(str, frequencies))
 
     roster = [(names[s], list(channels)[channel_of[s]], *positions[s]) for s in range(sensors)]
     table("sensors.csv", ["sensor", "channel", *"xyz"], roster)
@@ -66,7 +66,11 @@ def write_site(
     )
     table("links.csv", ["a", "b", "loss"], [(names[a], names[b], *(own or [loss])) for a, b, *own in links])
     table("readings.csv", ["round", *names[:sensors]], [(r, *row) for r, row in enumerate(readings.tolist())])
-    table("events.csv", ["round", "second", "action", "a", "b", "value"], [event_row(*e) for e in events])
+    table(
+        "events.csv",
+        ["round", "second", "action", "a", "b", "value", "frequencies"],
+        [event_row(*e) for e in events],
+    )
     if not events:
         (folder / "events.csv").unlink()
     return load_site(folder)

@@ -26,12 +26,12 @@ def simulate(world):
         boot(node, 0, 0)
     for slot in range(world.rounds * world.round_slots):
         while events and events[0].slot == slot:
-            _, action, a, b, value = events.pop(0)
-            if action == "link_loss":
-                links.set_loss(a, b, value)
+            _, action, a, *_ = event = events.pop(0)
+            if action.endswith("_loss"):
+                links.apply(event)
             elif action.endswith("_off"):
                 steps.pop(a, None)
-            elif a not in steps:
+            elif action.endswith("_on") and a not in steps:
                 boot(a, slot, slot if a >= world.first_gateway else None)
         if slot % world.round_slots == 0:
             readings = world.readings(slot // world.round_slots)
@@ -51,10 +51,10 @@ def simulate(world):
                 continue
             for frequency in tuned:
                 near = [p for p in links.peers.get(node, ()) if p in sends and sends[p][2] == frequency]
-                if len(near) == 1 and links.spares(sender := near[0], node, slot):
+                if len(near) == 1 and links.spares(sender := near[0], node, slot, frequency):
                     _, _, _, to, payload, ask_ack = sends[sender]
                     acks = ask_ack and to == node and action == "listen"
-                    acknowledged[sender] += acks and links.spares(node, sender, slot)
+                    acknowledged[sender] += acks and links.spares(node, sender, slot, frequency)
                     trace.append(
                         (slot, node, action, frequency, sender, len(payload), "sent" if acks else None)
                     )

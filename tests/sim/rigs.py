@@ -14,6 +14,7 @@ from oddspan.sim.meter import Meters
 from oddspan.sim.outputs import Part, merge
 from oddspan.sim.world import hosts_around
 from oddspan.site.model import Event
+from oddspan.site.settings import Battery
 
 ROUND_SLOTS = 200
 
@@ -94,7 +95,7 @@ class Gossip:
                 now += 1
 
 
-def world_of(firmware, links, *, gateways=0, rounds=1, events=(), seed=0, burst_slots=0, **meters):
+def world_of(firmware, links, *, gateways=0, rounds=1, events=(), seed=0, burst_slots=0, warmup=0, **battery):
     """`firmware` is a list by node number, and `links` are (a, b, loss)."""
     a, b, loss = np.array(links, float).reshape(-1, 3).T
     sensors = len(firmware) - gateways
@@ -104,7 +105,7 @@ def world_of(firmware, links, *, gateways=0, rounds=1, events=(), seed=0, burst_
         links=Links(a.astype(int), b.astype(int), loss, seed, burst_slots),
         round_slots=ROUND_SLOTS,
         rounds=rounds,
-        meters=Meters(np.full(sensors, 40.0), 30, **meters),
+        meters=Meters(np.full(sensors, 40.0), 30, Battery(**battery), warmup),
         readings=lambda round: np.where(np.arange(len(firmware)) == 1, np.nan, 100.0 + round),
         boot=lambda node, flash: firmware[node],
         flash={},

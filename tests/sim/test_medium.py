@@ -1,17 +1,23 @@
 import itertools
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
+from oddspan.cluster.hostcheckpoint import Checkpoint
 from oddspan.mesh.radio import BROADCAST, LISTEN, SAMPLE, SCAN, SEND, TELL, WAIT
 from oddspan.sim.links import Links
 from oddspan.sim.medium import Medium, Outage
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
+from oddspan.site.model import Event
+from oddspan.site.settings import Battery
 from tests.sim.rigs import ROUND_SLOTS, Script, rows_of, run, run_hosts, world_of
 
 STAR = [(0, 1, 0), (0, 2, 0)]
+SCANNING_MAH = 70 * ROUND_SLOTS / 3.6e6
+"""What a round of scanning costs."""
 
 
 def send(slot, to=0, frequency=3, payload=b"hello", ask_ack=True):
@@ -65,7 +71,7 @@ def test_each_listener_and_each_acknowledgement_draws_its_own_loss():
 @pytest.mark.parametrize(("loss", "burst_slots"), [(0.05, 0), (0.05, 20), (0.3, 8), (0.3, 1.5)])
 def test_bursts_have_the_stated_length_and_the_same_mean_loss(loss, burst_slots):
     links = Links(np.zeros(20, int), np.arange(1, 21), np.full(20, loss), 7, burst_slots)
-    lost = [not links.spares(0, peer, slot) for peer in range(1, 21) for slot in range(8000)]
+    lost = [not links.spares(0, peer, slot, 0) for peer in range(1, 21) for slot in range(8000)]
     spells = [len(list(spell)) for bad, spell in itertools.groupby(lost) if bad]
     assert np.mean(lost) == pytest.approx(loss, rel=0.12)
     assert np.mean(spells) == pytest.approx(burst_slots or 1 / (1 - loss), rel=0.1)
@@ -93,6 +99,45 @@ def test_link_loss_never_creates_a_link():
     assert nodes[1].results == [None]
 
 
+@pytest.mark.parametrize(("ends", "heard"), [((1, 0), False), ((0, 1), True)])
+def test_one_way_loss_takes_frames_one_way_and_acknowledgements_the_other(ends, heard):
+    nodes = [Script(listen(4), listen(5)), Script(send(4), send(5))]
+    run(world_of(nodes, STAR[:1], events=[(0, "one_way_loss", *ends, 1.0), (5, "link_loss", 0, 1, 0.0)]))
+    assert (bool(nodes[0].results[0]), nodes[1].results) == (heard, [False, True])
+
+
+@pytest.mark.parametrize("burst_slots", [0, 5])
+@pytest.mark.parametrize(("ends", "bad_peers"), [((1, 0), {1}), ((0, -1), {1, 2}), ((-1, -1), {1, 2})])
+def test_a_frame_loses_the_greater_of_its_frequencys_loss_and_its_directions(ends, bad_peers, burst_slots):
+    links = world_of([], STAR, burst_slots=burst_slots).links
+    for event in [
+        ("frequency_loss", *ends, 0.9, (3, 4, 15)),
+        ("frequency_loss", *ends, 0.5, (3,)),
+        ("frequency_loss", *ends, 0.1, (4,)),
+        ("link_loss", -1, -1, 0.2),
+        ("one_way_loss", 1, 0, 0.7),
+    ]:
+        links.apply(Event(0, *event))
+    for sender, listener, loss in (0, 1, 0.2), (1, 0, 0.7), (0, 2, 0.2), (2, 0, 0.2):
+        for frequency, floor in (2, 0), (3, 0.5), (4, 0.1), (15, 0.9):
+            lost = np.mean([not links.spares(sender, listener, slot, frequency) for slot in range(6000)])
+            assert lost == pytest.approx(max(loss, floor * (sender + listener in bad_peers)), abs=0.04)
+
+
+def test_an_acknowledgement_is_lost_on_the_frequency_of_its_frame():
+    slots = range(800)
+    nodes = [Script(*map(listen, slots)), Script(*map(send, slots))]
+    run(world_of(nodes, STAR[:1], gateways=2, rounds=5, events=[(0, "frequency_loss", 0, 1, 0.5, (3,))]))
+    assert [np.mean(list(map(bool, node.results))) for node in nodes] == pytest.approx([0.5, 0.25], abs=0.05)
+
+
+def test_a_spell_takes_all_frequencies_at_once():
+    links = world_of([], [(0, 1, 0.2)], burst_slots=50).links
+    links.apply(Event(0, "frequency_loss", 0, 1, 0.5, (3,)))
+    good, other, bad = ({slot for slot in range(4000) if not links.spares(0, 1, slot, f)} for f in (1, 2, 3))
+    assert set() < good == other < bad
+
+
 def test_events_at_second_zero_come_before_the_reading():
     nodes = [Script((SAMPLE, 0), (SAMPLE, ROUND_SLOTS)) for _ in range(4)]
     events = [(ROUND_SLOTS, "sensor_off", 2), (ROUND_SLOTS + ROUND_SLOTS // 2, "sensor_off", 3)]
@@ -118,12 +163,55 @@ def test_a_reboot_keeps_the_flash_and_loses_the_clock():
     assert (script.boots, flashes) == ([0, None], [b"", b"1 results"])
 
 
-def test_a_sensor_with_an_empty_battery_stops_for_good():
+def test_a_sensor_with_an_empty_battery_cannot_be_switched_on():
     nodes = [Script(*[(SCAN, 0, 1, 0)] * 1000), Script(*((SAMPLE, r * ROUND_SLOTS) for r in range(4)))]
     events = [(3 * ROUND_SLOTS, "sensor_on", 0)]
-    part = run(world_of(nodes, [], rounds=4, events=events, battery_uc=1.5 * 70 * ROUND_SLOTS))
+    part = run(world_of(nodes, [], rounds=4, events=events, capacity_mah=1.5 * SCANNING_MAH))
     assert [len(node.results) for node in nodes] == [2 * ROUND_SLOTS, 4]
     assert part.total_uc[0] == 2 * (70 * ROUND_SLOTS + 100)
+
+
+def scanning_world(*events, rounds=6):
+    """Its one sensor empties a battery in a round and a half."""
+    script = Script((SCAN, 0, 10**6, 0))
+    return script, world_of([script], [], rounds=rounds, events=events, capacity_mah=1.5 * SCANNING_MAH)
+
+
+@pytest.mark.parametrize(
+    ("events", "boots", "scanned_slots"),
+    [
+        ([(90, "battery_change", 0)], [0], 400),
+        ([(110, "battery_change", 0)], [0], 600),
+        ([(450, "battery_change", 0)], [0, None], 400 + 350),
+        ([(420, "sensor_off", 0), (450, "battery_change", 0)], [0], 400),
+        ([(20, "sensor_off", 0), (450, "battery_change", 0), (600, "sensor_on", 0)], [0, None], 20 + 400),
+    ],
+)
+def test_a_new_battery_is_full_at_its_slot_and_boots_only_a_sensor_that_ran_out(events, boots, scanned_slots):
+    script, world = scanning_world(*events)
+    assert (run(world).radio_uc[0], script.boots) == (70 * scanned_slots, boots)
+
+
+@pytest.mark.parametrize(("change_slot", "boots"), [(90, []), (450, [None])])
+def test_a_restart_applies_just_the_battery_changes_that_its_checkpoint_lacks(change_slot, boots):
+    before = Medium(scanning_world((change_slot, "battery_change", 0))[1])
+    before.advance(401)
+    script, world = scanning_world((change_slot, "battery_change", 0))
+    Checkpoint.of(before).restore(world.meters)
+    Medium(world, start=600)
+    assert script.boots == boots
+
+
+def test_a_checkpoint_from_before_batteries_could_be_changed_opens():
+    charge = (5).to_bytes(8, "little")
+    old = msgspec.msgpack.encode({"slot": 9, "flash": {}, "rounds": 1, "radio": charge, "rest": charge})
+    meters = scanning_world()[1].meters
+    msgspec.msgpack.decode(old, type=Checkpoint).restore(meters)
+    assert (meters.radio + meters.rest - meters.earlier).tolist() == [10]
+
+
+def test_sleep_is_charged_at_the_sites_own_current():
+    assert run(world_of([Script()], [], sleep_ua=16)).total_uc.tolist() == [40 + 16 * 30]
 
 
 @pytest.mark.parametrize(
@@ -205,6 +293,6 @@ def test_a_medium_started_late_reboots_all_but_what_earlier_events_switched_off(
 def test_a_gateway_that_has_just_begun_to_wait_promises_its_neighbours_nothing_beyond_that_slot():
     nodes = [Script(listen(50)), Script((WAIT, 10, 50), send(50))]
     worlds = [replace(world_of(nodes, STAR[:1], gateways=1), nodes=[node]) for node in (0, 1)]
-    worlds[1] = replace(worlds[1], meters=Meters(np.zeros(0), 30))
+    worlds[1] = replace(worlds[1], meters=Meters(np.zeros(0), 30, Battery()))
     run_hosts(worlds, [{1: 1}, {0: 0}])
     assert [node.results[-1] for node in nodes] == [(50, 1, 0, b"hello"), True]

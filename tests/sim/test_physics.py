@@ -25,6 +25,8 @@ def chattering(folder, seed, pause_slots=4):
         for action in ["sensor_off", "sensor_on"] * 12
     ]
     events += [(1, 0.5, "gateway_off", "G1"), (2, 0.1, "gateway_on", "G1"), (2, 1, "link_loss", 3, None, 0.6)]
+    events += [(3, 1, "frequency_loss", node, None, 0.7, [node % 2]) for node in range(0, SENSORS, 5)]
+    events += [(4, 1, "one_way_loss", node, node + 1, 0.9) for node in range(SENSORS)]
     site = random_site(
         folder,
         sensors=SENSORS,

@@ -102,7 +102,7 @@ def test_a_host_of_six_million_sensors_holds_only_its_own_part(tmp_path):
 def test_a_generated_bridge_takes_events_by_name(tmp_path):
     generated(tmp_path, spans=2, sensors_per_span=100)
     (tmp_path / "events.csv").write_text("round,second,action,a\n1,0,gateway_off,G2\n")
-    assert load_site(tmp_path).events == [(3000, "gateway_off", 201, -1, 0)]
+    assert load_site(tmp_path).events == [(3000, "gateway_off", 201, -1, 0, ())]
     (tmp_path / "events.csv").write_text("round,second,action,a\n1,0,sensor_off,S3-deck-0001\n")
     with pytest.raises(UserError, match="row 2: node 'S3-deck-0001' is not on this bridge"):
         load_site(tmp_path).check()

@@ -30,7 +30,7 @@ def assert_is_clean(site):
         [1, 4, 2, 3],
         [0.125, 0.05, 0, 0.5],
     ]
-    assert site.events == [(250, "link_loss", -1, -1, 0.25), (3007, "sensor_off", 0, -1, 0)]
+    assert site.events == [(250, "link_loss", -1, -1, 0.25, ()), (3007, "sensor_off", 0, -1, 0, ())]
     assert_array_equal(steps(site), STEPS)
 
 
@@ -173,11 +173,11 @@ def test_events_apply_from_the_first_slot_at_or_after_them_in_order_of_time_then
     rows += ["0,29.995,link_loss,,V4,1"]
     site = site_with(events_csv="round,second,action,a,b,value\n" + "\n".join(rows))
     assert site.events == [
-        (3000, "link_loss", 3, -1, 1),
-        (3000, "gateway_off", 4, -1, 0),
-        (3000, "gateway_on", 4, -1, 0),
-        (3001, "sensor_off", 0, -1, 0),
-        (3001, "sensor_on", 0, -1, 0),
+        (3000, "link_loss", 3, -1, 1, ()),
+        (3000, "gateway_off", 4, -1, 0, ()),
+        (3000, "gateway_on", 4, -1, 0, ()),
+        (3001, "sensor_off", 0, -1, 0, ()),
+        (3001, "sensor_on", 0, -1, 0, ()),
     ]
 
 

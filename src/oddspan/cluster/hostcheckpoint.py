@@ -25,15 +25,20 @@ class Checkpoint(Struct, frozen=True):
     rounds: int
     radio: bytes
     rest: bytes
+    earlier: bytes = b""
+    last_change_slot: int = -1
+    """A checkpoint from before batteries could be changed lacks these two."""
 
     @classmethod
     def of(cls, medium: Medium) -> "Checkpoint":
         meters = medium.world.meters
-        radio, rest = (charge.astype("<i8").tobytes() for charge in (meters.radio, meters.rest))
-        return cls(medium.now, medium.flash(), meters.rounds, radio, rest)
+        charges = meters.radio, meters.rest, meters.earlier
+        radio, rest, earlier = (charge.astype("<i8").tobytes() for charge in charges)
+        return cls(medium.now, medium.flash(), meters.rounds, radio, rest, earlier, meters.last_change_slot)
 
     def restore(self, meters: Meters) -> None:
-        meters.rounds = self.rounds
+        meters.rounds, meters.last_change_slot = self.rounds, self.last_change_slot
+        meters.earlier[:] = np.frombuffer(self.earlier, "<i8") if self.earlier else 0
         meters.radio[:], meters.rest[:] = np.frombuffer(self.radio, "<i8"), np.frombuffer(self.rest, "<i8")
 
 

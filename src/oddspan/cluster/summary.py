@@ -6,7 +6,6 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.radio import BATTERY_UC
 from oddspan.sim.outputs import Part, RadioRow
 from oddspan.site.model import Site
 from oddspan.station.decision import Decision
@@ -48,7 +47,8 @@ def summarize(site: Site, decisions: Iterable[Decision], radio: Sequence[RadioRo
     rows["Radio"] = f"{share}{air_bytes / len(radio):,.0f} bytes a round from round {radio[0].round} on"
 
     def life(total_uc: float) -> str:
-        years = BATTERY_UC * meters.rounds / total_uc * site.round_seconds / YEAR_S if total_uc else np.inf
+        rounds = site.battery.capacity_uc * meters.rounds / total_uc if total_uc else np.inf
+        years = rounds * site.round_seconds / YEAR_S
         return f"{years:.1f} years" if years >= 1 else f"{years * YEAR_S / 86_400:.0f} days"
 
     worst = meters.total_uc.argmax()

@@ -22,6 +22,8 @@ they end. After any other step it must fall in a later one.
 from collections.abc import Container, Generator
 from typing import Any, Final, Protocol, TypeVar
 
+from oddspan.site import settings
+
 SAMPLE: Final = 0
 SEND: Final = 1
 LISTEN: Final = 2
@@ -29,8 +31,8 @@ SCAN: Final = 3
 TELL: Final = 4
 WAIT: Final = 5
 
-SLOTS_PER_SECOND: Final = 100
-FREQUENCIES: Final = 16
+SLOTS_PER_SECOND: Final = settings.SLOTS_PER_SECOND
+FREQUENCIES: Final = settings.FREQUENCIES
 MAX_PAYLOAD: Final = 110
 FRAME_BYTES: Final = 23
 ACK_BYTES: Final = 25
@@ -48,8 +50,9 @@ AWAIT_ACK_UC: Final = 20
 SEND_ACK_UC: Final = 16
 IDLE_LISTEN_UC: Final = 22
 SCAN_UC: Final = 70
-SLEEP_UC_PER_SECOND: Final = 2
-BATTERY_UC: Final = 2000 * 3.6e6
+SLEEP_UC_PER_SECOND: Final = settings.Battery().sleep_ua
+BATTERY_UC: Final = settings.Battery().capacity_uc
+"""These two are the defaults. A site may set its own."""
 
 T = TypeVar("T")
 Frame = tuple[int, int, int, bytes]

@@ -5,7 +5,8 @@ is advanced, so the answer does not depend on what else was simulated, or on whi
 
 With bursts, time is cut into blocks, at a phase of the link's own, and one draw decides a whole block. Bad
 blocks follow each other with probability `loss`, so a block of `burst_slots * (1 - loss)` slots gives bad
-spells of `burst_slots` on average, and the same mean loss.
+spells of `burst_slots` on average, and the same mean loss. A spell takes all frequencies. What a bad
+frequency loses beyond its direction's loss is drawn for each frame.
 """
 
 from array import array
@@ -14,6 +15,9 @@ from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
+
+from oddspan.mesh.radio import FREQUENCIES
+from oddspan.site.model import Event
 
 _MASK: Final = (1 << 64) - 1
 _SPAN: Final = float(1 << 64)
@@ -28,7 +32,10 @@ def _mix(word: int) -> int:
 
 
 class Links:
-    """The links `a[i]` to `b[i]`, each given once. A node's `peers` are sorted."""
+    """The links `a[i]` to `b[i]`, each given once. A node's `peers` are sorted.
+
+    A *way* is one direction of a link. Ways are numbered by sender, then by listener.
+    """
 
     def __init__(
         self,
@@ -41,7 +48,7 @@ class Links:
         self._seed = _mix(seed + _GOLDEN & _MASK)
         self._burst_slots = burst_slots
         self.peers: dict[int, tuple[int, ...]] = {}
-        self._loss: dict[int, array[float]] = {}
+        self._first_way: dict[int, int] = {}
         senders, listeners = np.concatenate([a, b]), np.concatenate([b, a])
         order = np.lexsort((listeners, senders))
         nodes, starts = np.unique(senders[order], return_index=True)
@@ -51,10 +58,13 @@ class Links:
         losses = np.tile(np.asarray(loss, np.float32), 2)[order]
         self._common_loss = float(losses[0]) if len(losses) and (losses == losses[0]).all() else None
         """Saves looking a link up while all are alike."""
+        self._loss = array("f", losses.tobytes())
+        self._floors = array("f")
+        """The least loss by way and frequency. Empty until a frequency turns bad."""
         bounds = [*starts.tolist(), len(order)]
         for node, start, stop in zip(numbers, bounds, bounds[1:], strict=False):
             self.peers[node] = tuple(peers[start:stop])
-            self._loss[node] = array("f", losses[start:stop].tobytes())
+            self._first_way[node] = start
 
     def among(self, sender: int, radios: set[int]) -> set[int]:
         """Those of `radios` that have a link to `sender`."""
@@ -63,24 +73,43 @@ class Links:
             return radios.intersection(peers)
         return {radio for radio in radios if peers[bisect_left(peers, radio, 0, len(peers) - 1)] == radio}
 
-    def spares(self, sender: int, listener: int, slot: int) -> bool:
-        if (loss := self._common_loss) is None:
-            loss = self._loss[sender][bisect_left(self.peers[sender], listener)]
+    def spares(self, sender: int, listener: int, slot: int, frequency: int) -> bool:
+        if (loss := self._common_loss) is not None:
+            floor = 0.0
+        else:
+            way = self._first_way[sender] + bisect_left(self.peers[sender], listener)
+            loss = self._loss[way]
+            floor = self._floors[way * FREQUENCIES + frequency] if self._floors else 0.0
         link = (sender << 32 | listener) * 0xD1342543DE82EF95 + self._seed
-        if self._burst_slots:
-            block_slots = max(1.0, self._burst_slots * (1 - loss))
-            slot = int(slot / block_slots + _mix(link & _MASK) / _SPAN)
-        return _mix(link + slot * _GOLDEN & _MASK) >= loss * _SPAN
+        if not self._burst_slots:
+            return _mix(link + slot * _GOLDEN & _MASK) >= (loss if loss > floor else floor) * _SPAN
+        block = int(slot / max(1.0, self._burst_slots * (1 - loss)) + _mix(link & _MASK) / _SPAN)
+        if _mix(link + block * _GOLDEN & _MASK) < loss * _SPAN:
+            return False
+        return floor <= loss or _mix(~link + slot * _GOLDEN & _MASK) >= (floor - loss) / (1 - loss) * _SPAN
 
-    def set_loss(self, a: int, b: int, loss: float) -> None:
-        """Change one link, or with -1 for an end, every link that has the other."""
-        a, b = max(a, b), min(a, b)
-        self._common_loss = float(np.float32(loss)) if a < 0 else None
-        if a < 0:
-            for node, peers in self.peers.items():
-                self._loss[node] = array("f", [loss]) * len(peers)
-            return
-        for peer in self.peers.get(a, ()):
-            if b in (peer, -1):
-                self._loss[a][bisect_left(self.peers[a], peer)] = loss
-                self._loss[peer][bisect_left(self.peers[peer], a)] = loss
+    def apply(self, event: Event) -> None:
+        """Take an event whose action ends in `_loss`."""
+        a, b = max(event.a, event.b), min(event.a, event.b)
+        ways: slice | list[int]
+        if event.action == "one_way_loss":
+            ways = self._ways(event.a, event.b)
+        elif a < 0:
+            ways = slice(None)
+        else:
+            peers = self.peers.get(a, ()) if b < 0 else (b,)
+            ways = [way for peer in peers for way in self._ways(a, peer) + self._ways(peer, a)]
+        if event.action == "frequency_loss":
+            self._floors = self._floors or array("f", [0]) * (len(self._loss) * FREQUENCIES)
+            floors = np.frombuffer(self._floors, np.float32)
+            for frequency in event.frequencies:
+                floors[frequency::FREQUENCIES][ways] = event.value
+        else:
+            np.frombuffer(self._loss, np.float32)[ways] = event.value
+        self._common_loss = float(np.float32(event.value)) if a < 0 and not self._floors else None
+
+    def _ways(self, sender: int, listener: int) -> list[int]:
+        """The one way between them, or none if they have no link."""
+        peers = self.peers.get(sender, ())
+        index = bisect_left(peers, listener)
+        return [self._first_way[sender] + index] if listener in peers[index : index + 1] else []

@@ -10,7 +10,6 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.radio import BATTERY_UC
 from oddspan.mesh.route import Protocol
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.installer import Installer
@@ -49,7 +48,6 @@ def play(
     hosts: int = 1,
     cut_across: bool = False,
     events: Iterable[Event] = (),
-    battery_uc: float = BATTERY_UC,
     boot: Boot | None = None,
     flash: Mapping[int, bytes] | None = None,
     purpose: Callable[[bytes], str] | None = None,
@@ -81,7 +79,6 @@ def play(
             rounds=rounds,
             warmup=warmup,
             events=events,
-            battery_uc=battery_uc,
         )
         border = Border(hosts_around(site, world, hosts, cut_across), partial(carry, index))
         tracer = Trace(traces[index].__setitem__) if trace else None

@@ -106,6 +106,7 @@ class Medium:
         self._waiting: dict[Node, None] = {}
         self._readings: list[float] = []
         self._empty = world.meters.empty()
+        self._switched_off: set[int] = set()
         self._events = deque(world.events)
         self._limit = 0
         self._quiet = self._renew_quiet = 0
@@ -149,25 +150,22 @@ class Medium:
         return {n: node.firmware.flash() if node.firmware else node.flash for n, node in self._nodes.items()}
 
     def _power_up(self, installed: bool) -> None:
-        off = {node.number for node in self._sensors if self._empty[node.row]}
-        dead = off.copy()
+        meters = self.world.meters
+        metered_slot = meters.last_change_slot
         while self._events and self._events[0].slot < self.now:
             event = self._events.popleft()
-            if event.action == "link_loss":
-                self.world.links.set_loss(event.a, event.b, event.value)
-            elif event.action.endswith("_off"):
-                off.add(event.a)
-            elif event.a not in dead:
-                off.discard(event.a)
+            if (node := self._note(event)) and event.action == "battery_change" and event.slot > metered_slot:
+                meters.change_battery(node.row, event.slot)
+        self._empty = meters.empty()
         for number, depth in self.border.sound(self.world.links.peers).items():
             self._nodes[number].depth = depth
             self._nodes[number].sides = self.border.sides(self.world.links.peers[number])
-        for number, node in self._nodes.items():
-            if number not in off:
+        for node in self._nodes.values():
+            if self._has_supply(node):
                 self._boot(node, self.now, installed)
         for event in self._events:
             self._radios.agenda[event.slot]
-            if event.action.endswith("_on") and event.a in self._nodes:
+            if event.action.endswith(("_on", "_change")) and event.a in self._nodes:
                 self._radios.watch(self._nodes[event.a], 2 * event.slot)
         self._radios.agenda[self.now + -self.now % self.world.round_slots]
 
@@ -305,21 +303,40 @@ class Medium:
     def _apply_events(self, slot: int) -> None:
         while self._events and self._events[0].slot <= slot:
             event = self._events.popleft()
-            if event.action == "link_loss":
-                self.world.links.set_loss(event.a, event.b, event.value)
-            elif node := self._nodes.get(event.a):
-                self._switch(node, event.action.endswith("_on"), slot)
+            if node := self._note(event):
+                if event.action == "battery_change":
+                    self._change_battery(node, slot)
+                self._switch(node, self._has_supply(node), slot)
+
+    def _note(self, event: Event) -> Node | None:
+        """Set a link's loss or a node's switch. Returns the node, if it is here and its power may change."""
+        if event.action.endswith("_loss"):
+            self.world.links.apply(event)
+            return None
+        if event.action.endswith("_off"):
+            self._switched_off.add(event.a)
+        elif event.action.endswith("_on"):
+            self._switched_off.discard(event.a)
+        return self._nodes.get(event.a)
+
+    def _has_supply(self, node: Node) -> bool:
+        return node.number not in self._switched_off and not (node.inbox is None and self._empty[node.row])
+
+    def _change_battery(self, node: Node, slot: int) -> None:
+        self._radios.settle(node, slot)
+        left_slots = -slot % self.world.round_slots if node.firmware else 0
+        self.world.meters.change_battery(node.row, slot, node.charge, left_slots / self.world.round_slots)
+        self._empty[node.row] = False
 
     def _switch(self, node: Node, on: bool, slot: int) -> None:
-        sensor = node.inbox is None
-        if on == (node.firmware is not None) or (sensor and self._empty[node.row]):
+        if on == (node.firmware is not None):
             return
         if on:
             self._boot(node, slot)
         else:
             self._cut_power(node, slot)
         left_slots = -slot % self.world.round_slots
-        if sensor:
+        if node.inbox is None:
             self.world.meters.switch(node.row, on, left_slots / self.world.round_slots)
         elif left_slots and not on:
             self.told.append(self._outage(node, slot))

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh import radio
+from oddspan.site.settings import Battery
 
 PER_UC: Final = 100
 SEND: Final = round(radio.SEND_UC * PER_UC)
@@ -45,15 +46,19 @@ class Meters:
         self,
         sample_uc: NDArray[np.float64],
         round_seconds: float,
+        battery: Battery,
         warmup: int = 0,
-        battery_uc: float = radio.BATTERY_UC,
     ) -> None:
         self.radio = np.zeros(len(sample_uc), np.int64)
         self.rest = np.zeros(len(sample_uc), np.int64)
+        self.earlier = np.zeros(len(sample_uc), np.int64)
+        """The part of both that came from batteries since replaced."""
+        self.last_change_slot = -1
+        """Battery changes up to this slot are in `earlier`, so a restarted medium must not repeat them."""
         self.rounds = 0
         self._sample = np.rint(sample_uc * PER_UC).astype(np.int64)
-        self._sleep = round(radio.SLEEP_UC_PER_SECOND * round_seconds * PER_UC)
-        self._battery = round(battery_uc * PER_UC)
+        self._sleep = round(battery.sleep_ua * round_seconds * PER_UC)
+        self._battery = round(battery.capacity_uc * PER_UC)
         self._warmup = warmup
         self._before = (0, self.radio.copy(), self.rest.copy())
 
@@ -65,6 +70,12 @@ class Meters:
         """Power came or went with this much of an open round left to sleep through."""
         self.rest[row] += (1 if on else -1) * round(self._sleep * share_of_round)
 
+    def change_battery(self, row: int, slot: int, radio_charge: int = 0, share_of_round: float = 0) -> None:
+        """Of an open round, the old one gave `radio_charge`; the new one gives this share of its sleep."""
+        sleep_left = round(self._sleep * share_of_round)
+        self.earlier[row] = self.radio[row] + radio_charge + self.rest[row] - sleep_left
+        self.last_change_slot = slot
+
     def close_round(self, radio_charge: NDArray[np.int64]) -> None:
         self.radio += radio_charge
         self.rounds += 1
@@ -72,7 +83,7 @@ class Meters:
             self._before = (self.rounds, self.radio.copy(), self.rest.copy())
 
     def empty(self) -> NDArray[np.bool_]:
-        return self.radio + self.rest >= self._battery
+        return self.radio + self.rest - self.earlier >= self._battery
 
     def read(self) -> tuple[int, NDArray[np.float64], NDArray[np.float64]]:
         """Rounds, radio µC and total µC since the warm-up; or since the start, until a round follows it."""

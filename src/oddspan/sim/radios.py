@@ -227,9 +227,9 @@ class Radios:
                     offered[node] = None if node in offered else frame
         acknowledged = set()
         for node, alone in offered.items():
-            if alone and links.spares(alone[2], node.number, slot) and self._receive(node, alone):
+            if alone and links.spares(alone[2], node.number, slot, alone[1]) and self._receive(node, alone):
                 sender = alone[2]
-                if not links.spares(node.number, sender, slot):
+                if not links.spares(node.number, sender, slot, alone[1]):
                     continue
                 if sender in self._nodes:
                     acknowledged.add(sender)

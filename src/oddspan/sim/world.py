@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh import raw
-from oddspan.mesh.radio import BATTERY_UC, CLOCK_SLOTS, Firmware
+from oddspan.mesh.radio import CLOCK_SLOTS, Firmware
 from oddspan.mesh.route import Protocol, Settings
 from oddspan.sim.links import Links
 from oddspan.sim.medium import World
@@ -35,7 +35,6 @@ def build_world(
     rounds: int | None = None,
     warmup: int = 0,
     events: Iterable[Event] = (),
-    battery_uc: float = BATTERY_UC,
 ) -> World:
     """`events` are added to the site's own. Their slots, like the site's, are those of unstretched rounds."""
 
@@ -51,7 +50,7 @@ def build_world(
         links=Links(*site.links(nodes), seed, site.burst_slots or 0),
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
-        meters=Meters(sample_uc[site.channels_of(sensors)], site.round_seconds, warmup, battery_uc),
+        meters=Meters(sample_uc[site.channels_of(sensors)], site.round_seconds, site.battery, warmup),
         readings=site.readings(nodes),
         boot=boot,
         flash=flash,

@@ -24,7 +24,16 @@ __all__ = ["Action", "Channel", "Event", "Links", "Readings", "Site", "hop_bytes
 SURVEY_FOREIGN: Final = 2000
 """A gateway is told of at least this many sensors beyond its own, so that it can adopt them."""
 
-Action = Literal["sensor_off", "sensor_on", "link_loss", "gateway_off", "gateway_on"]
+Action = Literal[
+    "sensor_off",
+    "sensor_on",
+    "battery_change",
+    "link_loss",
+    "one_way_loss",
+    "frequency_loss",
+    "gateway_off",
+    "gateway_on",
+]
 Readings = Callable[[int], NDArray[np.float64]]
 
 
@@ -36,7 +45,9 @@ class Event(NamedTuple):
     """A node number, or -1 for none."""
     b: int
     value: float
-    """The new loss of `link_loss`, else 0."""
+    """The new loss of an action that ends in `_loss`, else 0."""
+    frequencies: tuple[int, ...] = ()
+    """Those that `frequency_loss` applies to."""
 
 
 class Links(NamedTuple):
@@ -84,6 +95,8 @@ class Site(ABC):
         self.alarms = settings.alarms
         self.burst_slots = settings.radio.burst_slots
         """The mean length of a link's bad spell; None if each frame is lost independently."""
+        self.drift_ppm = settings.radio.drift_ppm
+        self.battery = settings.battery
         self.endless = False
         """The readings never end, and `rounds` is merely the limit on any site's rounds."""
 

@@ -16,6 +16,8 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 
 SLOTS_PER_SECOND: Final = 100
+FREQUENCIES: Final = 16
+DRIFT_PPM: Final = 5.0
 STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""
 
@@ -40,6 +42,16 @@ class Radio:
     range_m: float | None
     loss: float | None
     burst_slots: float | None
+    drift_ppm: float = DRIFT_PPM
+
+
+class Battery(Struct, frozen=True):
+    capacity_mah: float = 2000
+    sleep_ua: float = 2
+
+    @property
+    def capacity_uc(self) -> float:
+        return self.capacity_mah * 3.6e6
 
 
 @dataclass(frozen=True)
@@ -65,6 +77,7 @@ class SiteSettings:
     radio: Radio
     alarms: AlarmSettings
     bridge: Bridge | None
+    battery: Battery
 
 
 def suggest(word: str, known: Iterable[str], cutoff: float = 0.6) -> str:
@@ -139,7 +152,7 @@ def parse_settings(text: str, path: Path) -> SiteSettings:
         table = tomllib.loads(text, parse_float=Decimal)
     except (ValueError, ArithmeticError, RecursionError) as error:
         raise UserError(f"{path} is not valid TOML: {error}") from None
-    top = _Section(f"{path}:", table, "name round_seconds radio channels alarms bridge")
+    top = _Section(f"{path}:", table, "name round_seconds radio battery channels alarms bridge")
     seconds = top.exact("round_seconds", limits.MIN_ROUND_SECONDS, limits.MAX_ROUND_SECONDS) or Fraction(30)
     if (seconds * SLOTS_PER_SECOND).denominator != 1:
         raise UserError(f"{path}: round_seconds must be a whole number of 10 ms slots")
@@ -148,7 +161,8 @@ def parse_settings(text: str, path: Path) -> SiteSettings:
         raise UserError(f"{path} needs at least one [channels.NAME] table")
     if len(channels) > limits.MAX_CHANNELS:
         raise UserError(f"{path} has {len(channels):,} channels; the limit is {limits.MAX_CHANNELS}")
-    radio = _Section(f"{path}: [radio]", top.values.get("radio", {}), "range_m loss burst_slots")
+    radio = _Section(f"{path}: [radio]", top.values.get("radio", {}), "range_m loss burst_slots drift_ppm")
+    drift_ppm = radio.number("drift_ppm", 0, 1000)
     return SiteSettings(
         name=top.text("name", path.resolve().parent.name),
         round_slots=int(seconds * SLOTS_PER_SECOND),
@@ -157,7 +171,9 @@ def parse_settings(text: str, path: Path) -> SiteSettings:
             radio.number("range_m", 0, 10**7),
             radio.number("loss", 0, 1),
             radio.number("burst_slots", 1, 10**6),
+            DRIFT_PPM if drift_ppm is None else drift_ppm,
         ),
+        battery=_battery(path, top.values.get("battery", {})),
         alarms=_alarms(path, top.values.get("alarms", {})),
         bridge=_bridge(path, top.values["bridge"]) if "bridge" in top.values else None,
     )
@@ -183,6 +199,12 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
         top=section.whole("top", 0, limits.MAX_TOP) or None,
         sample_uc=40 if sample_uc is None else sample_uc,
     )
+
+
+def _battery(path: Path, table: Any) -> Battery:
+    least = {"capacity_mah": 0.001, "sleep_ua": 0}
+    section = _Section(f"{path}: [battery]", table, " ".join(least))
+    return Battery(**{key: section.number(key, least[key], 10**6) or 0 for key in section.values})
 
 
 def _alarms(path: Path, table: Any) -> AlarmSettings:

@@ -10,7 +10,7 @@ from typing import Any, Final
 import msgspec
 import numpy as np
 
-from oddspan.mesh.radio import BATTERY_UC, SLOTS_PER_SECOND
+from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.site.load import Site
 from oddspan.station.alarms import Run
 from oddspan.station.decision import ChannelVerdict, Decision, Ranges, members
@@ -272,7 +272,7 @@ class Views:
         return models.Action(round, self.time(round), act.operator, act.comment, *until)
 
     def _load(self, load: SensorLoad) -> models.Load:
-        life_years = BATTERY_UC / load.total_uc * self._site.round_seconds / YEAR_S
+        life_years = self._site.battery.capacity_uc / load.total_uc * self._site.round_seconds / YEAR_S
         return models.Load(self.places([load.sensor])[0], load.radio_uc, load.total_uc, life_years)
 
     def _units(self, channel: int, steps: int) -> float:
