@@ -25,7 +25,7 @@ __all__ = [
     "refused",
 ]
 
-_VERSION: Final = 1
+_VERSION: Final = 2
 
 Status = Literal["complete", "partial", "incomplete", "refused"]
 Fate = Literal["pruned", "refined", "pulled"]
@@ -71,10 +71,12 @@ class Decision(Struct, frozen=True):
     channels: list[ChannelVerdict]
     """Empty in a refusal made without knowing the site."""
     explanation: Explanation = Explanation()
+    version: int = _VERSION
+    """Of its stored form. Rounds of version 1 keep the alarm rules under which operators acted on them."""
 
     def encode(self) -> bytes:
         out = Writer()
-        out.fixed(_VERSION, 8)
+        out.fixed(self.version, 8)
         out.number(self.round, 16)
         out.fixed(get_args(Status).index(self.status), 2)
         out.flag(self.reason is not None)
@@ -100,8 +102,8 @@ class Decision(Struct, frozen=True):
     def decode(data: bytes, explained: bool = True) -> "Decision":
         """The explanation takes most of the time, and is left empty unless `explained`."""
         source = Reader(data)
-        if (version := source.fixed(8)) != _VERSION:
-            raise DecodeError(f"a decision of version {version}; this program reads version {_VERSION}")
+        if not 1 <= (version := source.fixed(8)) <= _VERSION:
+            raise DecodeError(f"a decision of version {version}; this program reads up to version {_VERSION}")
         number, status = source.number(16), get_args(Status)[source.fixed(2)]
         try:
             reason = source.blob().decode() if source.flag() else None
@@ -117,6 +119,7 @@ class Decision(Struct, frozen=True):
             _read_ranges(source),
             [_read_channel(source) for _ in range(source.number())],
             _read_explanation(source) if explained else Explanation(),
+            version,
         )
 
 
