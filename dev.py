@@ -3,6 +3,7 @@
 
 python3 dev.py demo [OPTIONS]    the built-in bridge, with its dashboard
 python3 dev.py test [OPTIONS]    the tests; options go to pytest
+python3 dev.py oldest            the main job, on the lowest versions that pyproject.toml allows
 python3 dev.py lint              ruff, mypy and the import contracts
 python3 dev.py lock              rewrite requirements-dev.txt from pyproject.toml
 """
@@ -12,12 +13,15 @@ import importlib.util
 import os
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
 VENV = ROOT / ".venv"
 PYTHON = VENV / "bin" / "python"
 LOCK = "requirements-dev.txt"
+TEST_TOOLS = ("pytest", "pytest-timeout", "pytest-xdist")
+MAIN_JOB = ("tests/cluster/test_main_job.py",)
 
 
 def call(*command):
@@ -50,7 +54,21 @@ def demo(options):
 def test(options):
     install(".[dev]")
     os.chdir(ROOT)
-    os.execv(PYTHON, [PYTHON, "-m", "pytest", "-n", "auto", "--maxprocesses", "4", *options])
+    # A test of the cluster runs several processes, so a large machine gets a worker for every other core.
+    most = max(4, min((os.cpu_count() or 1) // 2, 16))
+    os.execv(PYTHON, [PYTHON, "-m", "pytest", "-n", "auto", "--maxprocesses", str(most), *options])
+
+
+def oldest(options):
+    import tomllib
+
+    declared = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["dependencies"]
+    pins = [requirement.replace(">=", "==") for requirement in declared]
+    with tempfile.TemporaryDirectory(prefix="oddspan-oldest-") as venv:
+        python = Path(venv, "bin", "python")
+        call(sys.executable, "-m", "venv", venv)
+        call(python, "-m", "pip", "install", "-q", "--disable-pip-version-check", ".", *pins, *TEST_TOOLS)
+        call(python, "-m", "pytest", "-n", "auto", "--maxprocesses", "4", *MAIN_JOB, *options)
 
 
 def lint(options):
@@ -67,7 +85,7 @@ def lock(options):
     call(PYTHON, "-m", "uv", "pip", "compile", "-q", "pyproject.toml", "-o", LOCK, *flags, *options)
 
 
-TASKS = {task.__name__: task for task in (demo, test, lint, lock)}
+TASKS = {task.__name__: task for task in (demo, test, oldest, lint, lock)}
 
 if __name__ == "__main__":
     if sys.version_info < (3, 11):  # noqa: UP036
