@@ -29,3 +29,32 @@ def test_a_host_without_sensors_can_report():
     report = Gauge(0, none, none).report(0, 0, 0, np.array([]), np.array([]))
     assert report.worst is None
     assert median_radio_uc([report]) is None
+
+
+def recurring_uc(charges):
+    """What a gauge makes of one sensor's radio charge in each round."""
+    gauge = Gauge(0, np.arange(1), np.arange(0))
+    for round, charge in enumerate(charges):
+        report = gauge.report(round, 1, 10, np.array([charge], float), np.array([charge + 100.0]))
+    assert (report.rounds, report.worst.total_uc) == (
+        len(charges),
+        pytest.approx(report.worst.radio_uc + 100),
+    )
+    return report.worst.radio_uc
+
+
+REBOOT = [39_000, 210_000, 210_000, 8000]
+
+
+@pytest.mark.parametrize("charges", [REBOOT + [213] * 12, [213] * 30 + REBOOT, (REBOOT + [213] * 20) * 2])
+def test_a_reboot_or_two_are_not_taken_for_recurring_charge(charges):
+    assert recurring_uc(charges) == pytest.approx(213)
+
+
+@pytest.mark.parametrize(
+    "charges",
+    [[3000] * 20 + [100] * 220, (REBOOT + [213] * 20) * 5, [90_000] * 50],
+    ids=["a relay's shift", "reboots that keep coming", "a relay that is always overworked"],
+)
+def test_costs_that_recur_count_in_full(charges):
+    assert recurring_uc(charges) == pytest.approx(np.mean(charges))

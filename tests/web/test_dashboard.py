@@ -223,6 +223,18 @@ def test_mesh_health_shows_the_meters_and_warns_of_a_short_life(cluster, visit):
     expect(page.locator("#single-parents a")).to_have_text(["S6"])
 
 
+def test_one_reboot_does_not_name_a_sensor_for_the_shortest_life(cluster, visit):
+    gauge = Gauge(0, np.arange(SENSORS), np.array([6]))
+    for round in range(40):
+        radio_uc = np.r_[[213.0] * (SENSORS - 1), 900]
+        radio_uc[7] = {20: 210_000, 21: 210_000, 22: 8000}.get(round, 213)
+        cluster.health = [gauge.report(round, 90, 1000, radio_uc, radio_uc + 100)]
+    cluster.save()
+    page = visit(cluster.urls[0])
+    expect(figure(page, "battery life")).to_contain_text("6.8 yearsS39")
+    expect(page.locator("#health-period")).to_contain_text("over 40 rounds (20 min), without one-off costs")
+
+
 MARKUP = "<img src=x onerror=alert(1)>"
 NAMES = [MARKUP, "..", "a/b?c=1&round=0#d", "100% + \"'", "__proto__", "W" * 100]
 

@@ -163,10 +163,9 @@ class Host(ABC):
         return Report(medium.now, True, told, waiting, health=health[-1] if health else None), closed
 
     def _health(self, airtime: Airtime) -> HostHealth:
-        rounds, radio_uc, total_uc = self._world.meters.read()
         raw_bytes = float(self._raw_bytes[self._medium.powered()].sum())
         return self._gauge.report(
-            airtime.round, airtime.air_bytes, raw_bytes, radio_uc / rounds, total_uc / rounds
+            airtime.round, airtime.air_bytes, raw_bytes, *self._world.meters.last_round()
         )
 
     def _report(self, report: Report) -> None:

@@ -60,6 +60,7 @@ class Meters:
         self._sleep = round(battery.sleep_ua * round_seconds * PER_UC)
         self._battery = round(battery.capacity_uc * PER_UC)
         self._warmup = warmup
+        self._last_radio = self.radio.copy()
         self._before = (0, self.radio.copy(), self.rest.copy())
 
     def open_round(self, powered: NDArray[np.bool_]) -> None:
@@ -78,12 +79,17 @@ class Meters:
 
     def close_round(self, radio_charge: NDArray[np.int64]) -> None:
         self.radio += radio_charge
+        self._last_radio = radio_charge
         self.rounds += 1
         if self.rounds == self._warmup:
             self._before = (self.rounds, self.radio.copy(), self.rest.copy())
 
     def empty(self) -> NDArray[np.bool_]:
         return self.radio + self.rest - self.earlier >= self._battery
+
+    def last_round(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Radio µC in the round last closed, and that with what a powered sensor spends at rest."""
+        return self._last_radio / PER_UC, (self._last_radio + self._sample + self._sleep) / PER_UC
 
     def read(self) -> tuple[int, NDArray[np.float64], NDArray[np.float64]]:
         """Rounds, radio µC and total µC since the warm-up; or since the start, until a round follows it."""

@@ -17,10 +17,15 @@ BUSIEST: Final = 10
 NAMED_SINGLE_PARENTS: Final = 100
 BINS_PER_E: Final = 50
 """Charges are counted in bins 2% wide, so the merged median is within 1%."""
+ONE_OFF_ROUNDS: Final = 8
+"""A cost that a sensor has met in no more rounds than this is a one-off. A reboot's scan takes one to four.
+More would forgive more reboots, and would hide a relay's shift that is no longer than this."""
+ONE_OFF_SHARE: Final = 0.25
+"""In a short record, at most this share of the rounds are one-offs."""
 
 
 class SensorLoad(Struct, frozen=True, array_like=True):
-    """Mean charge a round."""
+    """Recurring charge a round."""
 
     sensor: int
     radio_uc: float
@@ -41,6 +46,33 @@ class HostHealth(Struct, frozen=True, array_like=True):
     radio_bins: dict[int, int]
     single_parent_count: int
     single_parents: tuple[int, ...]
+    rounds: int
+    """How many rounds the loads rest on: those since the host started."""
+
+
+class RecurringCharge:
+    """Each sensor's mean charge a round, with its few dearest rounds counted as the next dearest.
+
+    One scan costs as much as a thousand quiet rounds, which spoils a plain mean for hours. A median would
+    miss all the work of a relay that rests for more than half of the time.
+    """
+
+    def __init__(self, sensors: int) -> None:
+        self.rounds = 0
+        self._sum_uc = np.zeros(sensors)
+        self._dearest_uc = np.zeros((ONE_OFF_ROUNDS + 1, sensors))
+        """Each column falls."""
+
+    def add(self, charge_uc: NDArray[np.float64]) -> None:
+        self.rounds += 1
+        self._sum_uc += charge_uc
+        for kept in self._dearest_uc:
+            kept[:], charge_uc = np.maximum(kept, charge_uc), np.minimum(kept, charge_uc)
+
+    def mean_uc(self) -> NDArray[np.float64]:
+        one_offs = min(ONE_OFF_ROUNDS, int(self.rounds * ONE_OFF_SHARE))
+        excess_uc = (self._dearest_uc[:one_offs] - self._dearest_uc[one_offs]).sum(axis=0)
+        return np.asarray((self._sum_uc - excess_uc) / self.rounds)
 
 
 class Gauge:
@@ -52,6 +84,7 @@ class Gauge:
         self._single_parents = np.intersect1d(sensors, single_parents)
         self._air_bytes = 0
         self._raw_bytes = 0.0
+        self._radio = RecurringCharge(len(sensors))
 
     def report(
         self,
@@ -61,9 +94,12 @@ class Gauge:
         radio_uc: NDArray[np.float64],
         total_uc: NDArray[np.float64],
     ) -> HostHealth:
-        """Call once a round, with that round's bytes and each sensor's mean charge a round so far."""
+        """Call once a round, with that round's bytes and each sensor's charge in it."""
         self._air_bytes += air_bytes
         self._raw_bytes += raw_bytes
+        self._radio.add(radio_uc)
+        rest_uc, radio_uc = total_uc - radio_uc, self._radio.mean_uc()
+        total_uc = radio_uc + rest_uc
 
         def load(row: np.intp) -> SensorLoad:
             return SensorLoad(int(self._sensors[row]), float(radio_uc[row]), float(total_uc[row]))
@@ -82,6 +118,7 @@ class Gauge:
             radio_bins=dict(zip(bins.tolist(), counts.tolist(), strict=True)),
             single_parent_count=len(self._single_parents),
             single_parents=tuple(self._single_parents[:NAMED_SINGLE_PARENTS].tolist()),
+            rounds=self._radio.rounds,
         )
 
 

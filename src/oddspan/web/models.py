@@ -327,7 +327,7 @@ class SensorHistory:
 
 @dataclass(frozen=True)
 class Load:
-    """A sensor's mean charge a round, and the life that its battery would have at that rate."""
+    """A sensor's charge a round without one-off costs, and the life of a full battery at that rate."""
 
     place: Place
     radio_uc: float
@@ -342,9 +342,11 @@ class MeshHealth:
     `share_of_raw` is air bytes over raw collection's since the hosts started, and `recent_shares` gives it
     for single rounds, as (round, share). `busiest` goes by radio charge; `worst` has the shortest life.
     `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
+    Every charge is a mean over at least `metered_rounds`.
     """
 
     round: int | None
+    metered_rounds: int
     hosts: int
     sensors: int
     share_of_raw: float | None

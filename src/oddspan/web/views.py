@@ -141,6 +141,7 @@ class Views:
         single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
         return models.MeshHealth(
             round=max((report.round for report in reports), default=None),
+            metered_rounds=min((report.rounds for report in reports), default=0),
             hosts=len(reports),
             sensors=sum(report.sensors for report in reports),
             share_of_raw=sum(report.air_bytes_total for report in reports) / raw if raw else None,

@@ -3,7 +3,7 @@
 import { sensorLink } from "./address.js";
 import { axis, chart, colour, line, scale, text, ticks } from "./canvas.js";
 import { bar, byId, figure, fill, h, note, row, table } from "./dom.js";
-import { count, percent, plural } from "./format.js";
+import { count, duration, percent, plural } from "./format.js";
 
 const MOST_SHARE = 0.2;
 const LEAST_LIFE_YEARS = 3;
@@ -69,7 +69,9 @@ export function showHealth(health, site) {
     health.sensors < site.sensors
       ? `${count(health.sensors)} of ${count(site.sensors)} sensors`
       : plural(health.sensors, "sensor");
-  byId("health-period").textContent = `Meters of ${whose}, as of round ${health.round}`;
+  const period = `${plural(health.metered_rounds, "round")} (${duration(health.metered_rounds * site.round_seconds)})`;
+  byId("health-period").textContent =
+    `Meters of ${whose}, as of round ${health.round}. Charges are means over ${period}, without one-off costs`;
   fill(byId("health-figures"), figures(health));
 
   const shares = health.recent_shares;
