@@ -1,7 +1,7 @@
 """Ways to project battery life from a short record: python -m benchmarks.alternatives.battery_rules [SEED].
 
-A bridge of 1,500 sensors is played twice, the second time with 40 sensors rebooting once each. The truth is
-the dearest mean charge of the first run.
+A bridge of 1,500 sensors is played twice, the second time with 40 sensors rebooting once each. In each run
+the truth is the dearest mean charge among the other sensors.
 """
 
 import sys
@@ -61,13 +61,16 @@ def main(seed):
             for round, action in (off, "sensor_off"), (off + int(rng.integers(1, 15)), "sensor_on"):
                 events.append(event(site, round, rng.uniform(0, 29), action, node))
         quiet, rebooting = charges_of(site, [], seed), charges_of(site, events, seed)
-    truth_uc = quiet.mean(axis=0).max()
+
+    def life(rule, charges):
+        return f"{np.delete(charges.mean(axis=0), rebooted).max() / rule(charges).max():.2f}"
+
     print_table(
         [
             {
                 "rule": name,
-                "life over the truth, quiet": f"{truth_uc / rule(quiet).max():.2f}",
-                "with reboots": f"{truth_uc / rule(rebooting).max():.2f}",
+                "life over the truth, quiet": life(rule, quiet),
+                "with reboots": life(rule, rebooting),
                 "names one that rebooted": rule(rebooting).argmax() in rebooted,
             }
             for name, rule in RULES.items()
