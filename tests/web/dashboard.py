@@ -1,11 +1,16 @@
 """What the dashboard's tests share: a small site, and pages that must end without a script's error."""
 
+from contextlib import contextmanager
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from playwright.sync_api import expect
 
 from tests.sites import write_site
+from tests.web import fake
 from tests.web.browser import CHROMIUM, chromium
+from tests.web.helpers import eventually
 
 SENSORS = 40
 ALARM_ROUNDS = 3
@@ -21,6 +26,18 @@ def small_site(folder, **more):
     links = [(sensor, SENSORS) for sensor in range(SENSORS)]
     settings = {"channels": CHANNELS, "positions": positions, **more}
     return write_site(folder / "site", np.zeros((1, SENSORS)), links, **settings)
+
+
+@contextmanager
+def served(*args, **options):
+    """Stations that are up before any round is saved, so that they know how old the newest is."""
+    with fake.served(*args, **options) as cluster:
+        eventually(lambda: len(cluster.listeners) >= len(cluster.backends))
+        yield cluster
+
+
+def amend_status(backend, **fields):
+    backend.status = lambda: replace(type(backend).status(backend), **fields)
 
 
 def launch():

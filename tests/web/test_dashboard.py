@@ -12,8 +12,16 @@ from oddspan.site.load import load_site
 from oddspan.station.decision import Band, Explanation, Pass
 from oddspan.station.health import Gauge
 from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, expect_round, figure, painted, send_note
-from tests.web.fake import served
+from tests.web.dashboard import (
+    ALARM_ROUNDS,
+    SENSORS,
+    alarms,
+    expect_round,
+    figure,
+    painted,
+    send_note,
+    served,
+)
 
 browser = pytest.fixture(dashboard.launch, scope="module")
 visit = pytest.fixture(dashboard.pages)

@@ -8,8 +8,8 @@ from playwright.sync_api import expect
 
 from oddspan.station.record import Tip
 from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, expect_station, figure, send_note
-from tests.web.fake import decide, served
+from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, expect_station, figure, send_note, served
+from tests.web.fake import decide
 
 TOKEN = "a+long/enough=token"
 

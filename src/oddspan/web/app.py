@@ -75,6 +75,6 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
         CORSMiddleware,
         allow_origins=stations,
         allow_methods=["GET", "POST"],
-        allow_headers=["Authorization", "Last-Event-ID"],
+        allow_headers=["Authorization", "Idempotency-Key", "Last-Event-ID"],
     )
     return app

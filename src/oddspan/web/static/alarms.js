@@ -2,7 +2,8 @@
 
 import { roundLink, sensorLink } from "./address.js";
 import { h, note, symbol } from "./dom.js";
-import { along, count, duration, measure, moment, plural, reading } from "./format.js";
+import { along, count, duration, measure, moment, plural, reading, secondsBetween } from "./format.js";
+import { shared } from "./roster.js";
 
 // For each state: its heading, what that means, and what can be done.
 const GROUPS = {
@@ -37,9 +38,10 @@ export function remarks({ acknowledged, shelved }) {
   ];
 }
 
-function aboutOutlier(alarm, { site, flags }) {
+function aboutOutlier(alarm, { site, newest }) {
   const channel = site.channels.find(({ name }) => name === alarm.channel);
-  const now = flags?.get(alarm.place.name);
+  const flags = alarm.cleared === null ? newest?.channels[channel.name]?.flags : null;
+  const now = flags?.find(({ number }) => number === alarm.place.number);
   const { value, distance } = now ?? alarm.reading;
   const times = channel.threshold > 0 ? ` (${(distance / channel.threshold).toFixed(1)} × d)` : "";
   return [
@@ -47,22 +49,38 @@ function aboutOutlier(alarm, { site, flags }) {
       sensorLink(alarm.place.name, alarm.id),
       h("span", { class: "note" }, ` ${channel.name} at ${along(alarm.place)}`),
     ],
-    `${now ? "" : "Raised at "}${measure(value, channel)}, distance ${reading(distance, channel)}${times}`,
+    `${now ? "Now" : "Raised at"} ${measure(value, channel)}, distance ${reading(distance, channel)}${times}`,
   ];
 }
 
-function aboutAbsence({ id, kind, sensors }) {
+/** An alarm outlasts its cause by some rounds. Null if the newest round cannot tell. */
+function stillAbsent({ kind, sensors, cleared }, newest) {
+  if (cleared !== null) return 0;
+  if (!newest) return null;
+  const absent = kind === "unreached" ? [newest.unreached] : [newest.unreached, newest.no_reading];
+  const sets = absent.filter((set) => set.count > 0);
+  if (!sets.every((set) => set.exact && sensors.exact)) return null;
+  return sets.reduce((sum, set) => sum + shared(sensors, set), 0);
+}
+
+function aboutAbsence(alarm, { newest }) {
+  const { id, kind, sensors } = alarm;
+  const still = stillAbsent(alarm, newest);
+  const some = still > 0 && still < sensors.count ? `${count(still)} of ` : "";
+  const all = plural(sensors.count, "sensor");
+  const title = still === 0 ? `${all} back after being ${ABSENCES[kind]}` : `${some}${all} ${ABSENCES[kind]}`;
+  const waiting = still === 0 && alarm.cleared === null && " · clears if they stay";
   const names = sensors.names.slice(0, MOST_NAMES);
   const more = sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`;
   return [
-    h("strong", null, `${plural(sensors.count, "sensor")} ${ABSENCES[kind]}`),
-    [names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]), more],
+    h("strong", null, title),
+    [names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]), more, waiting],
   ];
 }
 
 function item(alarm, context) {
-  const [title, facts] = alarm.kind === "outlier" ? aboutOutlier(alarm, context) : aboutAbsence(alarm);
-  const age = (context.alarms.round - alarm.raised_round) * context.site.round_seconds;
+  const [title, facts] = (alarm.kind === "outlier" ? aboutOutlier : aboutAbsence)(alarm, context);
+  const age = secondsBetween(alarm.raised, context.newest?.time ?? alarm.raised);
   const raised = roundLink(alarm.raised_round, age > 0 ? `${duration(age)} ago` : "just now", alarm.id);
   raised.className = "when";
   raised.title = `Raised in round ${alarm.raised_round}, ${moment(alarm.raised)}`;
@@ -114,7 +132,7 @@ function group(state, context) {
   );
 }
 
-/** `context` has the `site`, the `alarms`, the newest round's `flags`, the `selected` name and `act`. */
+/** `context` has the `site`, the `alarms`, the `newest` round's view, the `selected` name and `act`. */
 export function alarmList(context) {
   if (!context.alarms) return note("The alarms have not been loaded yet.");
   return [

@@ -25,7 +25,11 @@ export function fill(parent, ...children) {
   if (fresh.length === old.length && fresh.every((node, at) => node.isEqualNode(old[at]))) return;
   const key = parent.contains(document.activeElement) ? document.activeElement.dataset.key : undefined;
   parent.replaceChildren(...fresh);
-  if (key === undefined) return;
+  if (key !== undefined) refocus(parent, key);
+}
+
+/** Give the focus to the control in `parent` with this `data-key` or, without one, to `parent`. */
+export function refocus(parent, key) {
   const successor = [...parent.querySelectorAll("[data-key]")].find((each) => each.dataset.key === key);
   (successor ?? parent).focus({ preventScroll: true });
 }
@@ -34,6 +38,9 @@ export function fill(parent, ...children) {
 export const symbol = (kind) => h("span", { class: `symbol ${kind}`, "aria-hidden": "true" });
 
 export const note = (...children) => h("p", { class: "note" }, children);
+
+export const banner = (kind, title, ...words) =>
+  h("p", { class: `banner ${kind}` }, h("strong", null, title), " ", words);
 
 /** Headings are [title, class]; rows are `row()`s. */
 export function table(headings, rows) {

@@ -34,6 +34,8 @@ export function duration(seconds) {
   return `${Math.round(seconds / 86400)} days`;
 }
 
+export const secondsBetween = (from, to) => (Date.parse(to) - Date.parse(from)) / 1000;
+
 const ORDINALS = { one: "st", two: "nd", few: "rd", other: "th" };
 const ordinalRules = new Intl.PluralRules("en", { type: "ordinal" });
 

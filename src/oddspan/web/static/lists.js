@@ -101,6 +101,7 @@ const TABS = [
     title: "Alarms",
     size: ({ alarms }) => alarms && (alarms.counts.new ?? 0) + (alarms.counts.standing ?? 0),
     content: alarmList,
+    ofNow: true,
   },
   {
     title: "Flagged",
@@ -135,7 +136,13 @@ export function showLists(context) {
       "data-key": tab.title,
       tabindex: tab === chosen ? 0 : -1,
     };
-    return h("button", attributes, tab.title, size != null && h("span", { class: "size" }, count(size)));
+    return h(
+      "button",
+      attributes,
+      tab.title,
+      tab.ofNow && context.held && " now",
+      size != null && h("span", { class: "size" }, count(size)),
+    );
   };
   fill(byId("tabs"), tabs.map(button));
   byId("list").setAttribute("aria-label", chosen.title);

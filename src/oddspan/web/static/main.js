@@ -9,10 +9,11 @@ import { showControls, watchControls } from "./controls.js";
 import { byId, fill, legend } from "./dom.js";
 import { Elevation } from "./elevation.js";
 import { measure, where } from "./format.js";
+import { staleness } from "./freshness.js";
 import { showHealth } from "./health.js";
 import { historyPath, showHistory } from "./history.js";
 import { showLists, watchTabs } from "./lists.js";
-import { noteDialog } from "./notes.js";
+import { Notes } from "./notes.js";
 import { Resource } from "./resource.js";
 import { Roster } from "./roster.js";
 import { MARK_NAMES, Scene } from "./scene.js";
@@ -27,17 +28,14 @@ const MOST_PENDING = 240;
 
 let renderDue = false;
 let pressing = false;
-let notesSent = 0;
 let roster, elevation, scene, suggestion;
 
 const stations = new Stations(changed);
 const stream = new Stream(stations, changed);
 const resources = new Map();
 const failures = new Map();
-const act = noteDialog(stations, () => {
-  notesSent++;
-  changed();
-});
+const notes = new Notes(stations, changed);
+const act = (verb, alarms) => notes.open(verb, alarms);
 
 /** Renders soon, once for any number of changes. A timer, since a hidden tab's title still counts alarms. */
 function changed() {
@@ -108,11 +106,11 @@ function renderSensor(site, name, version) {
   return place;
 }
 
-function renderSite(site, { round, sensor }) {
+function renderSite(site, { round, sensor }, stale) {
   const { status } = stations;
   // A hidden tab has no stream, so versions come from the status as well.
   const saved = Math.max(status?.last_saved ?? -1, stream.newest?.round ?? -1);
-  const version = `${saved} ${status?.notes} ${notesSent}`;
+  const version = `${saved} ${status?.notes} ${notes.saved}`;
   const alarms = want("the alarms", `/api/alarms?limit=${MOST_ALARMS}`, version).value;
   const stuck = status?.pending > 0 && !status.saving;
   const pending = stuck
@@ -129,12 +127,12 @@ function renderSite(site, { round, sensor }) {
   const selected = sensor ?? (scene && suggest());
   elevation.show(scene?.marks, renderSensor(site, selected, version));
   byId("elevation-note").textContent = scene?.omissions.join("; ") ?? "";
-  showSummary(site, scene, alarms);
-  const flags = round === null ? scene?.flags : null;
-  showLists({ site, roster, scene, alarms, flags, selected, pending, status, held: round !== null, act });
+  const held = round !== null;
+  showSummary(site, scene, alarms, { held, stale });
+  showLists({ site, roster, scene, alarms, newest: stream.newest, selected, pending, status, held, act });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
   showHealth(want("mesh health", "/api/health", saved).value, site);
-  return { view: scene?.view, missing, pending };
+  return { scene, missing, pending };
 }
 
 function render() {
@@ -144,18 +142,11 @@ function render() {
   if (site) stations.add(site.stations);
   const layout = site && want("the layout", "/api/layout").value;
   if (layout && !roster) setUp(site, layout);
-  const shown = roster ? renderSite(site, chosen) : {};
+  const stale = staleness(stations, stream, site);
+  const shown = roster ? renderSite(site, chosen, stale) : {};
   showControls(chosen.round, stream.newest?.round);
   showStations(stations);
-  showBanners({
-    ...shown,
-    stations,
-    site,
-    failures,
-    round: chosen.round,
-    newest: stream.newest,
-    late: stream.late,
-  });
+  showBanners({ ...shown, stations, site, failures, stale, round: chosen.round, newest: stream.newest });
 }
 
 watchControls(

@@ -1,7 +1,10 @@
-// The dialog in which an operator acknowledges or shelves alarms. It closes only once the note is saved.
+// The dialog in which an operator acknowledges or shelves alarms.
+//
+// A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
+// banner follows it to its end.
 
 import { alarmTitle } from "./alarms.js";
-import { byId } from "./dom.js";
+import { banner, byId, fill, h, refocus } from "./dom.js";
 import { plural, sentence } from "./format.js";
 import { Refusal } from "./stations.js";
 
@@ -26,41 +29,108 @@ const VERBS = {
   },
 };
 
-/** A function that opens the dialog for a verb and some alarms. `saved` is called after each success. */
-export function noteDialog(stations, saved) {
-  const [dialog, send, error] = [byId("note-dialog"), byId("note-send"), byId("note-error")];
-  let subject;
+/** Not `randomUUID`, which a page served over plain HTTP lacks. */
+const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
-  byId("note-cancel").addEventListener("click", () => dialog.close());
-  byId("note-form").addEventListener("submit", async (event) => {
-    event.preventDefault();
-    const sent = subject;
-    const [operator, comment] = [byId("note-operator").value.trim(), byId("note-comment").value.trim()];
-    localStorage.setItem(OPERATOR_KEY, operator);
-    send.disabled = true;
-    error.textContent = "";
-    try {
-      await stations.ask(sent.path, { alarms: sent.ids, operator, comment, seconds: sent.seconds?.() });
-      if (subject === sent) dialog.close();
-      saved();
-    } catch (failure) {
-      const cause = failure instanceof Refusal ? failure.message : "no station answers";
-      if (subject === sent) error.textContent = `Not confirmed as saved. ${sentence(cause)}`;
-    }
-    if (subject === sent) send.disabled = false;
-  });
+export class Notes {
+  /** How many notes this page has had saved. */
+  saved = 0;
+  #stations;
+  #changed;
+  /** What the dialog is about, with the note last `sent` from it. */
+  #subject;
+  /** Notes that were sent, and whose dialog was closed without a confirmation. */
+  #left = new Set();
 
-  return (verb, alarms) => {
-    subject = { ...VERBS[verb], ids: alarms.map(({ id }) => id) };
-    const what = alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm");
-    byId("note-title").textContent = `${subject.word} ${what}`;
-    byId("note-effect").textContent = subject.effect;
+  constructor(stations, changed) {
+    this.#stations = stations;
+    this.#changed = changed;
+    byId("note-cancel").addEventListener("click", () => byId("note-dialog").close());
+    byId("note-dialog").addEventListener("close", () => this.#closed());
+    byId("note-form").addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#submit();
+    });
+  }
+
+  open(verb, alarms) {
+    const { word, effect } = VERBS[verb];
+    const title = `${word} ${alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm")}`;
+    const opener = document.activeElement.dataset.key;
+    this.#subject = { ...VERBS[verb], title, opener, alarms: alarms.map(({ id }) => id) };
+    byId("note-form").reset();
+    byId("note-title").textContent = title;
+    byId("note-effect").textContent = effect;
     byId("note-period").hidden = verb !== "shelve";
     byId("note-operator").value = localStorage.getItem(OPERATOR_KEY) ?? "";
-    byId("note-comment").value = error.textContent = "";
-    send.textContent = subject.word;
-    send.disabled = false;
-    dialog.showModal();
+    byId("note-send").textContent = word;
+    this.#show();
+    byId("note-dialog").showModal();
     byId(byId("note-operator").value ? "note-comment" : "note-operator").focus();
-  };
+  }
+
+  #submit() {
+    const { path, title, alarms, seconds, sent } = this.#subject;
+    const [operator, comment] = [byId("note-operator").value.trim(), byId("note-comment").value.trim()];
+    localStorage.setItem(OPERATOR_KEY, operator);
+    const body = JSON.stringify({ alarms, operator, comment, seconds: seconds?.() });
+    // The same words are the same action. Under the old key, new ones could be taken for a repeat and lost.
+    if (sent?.body !== body) this.#subject.sent = { path, title, body, key: newKey() };
+    this.#send(this.#subject.sent);
+  }
+
+  async #send(note) {
+    note.state = "saving";
+    this.#show();
+    try {
+      await this.#stations.ask(note.path, note);
+      note.state = "saved";
+      this.saved++;
+      if (this.#subject?.sent === note) byId("note-dialog").close();
+    } catch (failure) {
+      note.state = "unconfirmed";
+      note.cause = sentence(failure instanceof Refusal ? failure.message : "no station answers");
+    }
+    this.#show();
+    this.#changed();
+  }
+
+  #closed() {
+    const { sent, opener } = this.#subject;
+    this.#subject = undefined;
+    if (sent && sent.state !== "saved") this.#left.add(sent);
+    this.#show();
+    // The list may have been built anew meanwhile, without the button that the browser would go back to.
+    refocus(byId("list"), opener);
+  }
+
+  #show() {
+    const sent = this.#subject?.sent;
+    byId("note-send").disabled = sent?.state === "saving";
+    byId("note-cancel").textContent = sent ? "Close" : "Cancel";
+    byId("note-progress").textContent =
+      sent?.state === "saving" ? "Saving. Closing this does not stop it." : "";
+    byId("note-error").textContent =
+      sent?.state === "unconfirmed" ? `Not confirmed as saved. ${sent.cause}` : "";
+    fill(
+      byId("left-notes"),
+      [...this.#left].map((note) => this.#banner(note)),
+    );
+  }
+
+  #banner(note) {
+    const button = (words, onclick) => [
+      " ",
+      h("button", { "data-key": `${words} ${note.key}`, onclick }, words),
+    ];
+    const dismiss = button("Dismiss", () => {
+      this.#left.delete(note);
+      this.#show();
+    });
+    if (note.state === "saving") return banner("warning", "Still saving:", `${note.title}.`);
+    if (note.state === "saved")
+      return banner("plain", "Saved after the dialog was closed:", `${note.title}.`, dismiss);
+    const again = button("Send again", () => this.#send(note));
+    return banner("warning", "Not confirmed as saved:", `${note.title}. ${note.cause}`, again, dismiss);
+  }
 }

@@ -11,6 +11,7 @@ export class Roster {
       position: [x[at], y[at], z[at]],
       channel: site.channels[channel[at]],
     }));
+    this.byChannel = Map.groupBy(this.places, ({ channel }) => channel);
     this.sampled = numbers.length < site.sensors;
   }
 
@@ -42,6 +43,15 @@ export class Roster {
     }
     return low;
   }
+}
+
+/** How many sensors two sets share. Both must be `exact`. */
+export function shared({ ranges: ours }, { ranges: theirs }) {
+  let both = 0;
+  for (let [a, b] = [0, 0]; a < ours.length && b < theirs.length; ours[a][1] < theirs[b][1] ? a++ : b++) {
+    both += Math.max(0, Math.min(ours[a][1], theirs[b][1]) - Math.max(ours[a][0], theirs[b][0]));
+  }
+  return both;
 }
 
 export const holds = ({ ranges }, number) => ranges.some(([first, end]) => first <= number && number < end);

@@ -3,6 +3,9 @@
 import { count } from "./format.js";
 import { holds } from "./roster.js";
 
+// A mesh in good order lacks about one reading in a hundred at worst.
+const MOST_MISSING_SHARE = 0.05;
+
 const outliersOf = (view) =>
   Object.values(view.channels).flatMap(({ flags }) => flags.filter((flag) => flag.threshold));
 
@@ -59,6 +62,19 @@ export class Scene {
     // A refused round lists every sensor as unreached, which says nothing about any one of them.
     this.marks.unreached = view.status === "refused" ? [] : roster.within(view.unreached);
     this.marks.silent = roster.within(view.no_reading);
+
+    const judged = site.channels.filter(({ name }) => !view.channels[name]?.too_few);
+    const missing = Map.groupBy([...this.marks.unreached, ...this.marks.silent], ({ channel }) => channel);
+    const lacksMany = (channel) =>
+      missing.get(channel)?.length > MOST_MISSING_SHARE * roster.byChannel.get(channel)?.length;
+    // Ranges that are only a sample cannot tell the channels apart.
+    const allLackMany =
+      !(view.unreached.exact && view.no_reading.exact) &&
+      view.covered < (1 - MOST_MISSING_SHARE) * site.sensors;
+    /** The channels with too few readings for a verdict, and those of the rest that lack many. */
+    this.unjudged = site.channels.filter((channel) => !judged.includes(channel));
+    this.sparse = judged.filter((channel) => allLackMany || lacksMany(channel));
+    this.thin = this.unjudged.length + this.sparse.length > 0;
   }
 
   /** "unreached" or "silent" if this round has no reading of the sensor. */

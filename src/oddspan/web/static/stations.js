@@ -23,14 +23,13 @@ export class Refusal extends Error {
   }
 }
 
-async function open(url, signal, body) {
-  const headers = { ...authorization(), ...(body && { "Content-Type": "application/json" }) };
-  const method = body ? "POST" : "GET";
+async function open(url, signal, post) {
+  const posting = post && { "Content-Type": "application/json", "Idempotency-Key": post.key };
   const response = await fetch(url, {
-    method,
-    headers,
+    method: post ? "POST" : "GET",
+    headers: { ...authorization(), ...posting },
     signal,
-    body: JSON.stringify(body),
+    body: post?.body,
     cache: "no-store",
   });
   if (response.ok) return response;
@@ -71,16 +70,16 @@ export class Stations {
   }
 
   /** A response from the current station, which is cut short when the page leaves that station. */
-  open(path, signal, body) {
-    return open(this.current.url + path, AbortSignal.any([signal, this.#leaving.signal]), body);
+  open(path, signal, post) {
+    return open(this.current.url + path, AbortSignal.any([signal, this.#leaving.signal]), post);
   }
 
-  /** The JSON answer to a GET, or to a POST of `body`. Both are safe to repeat. */
-  async ask(path, body) {
+  /** The JSON answer to a GET, or to a `post` of a `body`, which its `key` makes safe to repeat. */
+  async ask(path, post) {
     for (let attempt = 1; ; attempt++) {
       const station = this.current;
       try {
-        return await (await this.open(path, AbortSignal.timeout(REQUEST_PATIENCE_MS), body)).json();
+        return await (await this.open(path, AbortSignal.timeout(REQUEST_PATIENCE_MS), post)).json();
       } catch (error) {
         if (error instanceof Refusal && error.status < 500) throw error;
         if (station === this.current) await this.#check(station);

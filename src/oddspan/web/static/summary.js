@@ -1,18 +1,12 @@
 // The round and the stations at a glance.
 
 import { byId, figure, fill, h, symbol } from "./dom.js";
-import { count, coverage, moment } from "./format.js";
+import { count, coverage, moment, plural } from "./format.js";
 import { isExact, outlierCount } from "./scene.js";
 
-const STATUSES = {
-  complete: ["Complete", "Exact, over every sensor", ""],
-  partial: ["Partial", "Exact over the covered readings", ""],
-  incomplete: ["Incomplete", "There may be more outliers", "warning"],
-  refused: ["Refused", "No verdict", "warning"],
-};
-
-function alarmFigure(alarms) {
-  if (!alarms) return figure("New alarms", "–", "Not loaded");
+function alarmFigure(alarms, held) {
+  const label = held ? "New alarms now, not in this round" : "New alarms";
+  if (!alarms) return figure(label, "–", "Not loaded");
   const { new: fresh = 0, standing = 0, returned = 0, shelved = 0 } = alarms.counts;
   const others = [
     `${count(standing)} standing`,
@@ -20,36 +14,67 @@ function alarmFigure(alarms) {
     shelved && `${count(shelved)} shelved`,
   ];
   const value = [fresh > 0 && symbol("new"), count(fresh)];
-  return figure("New alarms", value, others.filter(Boolean).join(" · "), fresh > 0 ? "alarm" : "");
+  return figure(label, value, others.filter(Boolean).join(" · "), fresh > 0 ? "alarm" : "");
 }
 
-function roundFigures(site, { view, before, flags }) {
-  const refused = view.status === "refused";
+// Each of these gives a figure's value, its detail, and whether it is a warning.
+
+function outliers(site, { view, before, flags, unjudged, thin }) {
+  const asked = site.channels.filter(({ threshold }) => threshold !== null);
+  if (view.status === "refused") return ["–", "", false];
+  if (asked.length === 0) return ["–", "No channel has a threshold", false];
+  if (asked.every((channel) => unjudged.includes(channel))) return ["–", "Too few readings", true];
   const fresh = [...flags.values()].filter((flag) => flag.fresh).length;
-  const news = before && isExact(before) && !refused ? `${count(fresh)} new since the round before` : "";
-  const outliers = `${view.status === "incomplete" ? "≥ " : ""}${count(outlierCount(view))}`;
-  const absent = [
+  const detail = [
+    before && isExact(before) && `${count(fresh)} new since the round before`,
+    thin && `among only ${plural(view.covered, "reading")}`,
+  ];
+  const value = `${view.status === "incomplete" ? "≥ " : ""}${count(outlierCount(view))}`;
+  return [value, detail.filter(Boolean).join(" · "), thin];
+}
+
+function verdict(site, { view, unjudged, thin }) {
+  if (view.status === "refused") return ["Refused", "No verdict", true];
+  if (view.status === "incomplete") return ["Incomplete", "There may be more outliers", true];
+  const status = view.status === "complete" ? "Complete" : "Partial";
+  if (unjudged.length > 0) return [status, `${plural(unjudged.length, "channel")} not judged`, true];
+  if (view.covered === site.sensors) return [status, "Exact, over every sensor", false];
+  return [status, `Exact, but without ${plural(site.sensors - view.covered, "sensor")}`, thin];
+}
+
+function covered(site, { view, thin }) {
+  const detail = [
+    `${count(view.covered)} of ${count(site.sensors)}`,
     view.unreached.count > 0 && `${count(view.unreached.count)} unreached`,
     view.no_reading.count > 0 && `${count(view.no_reading.count)} no reading`,
-  ].filter(Boolean);
-  const decided = view.decided_after_s === null ? "" : ` in ${view.decided_after_s.toFixed(1)} s`;
-  const [date, time] = [moment(view.time).slice(0, 10), moment(view.time).slice(11)];
+  ];
+  const value = [view.unreached.count > 0 && symbol("unreached"), coverage(view.covered, site.sensors)];
+  return [value, detail.filter(Boolean).join(" · "), thin || view.status === "refused"];
+}
+
+function roundFigures(site, scene, stale) {
+  const { round, time, status, decided_after_s } = scene.view;
+  const show = (label, [value, detail, warning]) =>
+    // A stale round's figures would be read as those of now.
+    stale
+      ? figure(label, "Unknown", [`Round ${round} had: `, value], "warning")
+      : figure(label, value, detail, warning ? "warning" : "");
+  const decided = status === "refused" ? "" : ` · decided in ${decided_after_s.toFixed(1)} s`;
+  const [date, clock] = [moment(time).slice(0, 10), moment(time).slice(11)];
   return [
-    figure("Outliers", refused ? "–" : outliers, news),
-    figure("Verdict", ...STATUSES[view.status]),
-    figure(
-      "Coverage",
-      [view.unreached.count > 0 && symbol("unreached"), coverage(view.covered, site.sensors)],
-      [`${count(view.covered)} of ${count(site.sensors)}`, ...absent].join(" · "),
-    ),
-    figure(`Round ${view.round}`, time, refused ? date : `${date} · decided${decided}`),
+    show("Outliers", outliers(site, scene)),
+    show("Verdict", verdict(site, scene)),
+    show("Coverage", covered(site, scene)),
+    figure(`Round ${round}`, clock, date + decided),
   ];
 }
 
-export function showSummary(site, scene, alarms) {
-  fill(byId("summary"), alarmFigure(alarms), scene && roundFigures(site, scene));
-  const fresh = alarms?.counts.new ?? 0;
-  document.title = `${fresh > 0 ? `(${count(fresh)} new) ` : ""}${site.name} · oddspan`;
+export function showSummary(site, scene, alarms, { held, stale }) {
+  fill(byId("summary"), alarmFigure(alarms, held), scene && roundFigures(site, scene, stale && !held));
+  const news = [stale && "stale", alarms?.counts.new > 0 && `${count(alarms.counts.new)} new`].filter(
+    Boolean,
+  );
+  document.title = `${news.length > 0 ? `(${news.join(", ")}) ` : ""}${site.name} · oddspan`;
 }
 
 function role({ name, status }) {

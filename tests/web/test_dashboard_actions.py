@@ -1,0 +1,133 @@
+"""Acknowledging and shelving from the dashboard: each action is saved once, and its end is always told."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.web import dashboard
+from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_station, send_note, served
+
+ACTIONS = re.compile("/api/alarms/(acknowledge|shelve)")
+
+browser = pytest.fixture(dashboard.launch, scope="module")
+visit = pytest.fixture(dashboard.pages)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(dashboard.small_site(tmp_path), tmp_path, stations=2) as cluster:
+        cluster.save(outliers=[3, 9], times=ALARM_ROUNDS)
+        yield cluster
+
+
+def hold_actions(page):
+    """The requests, as they come. Each waits to be let through or cut off."""
+    held = []
+    page.route(ACTIONS, lambda route: held.append(route))
+    return held
+
+
+def next_held(page, held):
+    while not held:
+        page.wait_for_timeout(20)
+    return held.pop(0)
+
+
+@pytest.mark.parametrize(
+    "close",
+    [lambda page: page.click("#note-cancel"), lambda page: page.keyboard.press("Escape")],
+    ids=["button", "escape"],
+)
+def test_a_save_that_outlasts_its_dialog_is_followed_to_its_end(cluster, visit, close):
+    page = visit(cluster.urls[0])
+    held, notices = hold_actions(page), page.locator("#left-notes")
+    send_note(page, "Shelve S3", "Painting")
+    expect(page.locator("#note-dialog")).to_contain_text("Closing this does not stop it")
+    expect(page.locator("#note-cancel")).to_have_text("Close")
+    close(page)
+    expect(notices).to_have_text("Still saving: Shelve S3.")
+
+    next_held(page, held).abort()
+    expect(notices).to_contain_text("Not confirmed as saved: Shelve S3.")
+    notices.get_by_role("button", name="Send again").click()
+    next_held(page, held).continue_()
+    expect(notices).to_contain_text("Saved after the dialog was closed: Shelve S3.")
+    expect(alarms(page, "shelved")).to_contain_text("Painting")
+    notices.get_by_role("button", name="Dismiss").click()
+    expect(notices).to_be_empty()
+
+
+def test_an_action_keeps_its_key_across_tries_and_stations_and_the_next_has_another(cluster, visit):
+    page = visit(cluster.urls[0])
+    expect(page.locator("#stations li")).to_have_count(2)
+    held, keys = hold_actions(page), []
+
+    def next_try():
+        route = next_held(page, held)
+        keys.append(route.request.headers["idempotency-key"])
+        return route
+
+    send_note(page, "Acknowledge S3", "Seen")
+    next_try().abort()
+    expect(page.locator("#note-error")).to_contain_text("Not confirmed as saved")
+    page.click("#note-send")
+    next_try()
+    cluster.stop(0)
+    expect_station(page, "b")
+    next_try().continue_()
+    expect(alarms(page, "standing")).to_contain_text("Seen")
+
+    send_note(page, "Acknowledge S9", "Seen")
+    next_try().abort()
+    expect(page.locator("#note-error")).to_contain_text("Not confirmed as saved")
+    page.fill("#note-comment", "Seen, and booked")
+    page.click("#note-send")
+    next_try()
+    assert [keys.index(key) for key in keys] == [0, 0, 0, 3, 4]
+
+
+def test_a_blank_name_is_not_sent(cluster, visit):
+    page = visit(cluster.urls[0])
+    send_note(page, "Acknowledge S3", "Seen", operator="  ")
+    expect(page.locator("#note-operator:invalid")).to_be_focused()
+    assert cluster.notes == []
+
+
+def test_each_shelving_starts_from_the_usual_period(cluster, visit):
+    page = visit(cluster.urls[0])
+    page.get_by_role("button", name="Shelve S3").click()
+    page.select_option("#note-seconds", label="30 days")
+    page.click("#note-cancel")
+    page.get_by_role("button", name="Shelve S9").click()
+    expect(page.locator("#note-seconds :checked")).to_have_text("8 hours")
+
+
+def test_a_closed_dialog_gives_the_focus_back_though_the_list_has_changed(cluster, visit):
+    page = visit(cluster.urls[0])
+    button = page.get_by_role("button", name="Shelve S3")
+    button.press("Enter")
+    cluster.save(outliers=[3, 9, 12], times=ALARM_ROUNDS)
+    expect(alarms(page, "new")).to_have_count(3)
+    page.keyboard.press("Escape")
+    expect(button).to_be_focused()
+
+
+def test_acknowledge_all_leaves_out_an_alarm_that_rose_while_the_dialog_was_open(cluster, visit):
+    page = visit(cluster.urls[0])
+    page.get_by_role("button", name="Acknowledge all 2").click()
+    cluster.save(outliers=[3, 9, 12], times=ALARM_ROUNDS)
+    expect(alarms(page, "new")).to_have_count(3)
+    page.fill("#note-operator", "night shift")
+    page.click("#note-send")
+    expect(alarms(page, "standing").locator(".remark")).to_have_text(["Acknowledged by night shift"] * 2)
+    expect(alarms(page, "new").locator(".name")).to_have_text(["S12"])
+    assert len(cluster.notes) == 1
+
+
+def test_a_returned_alarm_shows_the_reading_that_raised_it(cluster, visit):
+    cluster.save(times=10)
+    cluster.save(top={3: (1000, 12)})
+    page = visit(cluster.urls[0])
+    dashboard.expect_round(page, 13)
+    expect(alarms(page, "returned").first).to_contain_text(re.compile("S3.*Raised at 402.6 microstrain"))
