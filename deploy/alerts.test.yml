@@ -81,6 +81,19 @@ tests:
           - {labels: '{alertname="OddspanNewAlarms"}', value: 1}
           - {labels: '{alertname="OddspanWebhookFailing"}', value: 1}
 
+  - name: damage that is mended at once is quiet, and damage that stays is not
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x20}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x20}
+      - {series: 'oddspan_stalled{instance="a", part="log"}', values: 0x8 1 1 0x10}
+      - {series: 'oddspan_stalled{instance="b", part="log"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="OddspanLogDamaged", instance="b"}', value: 1}
+
   - name: no station answers
     interval: 1m
     input_series:

@@ -28,7 +28,15 @@ groups:
         annotations:
           summary: No station can say which alarms are active
 
-      # If this station leads, the webhook is silent too. A rebuild of three years takes about 9 minutes.
+      # A stall of the other parts has an alert of its own.
+      - alert: OddspanLogDamaged
+        expr: oddspan_stalled{part="log"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a damaged log or a failing disk; see its /api/status"
+
+      # Such a station gives up the lead. A rebuild of three years takes about 9 minutes.
       - alert: OddspanStationLacksAlarms
         expr: oddspan_serving == 1 unless on (instance) oddspan_alarms
         for: 15m

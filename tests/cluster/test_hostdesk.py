@@ -178,6 +178,13 @@ def test_the_desk_says_when_no_host_runs(cut):
     assert "time stands still" in desk.standstill
 
 
+def test_the_desk_says_when_the_readings_have_ended(desk):
+    connect(desk, 100 * ROUND - 1)
+    assert desk.standstill is None
+    connect(desk, 100 * ROUND)
+    assert desk.standstill == "the readings have ended"
+
+
 @pytest.mark.parametrize("station", ["new", "back from a pause"])
 def test_a_station_that_had_no_host_judges_no_round_on_some_of_the_gateways(desk, station):
     """Each gateway repeats only its latest Answer, and one has just moved on to the next round."""

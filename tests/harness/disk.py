@@ -4,9 +4,9 @@ from dataclasses import dataclass, field, replace
 from itertools import islice
 from pathlib import Path
 
-from oddspan.station.record import Entry, Tip
+from oddspan.station.record import Tip, chain_of
 from oddspan.station.replica import State
-from oddspan.station.store import BrokenStoreError, DamagedLinkError, Store, StoreError, initialise
+from oddspan.station.store import BrokenStoreError, DamagedLinkError, Span, Store, StoreError, initialise
 
 
 class PowerCut(BaseException):
@@ -74,7 +74,7 @@ class FakeDisk:
 
     def holds(self, link):
         state = self.synced.state
-        return link.number < state.saved.length(_chain_of(link)) or (
+        return link.number < state.saved.length(chain_of(link)) or (
             state.proposal is not None and link in state.proposal.links
         )
 
@@ -84,7 +84,7 @@ class FakeStore:
 
     path = Path("fake/log.sqlite")
 
-    def __init__(self, disk, complain=lambda chain, number: None):
+    def __init__(self, disk, complain=lambda span: None):
         self.disk = disk
         self._complain = complain
 
@@ -107,18 +107,21 @@ class FakeStore:
         if disk.full:
             raise StoreError("database or disk is full")
         for link in write.links:
-            chain = image.chains[_chain_of(link)]
+            chain = image.chains[chain_of(link)]
             assert link.number == len(chain), "a saved link was written twice, or out of order"
             chain.append(link)
         pending = image.pending | {draft.round: draft for draft in write.drafts}
         pending = {number: draft for number, draft in pending.items() if number >= write.state.saved.rounds}
-        disk.damaged -= {(_chain_of(link), link.number) for link in write.mended}
+        disk.damaged -= {(chain_of(link), link.number) for link in write.mended}
         proposed = write.state.proposal.links if write.state.proposal else ()
         disk.write(Image(write.identity, write.state, image.chains, pending), (*write.links, *proposed))
         self.sync()
 
     def sync(self):
         self.disk.sync()
+
+    def check_small_tables(self):
+        pass
 
     def set_aside(self):
         self.disk.set_aside += 1
@@ -134,7 +137,7 @@ class FakeStore:
         image = self.disk.cached
         for number in range(first, min(first + limit, image.state.saved.length(chain))):
             if (chain, number) in self.disk.damaged:
-                self._complain(chain, number)
+                self._complain(Span(chain, first, number + 1 - first))
                 raise DamagedLinkError(chain, number)
             yield image.chains[chain][number]
 
@@ -176,7 +179,3 @@ class RealDisk:
         return True
 
     holds = has_synced
-
-
-def _chain_of(link):
-    return "round" if isinstance(link, Entry) else "note"

@@ -118,6 +118,28 @@ def test_a_leader_that_reaches_fewer_gateways_gives_way_once():
     assert (stations.leader(), stations.status("b").term) == ("b", term)
 
 
+def test_a_leader_that_is_unfit_gives_way_once_and_no_round_is_lost():
+    stations, rounds = saving()
+    stations.machines["a"].keeper.fit = False
+    stations.run(4, rounds)
+    term = stations.status("b").term
+    stations.machines["a"].keeper.fit = True
+    stations.run(8, rounds)
+    assert (stations.leader(), stations.status("b").term) == ("b", term)
+    assert set(statuses(stations)) == {"complete"}
+
+
+@pytest.mark.parametrize("others", ["unfit too", "without gateways"])
+def test_an_unfit_leader_stays_if_no_other_could_do_better(others):
+    stations, rounds = saving()
+    term = stations.status("a").term
+    for name, machine in stations.machines.items():
+        machine.keeper.fit = name != "a" and others != "unfit too"
+        machine.keeper.gateways = int(name == "a" or others != "without gateways")
+    stations.run(10, rounds)
+    assert (stations.leader(), stations.status("a").term) == ("a", term)
+
+
 def test_disks_slower_than_the_timeout_still_save_under_one_leader():
     stations, rounds = saving(round_s=10.0)
     for machine in stations.machines.values():

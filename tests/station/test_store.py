@@ -168,10 +168,10 @@ def test_a_damaged_round_is_not_served_and_verify_names_it(tmp_path, damage):
     fill(tmp_path, 20)
     execute(tmp_path, f"{damage} WHERE number IN (7, 19)")
     complaints = []
-    reader = Reader(tmp_path, lambda *link: complaints.append(link))
+    reader = Reader(tmp_path, complaints.append)
     with pytest.raises(DamagedLinkError):
         reader.rounds(0, 20)
-    assert complaints == [("round", 7)]
+    assert complaints == [("round", 0, 8)]
     assert len(reader.rounds(8, 11)) == 11
     assert store_tools.verify(tmp_path).faults == [f"round {n} is damaged or missing" for n in (7, 19)]
 

@@ -123,7 +123,7 @@ class FakeBackend:
 
     def __init__(self, log, name="a"):
         self.log, self.name, self.site = log, name, log.site
-        self.serving = True
+        self.serving = self.fit = True
         self.frozen = self.warning = None
         self.rounds_read = 0
 
@@ -166,6 +166,9 @@ class FakeBackend:
 
     def health(self):
         return list(self.log.health)
+
+    def set_fit(self, fit):
+        self.fit = fit
 
     def subscribe(self, wake):
         self.log.listeners.append((asyncio.get_running_loop(), wake))

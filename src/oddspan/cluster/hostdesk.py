@@ -168,9 +168,11 @@ class PacedDesk(GatewayDesk):
 
     @property
     def standstill(self) -> str | None:
-        return (
-            None if self._running else "no running host reaches this station; without any, time stands still"
-        )
+        if self._latest >= self._rounds * self._round_slots:
+            return "the readings have ended"
+        if not self._running:
+            return "no running host reaches this station; without any, time stands still"
+        return None
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._term, self._next_round = term, next_round

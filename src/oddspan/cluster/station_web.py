@@ -5,6 +5,7 @@ import hashlib
 from collections.abc import Callable, Sequence
 from datetime import datetime
 from pathlib import Path
+from typing import Final
 
 from oddspan.cluster.config import Address, Cluster
 from oddspan.cluster.keys import token_for
@@ -15,7 +16,10 @@ from oddspan.station.decision import Decision
 from oddspan.station.health import HostHealth
 from oddspan.station.record import Entry, Note
 from oddspan.web.backend import Unavailable, WebOptions
-from oddspan.web.models import Status
+from oddspan.web.models import Part, Status
+
+HUNG_S: Final = 15.0
+"""A thread whose step takes longer has stalled. The others have long given such a station up."""
 
 
 def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
@@ -42,20 +46,35 @@ class StationBackend:
 
     def status(self) -> Status:
         status = self._keeper.status
+        hung = "its disk does not answer" if self._pair.busy_s > HUNG_S else None
+        standstill = self._desk_hung or self._desk.desk.standstill
+        stalls: dict[Part, str | None] = {
+            "log": hung or (status.reason if status.stalled else status.damage),
+            "rounds": standstill,
+        }
         return Status(
             name=status.name,
             leader=status.leader,
             pair=list(status.pair),
             last_saved=status.last_saved,
-            saving=status.saving,
+            saving=status.saving and not hung,
             serving=status.serving,
             term=status.term,
             pending=status.pending,
             notes=status.notes,
             awaiting=status.awaiting,
-            reason=status.reason or self._desk.desk.standstill,
+            reason=hung or status.reason or standstill,
             warning=status.warning,
+            stalls={part: cause for part, cause in stalls.items() if cause},
         )
+
+    def set_fit(self, fit: bool) -> None:
+        self._keeper.fit = fit and not self._desk_hung
+
+    @property
+    def _desk_hung(self) -> str | None:
+        late = self._desk.busy_s > max(HUNG_S, self.site.round_seconds)
+        return "judging one round is taking longer than a round" if late else None
 
     def start_time(self) -> datetime:
         if (identity := self._keeper.status.identity) is None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 
@@ -16,6 +17,13 @@ class Worker(ABC):
         self._tick_s = tick_s
         self._woken = threading.Event()
         self._stopping = False
+        self._stepping_s: float | None = None
+
+    @property
+    def busy_s(self) -> float:
+        """How long the present step has taken so far. Any thread may ask."""
+        since_s = self._stepping_s
+        return 0 if since_s is None else time.monotonic() - since_s
 
     @abstractmethod
     def _step(self) -> Callable[[Endpoint], None] | None:
@@ -32,8 +40,10 @@ class Worker(ABC):
         def work() -> None:
             try:
                 while not self._stopping:
+                    self._stepping_s = time.monotonic()
                     if rest := self._step():
                         loop.call_soon_threadsafe(rest, endpoint)
+                    self._stepping_s = None
                     self._woken.wait(self._tick_s)
                     self._woken.clear()
             except BaseException as error:

@@ -89,6 +89,10 @@ class Note(Struct, frozen=True, array_like=True, tag=1):
 Link = Entry | Note
 
 
+def chain_of(link: Link) -> Chain:
+    return "round" if isinstance(link, Entry) else "note"
+
+
 class Tip(Struct, frozen=True, array_like=True):
     """The end of both chains: how many links each has, and its last digest."""
 

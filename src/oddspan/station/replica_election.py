@@ -4,7 +4,8 @@ Every choice rests on *links*: a peer is linked if its beats arrive and they say
 one-way partition counts as a cut at both ends. A station campaigns only over a link to a voter that has no
 leader either, so a station that is cut off never raises its term, and cannot unseat a working leader when it
 returns. A leader without a linked voter resigns. Among equals the best *rank* goes first, which avoids duels:
-the most gateways, then the furthest round, then the first in the cluster file.
+the most gateways, then one that is *fit* to do a leader's whole job, then the furthest round, then the first
+in the cluster file. Gateways count for more, as an alarm can be sent late, and a round cannot be made late.
 """
 
 from typing import Final, NamedTuple
@@ -18,7 +19,7 @@ SILENCE_S: Final = 1.5
 LAGS_OF_SILENCE: Final = 3
 """A peer with a slow disk is given this many of its writes instead, if that is longer."""
 YIELD_S: Final = 3.0
-"""A leader gives way to a follower that has reached more gateways for this long."""
+"""A leader gives way to a follower that has for this long had more gateways, or as many and been fitter."""
 GRACE_S: Final = 3.0
 """After a time without any leader, how long a missing station has to bring better records than refusals."""
 
@@ -39,11 +40,12 @@ class Election:
         self._started_s = now_s
         self._heard_s: dict[int, float] = {}
         self._ever_saved = 0
-        self._outreached_s: float | None = None
+        self._outranked_s: float | None = None
         self._now_s = self._led_s = self._patient_until_s = now_s
         self.beats: dict[int, Beat] = {}
         """The last beat of each peer that is not silent."""
         self.gateways = 0
+        self.fit = True
         self.frontier = 0
 
     def hear(self, peer: int, beat: Beat, now_s: float) -> None:
@@ -59,10 +61,10 @@ class Election:
 
         replica, voters = self._replica, self.voters
         if replica.role >= Role.CANDIDATE:
-            if not voters or self._outreached_for_long():
+            if not voters or self._outranked_for_long():
                 replica.resign()
         elif voters and not self._near_leader and self._first_among(voters):
-            self._outreached_s = None
+            self._outranked_s = None
             if now_s - self._led_s > SILENCE_S:
                 self._patient_until_s = now_s + GRACE_S
             replica.campaign()
@@ -136,12 +138,12 @@ class Election:
         return self.leader is not None or any(beat.led for beat in self.linked.values())
 
     def _first_among(self, peers: dict[int, Beat]) -> bool:
-        mine = (self.reach, self.frontier, -self._replica.index)
-        return all(mine > (beat.reach, beat.frontier, -peer) for peer, beat in peers.items())
+        mine = (self.reach, self.fit, self.frontier, -self._replica.index)
+        return all(mine > (beat.reach, beat.fit, beat.frontier, -peer) for peer, beat in peers.items())
 
-    def _outreached_for_long(self) -> bool:
-        if all(beat.reach <= self.reach for beat in self.voters.values()):
-            self._outreached_s = None
-        elif self._outreached_s is None:
-            self._outreached_s = self._now_s
-        return self._outreached_s is not None and self._now_s - self._outreached_s >= YIELD_S
+    def _outranked_for_long(self) -> bool:
+        if all((beat.reach, beat.fit) <= (self.reach, self.fit) for beat in self.voters.values()):
+            self._outranked_s = None
+        elif self._outranked_s is None:
+            self._outranked_s = self._now_s
+        return self._outranked_s is not None and self._now_s - self._outranked_s >= YIELD_S

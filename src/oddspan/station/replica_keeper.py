@@ -1,6 +1,6 @@
 """One station's whole part in the pair: a `Replica`, its `Store`, and everything that feeds them.
 
-Inputs only queue, and may come from any thread. `step` takes them in, makes at most one synced write, and
+Inputs only queue, and may come from any thread. `step` takes them in, syncs what has changed, and
 only then returns the messages to send and updates `status`. It reads no clock and opens no socket.
 
 If a write fails the station *stalls*: it keeps that write, tries it again, and meanwhile acts as if paused,
@@ -21,14 +21,14 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.station.decision import Decision, refused
-from oddspan.station.record import MAX_NOTE_BYTES, Chain, Link, Tip
+from oddspan.station.record import MAX_NOTE_BYTES, Link, Tip
 from oddspan.station.replica import Replica, Report, Role, State
 from oddspan.station.replica_election import BEAT_S, Election
 from oddspan.station.replica_intake import Intake, draft_of
 from oddspan.station.replica_messages import Beat, Chunk, Fetch, Mend, Message, Patch
 from oddspan.station.replica_status import Status, disagreement, hindrance
 from oddspan.station.replica_transfer import Transfer
-from oddspan.station.store import BrokenStoreError, DamagedLinkError, Store, StoreError, Write
+from oddspan.station.store import BrokenStoreError, Span, Store, StoreError, Write
 from oddspan.station.trouble import Trouble, failed_write
 
 TICK_S: Final = 0.05
@@ -60,10 +60,13 @@ class Keeper:
         new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
         self.status = Status(name, reason="opening its store")
-        self.reader = store.reader(lambda chain, number: self._complaints.append((chain, number)))
+        self._complaints: deque[Span] = deque(maxlen=MAX_QUEUED)
+        self.reader = store.reader(self._complaints.append)
         """For any thread. It raises StoreError in place of damaged data, which then gets repaired."""
         self.gateways = 0
         """Set this to the number of gateways that the station is connected to."""
+        self.fit = True
+        """Clear this while another part of the station cannot do its share of a leader's job."""
         self._store = store
         self._names = tuple(stations)
         self._index = self._names.index(name)
@@ -72,7 +75,6 @@ class Keeper:
         self._refusal = lambda number: refused(number, NOBODY_DECIDED, sensors, channels).encode()
         self._new_start = new_start
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
-        self._complaints: deque[tuple[Chain, int]] = deque(maxlen=MAX_QUEUED)
         self._decisions: deque[Decision] = deque()
         self._submitted: deque[tuple[str, bytes, Future[None]]] = deque()
         self._lags_s = deque([0.0] * 3, maxlen=3)
@@ -166,16 +168,15 @@ class Keeper:
         intake.saved(replica.unstored)
 
         election.gateways = self.gateways
+        election.fit = self.fit and self._transfer.broken is None
         election.frontier = max(replica.state.saved.rounds, intake.pending_end)
         election.tick(now_s)
         if replica.can_propose:
             replica.propose(intake.choose(replica.state.saved, election.linked.values(), election.patient))
 
-        mended, self._mended = self._mended, []
-        if not self._write(
-            Write(self._identity, replica.state, replica.drain(), intake.drain(), mended), now_s
-        ):
+        if not self._write(Write(self._identity, replica.state, replica.drain(), intake.drain()), now_s):
             return []
+        self._mend()
         self._look_for_damage(now_s)
         self._publish()
         self._follow_notes()
@@ -195,7 +196,7 @@ class Keeper:
         elif message.log != self._identity.log:
             pass
         elif isinstance(message, Patch):
-            self._mended += (link for link in message.links if link.intact and self._transfer.damaged)
+            self._mended += (link for link in message.links if link.intact and self._transfer.wants_patches)
         elif message.links and message.after == self._replica.state.saved:
             self._replica.learn(message.links)
             if message.after == self._replica.state.saved and peer in self._election.beats:
@@ -246,7 +247,7 @@ class Keeper:
 
     def _write(self, write: Write, now_s: float) -> bool:
         unchanged = (write.identity, write.state) == (self._synced.identity, self._synced.state)
-        if unchanged and not (write.links or write.drafts or write.mended):
+        if unchanged and not (write.links or write.drafts):
             return True
         try:
             self._store.write(write)
@@ -267,9 +268,21 @@ class Keeper:
             )
             return False
         self._synced, self._stuck, self._wrote_s = Write(write.identity, write.state), None, now_s
-        if write.mended:
-            self._transfer.recheck()
         return True
+
+    def _mend(self) -> None:
+        """In a write of its own, so that a repair which fails does not stop the saving."""
+        mended, self._mended = self._mended, []
+        if not mended:
+            return
+        try:
+            self._store.write(Write(self._synced.identity, self._synced.state, mended=mended))
+        except BrokenStoreError as error:
+            self._transfer.broken = str(error)
+        except StoreError:
+            pass  # The links are asked for again.
+        else:
+            self._transfer.recheck(mended)
 
     def _wait_for_disk(self, now_s: float) -> list[tuple[int, Message]]:
         if self._stuck and now_s >= self._retry_s and self._write(self._stuck, now_s):
@@ -294,24 +307,27 @@ class Keeper:
 
     def _look_for_damage(self, now_s: float) -> None:
         transfer = self._transfer
-        for chain, number in {self._complaints.popleft() for _ in range(len(self._complaints))}:
-            transfer.check(chain, number)
+        for span in {self._complaints.popleft() for _ in range(len(self._complaints))}:
+            transfer.check(span)
         transfer.scrub(self._replica.state.saved, now_s)
         self._log_damage()
-        # A file that still takes writes is given up only while all the others are sound, as emptying it
-        # is a loss of data. The waits differ so that two stations do not give up theirs together.
-        if transfer.broken is None or len(self._election.voters) < len(self._replica.peers):
+        # The waits differ so that two stations do not give up their files together.
+        if transfer.broken is None or not self._backed():
             self._backed_s = now_s
-        elif now_s - self._backed_s > self._index:
+        elif now_s - self._backed_s > 1 + self._index and not self.status.pending:
             raise BrokenStoreError(transfer.broken)
+
+    def _backed(self) -> bool:
+        """Emptying a file is a loss of data, so all the others must vote, and one have a whole copy."""
+        voters = self._election.voters.values()
+        return len(voters) == len(self._replica.peers) and any(beat.sound for beat in voters)
 
     def _log_damage(self) -> None:
         transfer, path = self._transfer, self._store.path
         if transfer.broken:
             self._damage.report(f"{path}: {transfer.broken}", _REPLACING)
         elif transfer.damaged:
-            first = DamagedLinkError(*min(transfer.damaged))
-            self._damage.report(f"{path}: {first}", "asking the other stations for a sound copy")
+            self._damage.report(f"{path}: {transfer.fault}", "asking the other stations for a sound copy")
         else:
             self._damage.end()
         if transfer.unreadable:
@@ -334,6 +350,8 @@ class Keeper:
             offer=self._intake.offer(theirs.report.state.saved.rounds) if theirs and leads else None,
             notes=self._intake.notes,
             delays=self._delays,
+            fit=election.fit,
+            sound=self._transfer.fault is None,
         )
 
     def _beats(self, make: Callable[[int], Beat], now_s: float) -> list[tuple[int, Message]]:
@@ -371,5 +389,6 @@ class Keeper:
             duty=election.duty,
             awaiting=tuple(names[station] for station in awaiting),
             reason=reason,
+            damage=(fault := self._transfer.fault) and f"its log has a fault: {fault}",
             warning=disagreement(self._delays, election, names),
         )

@@ -56,6 +56,10 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """Notes that wait to be saved, as id and body."""
     delays: Annotated[str, Meta(max_length=200)] = ""
     """Its alarm delays, in words. Empty if it does not say."""
+    fit: bool = True
+    """It could do a leader's whole job."""
+    sound: bool = True
+    """It knows of no damage in its store."""
 
 
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):

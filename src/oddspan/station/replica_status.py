@@ -27,6 +27,8 @@ class Status(Struct, frozen=True):
     """Why this station is not serving, or rounds are not being saved."""
     stalled: bool = False
     """The reason lies with its own store, and has been logged."""
+    damage: str | None = None
+    """What is known to be wrong in its store, though it can still be written."""
     warning: str | None = None
     """What an operator should put right, though it holds nothing up."""
 

@@ -2,19 +2,23 @@
 
 The station in need asks, one bounded chunk at a time, so a sender keeps nothing and is never held up for
 long. A peer that does not answer, or whose own copy is damaged, is passed over for the other.
+
+After a repair, the read that found the damage is made again. If it still fails at a link that was replaced,
+the fault is in the pages and not in the row, and the file counts as broken.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from heapq import merge
 from itertools import islice
 from typing import Final
 
-from oddspan.station.record import Chain, Entry, Link, Tip
+from oddspan.station.record import Chain, Entry, Link, Note, Tip, chain_of
 from oddspan.station.replica import Role
 from oddspan.station.replica_intake import bounded
 from oddspan.station.replica_messages import CHUNK_LINKS, Beat, Fetch, Mend, Message
-from oddspan.station.store import BrokenStoreError, DamagedLinkError, Reader, StoreError
+from oddspan.station.store import BrokenStoreError, DamagedLinkError, Span, Store, StoreError
 
 RETRY_S: Final = 1.0
 PATCH_LINKS: Final = 64
@@ -22,27 +26,39 @@ SCRUB_S: Final = 1.0
 SCRUB_LINKS: Final = 64
 """Links checked each `SCRUB_S`, to find damage that nobody reads: three years of rounds in 14 hours."""
 MAX_DAMAGED: Final = 1024
+HOPELESS_READS: Final = 60
+"""Scrubs in a row at which one read fails though the file opens. That is a bad sector, not a busy machine."""
 _Read = Callable[[], Iterator[Link]]
 
 
 class Transfer:
-    def __init__(self, store: Reader) -> None:
+    def __init__(self, store: Store) -> None:
         self._store = store
         self._asked: Tip | None = None
         self._asked_s = self._mended_s = self._scrubbed_s = float("-inf")
         self._turn = 0
         self._mend_turn = 0
         self._scrubbed: dict[Chain, int] = {"round": 0, "note": 0}
-        self.damaged: set[tuple[Chain, int]] = set()
+        self.damaged: dict[tuple[Chain, int], _Read] = {}
+        """Each link that is known to be damaged, and the read that found it."""
         self.broken: str | None = None
         """Why the file as a whole must be replaced."""
         self.unreadable: str | None = None
         """Why a read failed that found no damage. Each scrub repeats that read, until it works."""
         self._failed_read: _Read | None = None
+        self._failed_scrubs = 0
+        with self._noting_breakage():
+            store.check_small_tables()
 
-    def check(self, chain: Chain, first: int, limit: int = 2) -> int:
-        """Notes any damage in these links, and returns how many before it are sound."""
-        return len(self._sound(partial(self._store.links, chain, first, limit)))
+    @property
+    def fault(self) -> str | None:
+        """The gravest that is known."""
+        damage = str(DamagedLinkError(*min(self.damaged))) if self.damaged else None
+        return self.broken or damage or self.unreadable
+
+    def check(self, span: Span) -> tuple[Link, ...]:
+        """Notes any damage in these links, and returns the sound ones before it."""
+        return self._sound(partial(self._store.links, *span))
 
     def chunk(self, after: Tip) -> tuple[Link, ...]:
         """What follows `after`, rounds and notes in their one order, up to any damage."""
@@ -51,19 +67,28 @@ class Transfer:
             notes = self._store.links("note", after.notes, CHUNK_LINKS + 1)
             rounds = self._store.links("round", after.rounds, CHUNK_LINKS)
             # Merging reads one note ahead, so no round is sent past a damaged note whose place is unknown.
-            return islice(merge(notes, rounds, key=_place), CHUNK_LINKS)
+            return bounded(islice(merge(notes, rounds, key=_place), CHUNK_LINKS))
 
         return self._sound(read)
 
     def patch(self, mend: Mend) -> tuple[Link, ...]:
-        return self._sound(partial(self._store.links, mend.chain, mend.first, PATCH_LINKS))
+        return self._sound(lambda: bounded(self._store.links(mend.chain, mend.first, PATCH_LINKS)))
 
-    def recheck(self) -> None:
+    @property
+    def wants_patches(self) -> bool:
+        """Writing to a broken page could spread the damage."""
+        return bool(self.damaged) and self.broken is None
+
+    def recheck(self, mended: Iterable[Link]) -> None:
         """After a repair. Damage that runs on past the patch is asked for next."""
-        damaged, self.damaged = self.damaged, set()
-        for chain, number in damaged:
-            self.check(chain, number, 2 * PATCH_LINKS)
-        self._mended_s = float("-inf") if self.damaged != damaged else self._mended_s
+        damaged, self.damaged = self.damaged, {}
+        for (chain, number), read in damaged.items():
+            self._sound(read)
+            self.check(Span(chain, number, 2 * PATCH_LINKS))
+        if uncured := self.damaged.keys() & {(chain_of(link), link.number) for link in mended}:
+            self.broken = f"{DamagedLinkError(*min(uncured))} even after a repair"
+        if self.damaged.keys() != damaged.keys():
+            self._mended_s = float("-inf")
 
     def requests(self, saved: Tip, beats: dict[int, Beat], now_s: float) -> Iterator[tuple[int, Message]]:
         # Followers come first, to leave the leader to its saving.
@@ -74,30 +99,59 @@ class Transfer:
             self._turn += saved == self._asked
             self._asked, self._asked_s = saved, now_s
             yield ahead[self._turn % len(ahead)], Fetch(saved)
-        if self.damaged and now_s - self._mended_s >= RETRY_S:
+        if self.wants_patches and now_s - self._mended_s >= RETRY_S:
             self._mended_s = now_s
             self._mend_turn += 1
             mend = Mend(*sorted(self.damaged)[self._mend_turn % len(self.damaged)])
             yield from ((peer, mend) for peer in peers)
 
     def scrub(self, saved: Tip, now_s: float) -> None:
-        if now_s - self._scrubbed_s >= SCRUB_S:
-            self._scrubbed_s = now_s
-            if read := self._failed_read:
-                self.unreadable = self._failed_read = None
-                self._sound(read)
-            for chain, first in self._scrubbed.items():
-                first += max(self.check(chain, first, SCRUB_LINKS), 1)
-                self._scrubbed[chain] = first if first < saved.length(chain) else 0
+        if now_s - self._scrubbed_s < SCRUB_S:
+            return
+        self._scrubbed_s = now_s
+        self._read_again()
+        for chain, first in self._scrubbed.items():
+            # From the link before, as the step from one row to the next can be what is damaged.
+            start = max(first - 1, 0)
+            sound = self.check(Span(chain, start, SCRUB_LINKS + 1))
+            first = max(start + len(sound), first + 1)
+            self._scrubbed[chain] = first if first < saved.length(chain) else 0
+            with self._noting_breakage():
+                if not all(self._store.has_note(link.id) for link in sound if isinstance(link, Note)):
+                    self.broken = "the index of the notes is damaged"
+
+    def _read_again(self) -> None:
+        read, self._failed_read, self.unreadable = self._failed_read, None, None
+        if read:
+            self._sound(read)
+        self._failed_scrubs = self._failed_scrubs + 1 if self.unreadable and self._file_opens() else 0
+        if self._failed_scrubs >= HOPELESS_READS:
+            self.broken = f"a part of it stays unreadable: {self.unreadable}"
+
+    def _file_opens(self) -> bool:
+        try:
+            list(self._store.links("round", 0, 0))
+        except StoreError:
+            return False
+        return True
+
+    @contextmanager
+    def _noting_breakage(self) -> Iterator[None]:
+        try:
+            yield
+        except BrokenStoreError as error:
+            self.broken = str(error)
+        except StoreError as error:
+            self.unreadable = str(error)
 
     def _sound(self, read: _Read) -> tuple[Link, ...]:
         sound = []
         try:
-            for link in bounded(read()):
+            for link in read():
                 sound.append(link)
         except DamagedLinkError as error:
             if len(self.damaged) < MAX_DAMAGED:
-                self.damaged.add((error.chain, error.number))
+                self.damaged.setdefault((error.chain, error.number), read)
         except BrokenStoreError as error:
             self.broken = str(error)
         except StoreError as error:

@@ -13,12 +13,12 @@ from contextlib import AbstractContextManager, closing, contextmanager
 from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
-from typing import Final, TypeVar, cast
+from typing import Final, NamedTuple, TypeVar, cast
 
 import msgspec
 
 from oddspan.errors import UserError
-from oddspan.station.record import Chain, Entry, Identity, Link, Note, Tip, digest_of
+from oddspan.station.record import Chain, Entry, Identity, Link, Note, Tip, chain_of, digest_of
 from oddspan.station.replica import State
 from oddspan.station.replica_messages import Draft
 
@@ -78,10 +78,21 @@ class Write:
     """Sound copies of saved links. They replace only rows that are damaged."""
 
 
-class Reader:
-    """Any read may raise StoreError. `complain` is told at which link, to get it repaired."""
+class Span(NamedTuple):
+    """The links that one read passed over. A damaged page may fail a scan, and yet yield each row by key."""
 
-    def __init__(self, folder: Path, complain: Callable[[Chain, int], None] = lambda *link: None) -> None:
+    chain: Chain
+    first: int
+    limit: int
+
+
+Complain = Callable[[Span], None]
+
+
+class Reader:
+    """Any read may raise StoreError. `complain` is told which links, to get them repaired."""
+
+    def __init__(self, folder: Path, complain: Complain = lambda span: None) -> None:
         self.path = folder / FILE
         self._complain = complain
 
@@ -100,7 +111,7 @@ class Reader:
         """Yields the sound links before a damaged one, then raises."""
         table, make = _TABLES[chain]
         query = f"SELECT * FROM {table} WHERE number BETWEEN ? AND ? ORDER BY number"
-        number = max(first, 0)
+        number = start = max(first, 0)
         try:
             # Never the writer's connection, whose cache would hide what other readers find.
             with self._snapshot() as db:
@@ -113,7 +124,7 @@ class Reader:
                         yield link
                         number += 1
         except StoreError:
-            self._complain(chain, number)
+            self._complain(Span(chain, start, number + 1 - start))
             raise
 
     def drafts(self, first: int, limit: int) -> Iterator[Draft]:
@@ -203,7 +214,14 @@ class Store(Reader):
             for link in write.mended:
                 _mend(db, link, stored)
 
-    def reader(self, complain: Callable[[Chain, int], None]) -> Reader:
+    def check_small_tables(self) -> None:
+        """Raises BrokenStoreError for a flaw where no digest shows it: in the order of rows, or an index."""
+        with self._connection() as db:
+            for table in "meta", "notes", "pending", "damaged":
+                if db.execute(f"PRAGMA integrity_check({table})").fetchall() != [("ok",)]:
+                    raise BrokenStoreError(f"the table {table!r} is damaged")
+
+    def reader(self, complain: Complain) -> Reader:
         return Reader(self.path.parent, complain)
 
     def set_aside(self) -> None:
@@ -339,12 +357,12 @@ def set_head(db: sqlite3.Connection, identity: Identity | None, state: State) ->
 def _insert(db: sqlite3.Connection, links: Iterable[Link]) -> None:
     for link in links:
         row = msgspec.structs.astuple(link)
-        table = "rounds" if isinstance(link, Entry) else "notes"
+        table, _ = _TABLES[chain_of(link)]
         db.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
 
 
 def _mend(db: sqlite3.Connection, link: Link, saved: Tip) -> None:
-    chain: Chain = "round" if isinstance(link, Entry) else "note"
+    chain = chain_of(link)
     table, make = _TABLES[chain]
     if link.number >= saved.length(chain):
         return

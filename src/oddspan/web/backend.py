@@ -51,6 +51,9 @@ class Backend(Protocol):
     def health(self) -> Sequence[HostHealth]:
         """The latest report of each host."""
 
+    def set_fit(self, fit: bool) -> None:
+        """Whether the web could do its share of a leader's job. If not, the station gives way."""
+
     def subscribe(self, wake: Callable[[], None]) -> None:
         """From now on, calls `wake` on the event loop after `status()` has changed. Extra calls are cheap."""
 

@@ -12,7 +12,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from oddspan.station.store import StoreError
 from oddspan.web.backend import Unavailable
 from oddspan.web.ledger import Ledger
-from oddspan.web.models import RoundStatus, RoundView
+from oddspan.web.models import Part, RoundStatus, RoundView
 from oddspan.web.service import Service
 from oddspan.web.views import YEAR_S
 
@@ -41,9 +41,11 @@ class _Scrape:
 
 
 async def exposition(station: Service) -> bytes:
-    scrape, status, site = _Scrape(), station.pulse.timed_status(), station.backend.site
+    scrape, status, site = _Scrape(), station.stalls.status(), station.backend.site
     scrape.gauge("serving", "1 if this station has caught up", status.serving)
     scrape.gauge("saving", "1 if the cluster can save rounds, as this station sees it", status.saving)
+    stalled = {part: part in status.stalls for part in get_args(Part)}
+    scrape.gauges("stalled", "1 for each part of this station that is stuck or damaged", "part", stalled)
     scrape.gauge("leader", "1 if this station leads", status.leader == status.name)
     scrape.gauge("term", "The leader's term", status.term)
     scrape.gauge("last_saved_round", "The last saved round's number", status.last_saved)

@@ -4,13 +4,14 @@ Values and distances are in the channel's unit, and times are ISO 8601 in UTC. A
 place in the roster, from 0.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
 AlarmKind = Literal["outlier", "unreached", "no_reading"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 ChangeKind = Literal["raised", "cleared", "acknowledged", "shelved", "unshelved"]
+Part = Literal["rounds", "log", "alarms", "webhook"]
 Position = tuple[float, float, float]
 
 
@@ -27,10 +28,11 @@ class Status:
 
     `saving`: the cluster can save rounds now. `serving`: this station has caught up and answers for rounds.
     `reason` says why either is false, and `awaiting` names the stations that it needs to hear from.
-    If both are true, `reason` may still say that no running host reaches this station.
+    If both are true, `reason` may still say why no round is made.
     `notes` counts the saved notes, and `pending` the rounds that are decided but not saved. By this
     station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
-    `warning` names the stations whose alarm delays differ from this one's.
+    `stalls` gives the cause for each part of this station that is stuck or damaged. `warning` repeats those
+    that `reason` does not give, and names the stations whose alarm delays differ from this one's.
     """
 
     name: str
@@ -47,6 +49,7 @@ class Status:
     warning: str | None = None
     since_saved_s: float | None = None
     pace_s: float | None = None
+    stalls: dict[Part, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

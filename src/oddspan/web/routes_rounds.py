@@ -25,7 +25,7 @@ class EventStream(StreamingResponse):
 @router.get("/status", response_model=Status)
 async def status(station: Station) -> Response:
     """This station's view of the cluster. It answers even before it has caught up."""
-    return answer(station.pulse.timed_status())
+    return answer(station.stalls.status())
 
 
 @router.get("/rounds", response_model=list[Round])

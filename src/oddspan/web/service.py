@@ -14,6 +14,7 @@ from oddspan.web.feed import Feed
 from oddspan.web.keeper import Keeper
 from oddspan.web.ledger import Ledger
 from oddspan.web.pulse import Pulse
+from oddspan.web.stalls import Stalls
 from oddspan.web.views import Views
 from oddspan.web.webhook import Webhook
 
@@ -37,12 +38,14 @@ class Service:
         self.webhook = None
         if options.webhook:
             self.webhook = Webhook(options.webhook, backend, self.pulse, self.keeper, self.views)
+        self.stalls = Stalls(backend, self.pulse, self.keeper, self.webhook)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.pulse.run())
             tasks.create_task(self.keeper.run())
+            tasks.create_task(self.stalls.run())
             tasks.create_task(self._sample_shares())
             if self.webhook:
                 tasks.create_task(self.webhook.run())

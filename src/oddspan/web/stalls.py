@@ -1,0 +1,57 @@
+"""Which parts of a station are stuck. Operators are told, and so is the election, which prefers another."""
+
+import asyncio
+import time
+from dataclasses import replace
+from typing import Final
+
+from oddspan.web.backend import Backend
+from oddspan.web.keeper import Keeper
+from oddspan.web.models import Part, Status
+from oddspan.web.pulse import Pulse
+from oddspan.web.webhook import Webhook
+
+FAILING_S: Final = 30.0
+"""The webhook has stalled once it has failed for this long. Another station may have a route to it."""
+FORGET_S: Final = 300.0
+"""Only a leader tries the webhook, so its failures count for this long, and then it may have another turn."""
+
+
+class Stalls:
+    def __init__(self, backend: Backend, pulse: Pulse, indexer: Keeper, webhook: Webhook | None) -> None:
+        self._backend = backend
+        self._pulse = pulse
+        self._indexer = indexer
+        self._webhook = webhook
+        self._counts = (0, 0)
+        self._failing_s: tuple[float, float] | None = None
+        """The first and the last of the webhook's failures since its last delivery."""
+
+    def status(self) -> Status:
+        status = self._pulse.timed_status()
+        stalls = status.stalls | self._of_the_web()
+        # A standstill is already the status's `reason`.
+        warnings = [status.warning, *(cause for cause in stalls.values() if cause != status.reason)]
+        return replace(status, stalls=stalls, warning="; ".join(filter(None, warnings)) or None)
+
+    async def run(self) -> None:
+        while True:
+            if self._webhook:
+                self._watch(self._webhook, time.monotonic())
+            self._backend.set_fit(not self._of_the_web())
+            await asyncio.sleep(Pulse.TICK_S)
+
+    def _watch(self, webhook: Webhook, now_s: float) -> None:
+        (deliveries, failures), self._counts = self._counts, (webhook.deliveries, webhook.failures)
+        if webhook.deliveries > deliveries or (self._failing_s and now_s - self._failing_s[1] > FORGET_S):
+            self._failing_s = None
+        elif webhook.failures > failures:
+            self._failing_s = self._failing_s[0] if self._failing_s else now_s, now_s
+
+    def _of_the_web(self) -> dict[Part, str]:
+        stalls: dict[Part, str] = {}
+        if cause := self._indexer.stalled:
+            stalls["alarms"] = cause
+        if self._failing_s and self._failing_s[1] - self._failing_s[0] >= FAILING_S:
+            stalls["webhook"] = "its last tries of the webhook all failed"
+        return stalls
