@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from oddspan.site.load import load_site
+from oddspan.station.health import Gauge
 from tests.sites import write_site
 from tests.web import fake
 from tests.web.browser import CHROMIUM, chromium
@@ -40,6 +42,21 @@ def amend_status(backend, **fields):
     backend.status = lambda: replace(type(backend).status(backend), **fields)
 
 
+def bridge(folder, spans=1):
+    query = "resolution = 1\nk = 3\nthreshold = 9\n"
+    channels = f"[channels.strain]\n{query}[channels.vibration]\n{query}"
+    (folder / "site.toml").write_text(f"{channels}[bridge]\nspans = {spans}\n")
+    return load_site(folder)
+
+
+def report_health(cluster):
+    """S39 works 40 times as hard as the rest, and S6 has a single parent."""
+    radio_uc = np.r_[[100.0] * (SENSORS - 1), 4000]
+    cluster.health = [
+        Gauge(0, np.arange(SENSORS), np.array([6])).report(0, 90, 1000, radio_uc, radio_uc + 100)
+    ]
+
+
 def launch():
     """A fixture's body."""
     if CHROMIUM is None:
@@ -56,8 +73,8 @@ def pages(browser):
         if "Content Security Policy" in message.text:
             faults.append(message.text)
 
-    def visit(url, width=1280, height=900):
-        page = browser.new_page(viewport={"width": width, "height": height})
+    def visit(url, width=1280, height=900, **options):
+        page = browser.new_page(viewport={"width": width, "height": height}, **options)
         page.on("pageerror", lambda error: faults.append(error.stack))
         page.on("console", note_breach)
         page.goto(url)

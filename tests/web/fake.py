@@ -175,25 +175,25 @@ class FakeBackend:
 
 
 class Cluster(Log):
-    """Stations a, b, …, each serving on a thread of its own."""
+    """Stations a, b, …, each serving on a thread of its own and, if `apart`, at an address of its own."""
 
-    def __init__(self, site, folder, stations, **options):
+    def __init__(self, site, folder, stations, apart=False, **options):
         super().__init__(site)
         names = "abcde"[:stations]
         self.backends = [FakeBackend(self, name) for name in names]
-        self._listeners = {index: socket.create_server(("127.0.0.1", 0)) for index in range(stations)}
-        ports = [listener.getsockname()[1] for listener in self._listeners.values()]
-        self.urls = [f"http{'s' * ('certificate' in options)}://127.0.0.1:{port}" for port in ports]
+        self._listeners = {n: socket.create_server((f"127.0.0.{1 + n * apart}", 0)) for n in range(stations)}
+        addresses = [listener.getsockname() for listener in self._listeners.values()]
+        self.urls = [f"http{'s' * ('certificate' in options)}://{host}:{port}" for host, port in addresses]
         urls = dict(zip(names, self.urls, strict=True))
         self.options = [
-            WebOptions(Path(folder, f"station-{name}"), port=port, stations=urls, **options)
-            for name, port in zip(names, ports, strict=True)
+            WebOptions(Path(folder, f"station-{name}"), *address, stations=urls, **options)
+            for name, address in zip(names, addresses, strict=True)
         ]
         self._running = {}
 
     def start(self, index):
         options = self.options[index]
-        listener = self._listeners.pop(index, None) or socket.create_server(("127.0.0.1", options.port))
+        listener = self._listeners.pop(index, None) or socket.create_server((options.host, options.port))
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         stop = threading.Event()
 

@@ -1,9 +1,14 @@
+import datetime
+import ipaddress
 import json
 import time
 from contextlib import contextmanager
 
 import httpx
 import numpy as np
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from oddspan.site.load import load_site
 from tests.sites import write_site
@@ -34,6 +39,21 @@ def bridge(folder, spans):
 
     write_generated(folder / "bridge", Bridge(spans=spans))
     return load_site(folder / "bridge")
+
+
+def self_signed(folder):
+    """The `certificate` and `key` options of a station at 127.0.0.1."""
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
+    name, day = x509.Name.from_rfc4514_string("CN=station"), datetime.timedelta(1)
+    address = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
+    certificate = builder.add_extension(address, False).sign(key, hashes.SHA256())
+    pem, files = serialization.Encoding.PEM, {"certificate": folder / "cert.pem", "key": folder / "key.pem"}
+    files["certificate"].write_bytes(certificate.public_bytes(pem))
+    files["key"].write_bytes(
+        key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    )
+    return files
 
 
 def get(url, **params):

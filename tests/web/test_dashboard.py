@@ -217,10 +217,7 @@ def test_the_keyboard_keeps_its_place_while_rounds_arrive(cluster, visit):
 
 
 def test_mesh_health_shows_the_meters_and_warns_of_a_short_life(cluster, visit):
-    radio_uc = np.r_[[100.0] * (SENSORS - 1), 4000]
-    cluster.health = [
-        Gauge(0, np.arange(SENSORS), np.array([6])).report(0, 90, 1000, radio_uc, radio_uc + 100)
-    ]
+    dashboard.report_health(cluster)
     cluster.save()
     page = visit(cluster.urls[0])
     expect(figure(page, "Share of raw")).to_contain_text("9.0%")
@@ -282,16 +279,9 @@ def test_awkward_names_and_comments_stay_text_and_fit_a_phone(tmp_path, visit):
         assert "round" not in page.evaluate("[...new URLSearchParams(location.hash.slice(1)).keys()]")
 
 
-def bridge(folder, spans):
-    query = "resolution = 1\nk = 3\nthreshold = 9\n"
-    channels = f"[channels.strain]\n{query}[channels.vibration]\n{query}"
-    (folder / "site.toml").write_text(f"{channels}[bridge]\nspans = {spans}\n")
-    return load_site(folder)
-
-
 @pytest.mark.parametrize("flood", [600, 1500])
 def test_a_flood_of_alarms_is_marked_whole_or_not_at_all(tmp_path, visit, flood):
-    with served(bridge(tmp_path, spans=1), tmp_path) as cluster:
+    with served(dashboard.bridge(tmp_path, spans=1), tmp_path) as cluster:
         cluster.save(outliers=range(0, 6000, 6000 // flood), times=ALARM_ROUNDS)
         page = visit(cluster.urls[0])
         expect_round(page, 2)
@@ -306,7 +296,7 @@ def test_a_flood_of_alarms_is_marked_whole_or_not_at_all(tmp_path, visit, flood)
 
 
 def test_a_site_too_large_to_draw_whole_still_shows_every_outlier(tmp_path, visit):
-    site = bridge(tmp_path, spans=40)
+    site = dashboard.bridge(tmp_path, spans=40)
     with served(site, tmp_path) as cluster:
         drawn = httpx.get(f"{cluster.urls[0]}/api/layout", timeout=60).json()["numbers"]
         left_out = max(set(range(site.sensors // 4)) - set(drawn))

@@ -10,6 +10,7 @@ from oddspan.station.record import Tip
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, expect_station, figure, send_note, served
 from tests.web.fake import decide
+from tests.web.helpers import self_signed
 
 TOKEN = "a+long/enough=token"
 
@@ -80,6 +81,21 @@ def test_the_page_carries_on_at_another_station(cluster, visit, fault):
         expect_station(page, "b")
         send_note(page, "Acknowledge S9", "At the other station")
         expect(alarms(page, "standing")).to_contain_text("At the other station")
+
+
+@pytest.mark.parametrize("https", [False, True])
+def test_the_page_moves_between_stations_at_separate_addresses(tmp_path, visit, https):
+    options = {"apart": True, "token": TOKEN} | (self_signed(tmp_path) if https else {})
+    with served(dashboard.small_site(tmp_path), tmp_path, stations=2, **options) as cluster:
+        assert cluster.urls[1].startswith(f"{'https' if https else 'http'}://127.0.0.2:")
+        cluster.save(outliers=[3], times=ALARM_ROUNDS)
+        page = visit(f"{cluster.urls[0]}/#token={TOKEN}", ignore_https_errors=True)
+        expect_round(page, 2)
+        cluster.stop(0)
+        cluster.save(outliers=[3])
+        expect_round(page, 3)
+        send_note(page, "Acknowledge S3", "From afar")
+        expect(alarms(page, "standing")).to_contain_text("From afar")
 
 
 def test_with_every_station_down_the_page_says_so_and_then_recovers(cluster, visit):

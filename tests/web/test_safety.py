@@ -1,20 +1,15 @@
 import asyncio
-import datetime
-import ipaddress
 import socket
 import ssl
 
 import httpx
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
 
 from oddspan.errors import UserError
 from oddspan.web.backend import WebOptions
 from oddspan.web.server import check_options, serve
 from tests.web.fake import FakeBackend, Log, served
-from tests.web.helpers import get, http, small_site, stream
+from tests.web.helpers import get, http, self_signed, small_site, stream
 
 TOKEN = "a-token-for-these-tests"
 ACK = {"alarms": ["outlier-4-2"]}
@@ -126,21 +121,9 @@ def test_pages_may_load_nothing_from_outside_and_cannot_be_framed(open_cluster):
 
 
 def test_https_is_served_with_the_given_certificate(tmp_path):
-    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
-    name, day = x509.Name.from_rfc4514_string("CN=station"), datetime.timedelta(1)
-    address = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
-    certificate = builder.add_extension(address, False).sign(key, hashes.SHA256())
-    pem, files = (
-        serialization.Encoding.PEM,
-        {"certificate": tmp_path / "cert.pem", "key": tmp_path / "key.pem"},
-    )
-    files["certificate"].write_bytes(certificate.public_bytes(pem))
+    files = self_signed(tmp_path)
     with pytest.raises(UserError, match=r"cert\.pem"):
-        check_options(WebOptions(tmp_path, **files))
-    files["key"].write_bytes(
-        key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    )
+        check_options(WebOptions(tmp_path, certificate=files["certificate"], key=tmp_path / "lost.pem"))
     with served(small_site(tmp_path), tmp_path, **files) as cluster:
         trust = ssl.create_default_context(cafile=files["certificate"])
         assert httpx.get(f"{cluster.urls[0]}/api/status", verify=trust, trust_env=False).json()["name"] == "a"

@@ -329,6 +329,26 @@ class SensorHistory:
 
 
 @dataclass(frozen=True)
+class Absence:
+    """The sensors numbered from `start` up to `stop` have been absent since `first_round`."""
+
+    start: int
+    stop: int
+    first_round: int
+    first: str
+
+
+@dataclass(frozen=True)
+class Absences:
+    """The absences that last as of `round`, by rising number. Unless `whole`, only the 20,000 longest."""
+
+    round: int | None
+    unreached: list[Absence]
+    no_reading: list[Absence]
+    whole: bool
+
+
+@dataclass(frozen=True)
 class Load:
     """A sensor's charge a round without one-off costs, and the life of a full battery at that rate."""
 

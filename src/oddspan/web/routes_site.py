@@ -1,4 +1,4 @@
-"""The site, the health of its mesh, and metrics."""
+"""The site, its absent sensors, the health of its mesh, and metrics."""
 
 import asyncio
 
@@ -6,7 +6,7 @@ from fastapi import APIRouter, Response
 from fastapi.responses import PlainTextResponse
 
 from oddspan.web.metrics import CONTENT_TYPE, exposition
-from oddspan.web.models import Layout, MeshHealth, SiteInfo
+from oddspan.web.models import Absences, Layout, MeshHealth, SiteInfo
 from oddspan.web.service import Station, answer
 
 router = APIRouter()
@@ -22,6 +22,12 @@ async def site(station: Station) -> Response:
 async def layout(station: Station) -> Response:
     """Where the sensors are."""
     return answer(await asyncio.to_thread(lambda: station.views.layout))
+
+
+@router.get("/api/absences", response_model=Absences)
+async def absences(station: Station) -> Response:
+    """Since when each sensor that is absent now has been so."""
+    return answer(await station.ask(lambda ledger: station.views.absences(ledger.progress.tracker)))
 
 
 @router.get("/api/health", response_model=MeshHealth)

@@ -1,5 +1,6 @@
 """Turns sensor numbers, steps and round numbers into names, units and times."""
 
+import heapq
 from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from fractions import Fraction
@@ -12,7 +13,7 @@ import numpy as np
 
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.site.load import Site
-from oddspan.station.alarms import Run
+from oddspan.station.alarms import Run, Tracker
 from oddspan.station.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.station.health import BUSIEST, NAMED_SINGLE_PARENTS, HostHealth, SensorLoad, median_radio_uc
 from oddspan.station.record import Entry
@@ -109,6 +110,16 @@ class Views:
 
     def run(self, run: Run) -> models.Run:
         return models.Run(run.kind, run.first, run.last, self.time(run.first), self.time(run.last))
+
+    def absences(self, tracker: Tracker) -> models.Absences:
+        def longest(stretches: list[tuple[int, int, int]]) -> list[models.Absence]:
+            kept = sorted(heapq.nsmallest(VIEW_RANGES, stretches, key=lambda stretch: stretch[2]))
+            return [models.Absence(start, stop, first, self.time(first)) for start, stop, first in kept]
+
+        unreached, no_reading = tracker.runs.get("unreached", []), tracker.runs.get("no_reading", [])
+        whole = max(len(unreached), len(no_reading)) <= VIEW_RANGES
+        round = tracker.rounds - 1 if tracker.rounds else None
+        return models.Absences(round, longest(unreached), longest(no_reading), whole)
 
     def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
         site = self._site

@@ -1,4 +1,4 @@
-// The page's address holds what it shows, so that every view has a link: #round=41&sensor=NAME.
+// The page's address holds what it shows, so that every view has a link: #round=41&sensor=NAME&tab=absent.
 // Without `round` the page follows the newest one.
 
 import { h } from "./dom.js";
@@ -8,7 +8,7 @@ export const parameters = () => new URLSearchParams(location.hash.slice(1));
 export function address() {
   const given = parameters();
   const round = /^\d{1,15}$/.test(given.get("round")) ? Number(given.get("round")) : null;
-  return { round, sensor: given.get("sensor") || null };
+  return { round, sensor: given.get("sensor") || null, tab: given.get("tab") || null };
 }
 
 /** The present address with these changes. Null takes a part away. */
@@ -20,6 +20,9 @@ export function link(changes) {
 export function go(changes) {
   location.hash = link(changes);
 }
+
+/** As `go`, but without a step for the browser's Back. */
+export const amend = (changes) => location.replace(link(changes));
 
 /** `key` tells apart several links to the same thing in one list. */
 export const sensorLink = (name, key = "") =>

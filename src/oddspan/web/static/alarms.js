@@ -1,7 +1,7 @@
 // The alarm list: new apart from standing, with what an operator can do to each.
 
 import { roundLink, sensorLink } from "./address.js";
-import { h, note, symbol } from "./dom.js";
+import { h, note, pages, symbol } from "./dom.js";
 import { along, count, duration, measure, moment, plural, reading, secondsBetween } from "./format.js";
 import { shared } from "./roster.js";
 
@@ -15,7 +15,6 @@ const GROUPS = {
 const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve" };
 const ABSENCES = { unreached: "unreached", no_reading: "with no reading" };
 const MOST_NAMES = 3;
-const MOST_ROWS = 100;
 
 export function alarmTitle({ kind, place, sensors }) {
   if (kind === "outlier") return place.name;
@@ -108,7 +107,7 @@ function group(state, context) {
   const total = context.alarms.counts[state] ?? 0;
   const listed = context.alarms.alarms.filter((alarm) => alarm.state === state);
   if (total === 0 && state !== "new") return null;
-  const shown = listed.slice(0, MOST_ROWS);
+  const [shown, turner] = pages(`${state} alarms`, listed, context.changed);
   const which = listed.length === total ? "all" : "the newest";
   const all = { "data-key": `all ${state}`, onclick: () => context.act("acknowledge", listed) };
   return h(
@@ -123,16 +122,17 @@ function group(state, context) {
         h("button", all, `Acknowledge ${which} ${count(listed.length)}`),
     ),
     total === 0 && note("No new alarms."),
+    turner,
     h(
       "ul",
       null,
       shown.map((alarm) => item(alarm, context)),
     ),
-    total > shown.length && note(`${count(total - shown.length)} more are not shown.`),
+    total > listed.length && note(`${count(total - listed.length)} more are not shown.`),
   );
 }
 
-/** `context` has the `site`, the `alarms`, the `newest` round's view, the `selected` name and `act`. */
+/** `context` has the `site`, the `alarms`, the `newest` round's view, the `selected` name, `act` and `changed`. */
 export function alarmList(context) {
   if (!context.alarms) return note("The alarms have not been loaded yet.");
   return [

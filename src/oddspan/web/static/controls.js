@@ -1,13 +1,11 @@
-// Moving between rounds and finding a sensor, by pointer or by key.
+// Moving between rounds by pointer, and the page's keys.
 
 import { address, go } from "./address.js";
-import { byId, fill, h } from "./dom.js";
+import { byId } from "./dom.js";
 
-const SUGGESTIONS = 12;
-
-/** `newest()` is the number of the newest round. `search(letters, most)` gives sensors' names. */
-export function watchControls(newest, search) {
-  const [number, find] = [byId("round-number"), byId("find")];
+/** `newest()` is the number of the newest round. */
+export function watchControls(newest) {
+  const number = byId("round-number");
   const step = (by) => {
     const round = (address().round ?? newest()) + by;
     if (round >= 0 && round <= newest()) go({ round });
@@ -16,7 +14,7 @@ export function watchControls(newest, search) {
     "[": () => step(-1),
     "]": () => step(1),
     l: () => go({ round: null }),
-    "/": () => find.focus(),
+    "/": () => byId("find").focus(),
   };
 
   byId("earlier").addEventListener("click", keys["["]);
@@ -30,20 +28,6 @@ export function watchControls(newest, search) {
     number.blur();
   });
 
-  find.addEventListener("input", () => {
-    const names = find.value ? search(find.value, SUGGESTIONS) : [];
-    fill(
-      byId("find-names"),
-      names.map((name) => h("option", { value: name })),
-    );
-  });
-  byId("find-form").addEventListener("submit", (event) => {
-    event.preventDefault();
-    const matches = search(find.value.trim(), 2);
-    go({ sensor: matches.length === 1 ? matches[0] : find.value.trim() });
-    event.target.reset();
-  });
-
   addEventListener("keydown", (event) => {
     const typing = event.target.closest("input, textarea, select, dialog");
     const shortcut = event.metaKey || (event.ctrlKey && !event.getModifierState("AltGraph"));
@@ -51,12 +35,6 @@ export function watchControls(newest, search) {
     if (typing || shortcut || !action) return;
     event.preventDefault();
     action();
-  });
-
-  // On a phone the sensor's panel is far from the lists that choose a sensor.
-  addEventListener("click", ({ target }) => {
-    const { top } = byId("sensor").getBoundingClientRect();
-    if (target.closest("a.name") && (top < 0 || top > innerHeight - 100)) byId("sensor").scrollIntoView();
   });
 }
 

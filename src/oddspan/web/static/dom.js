@@ -1,5 +1,9 @@
 // Building the page. Strings only ever become text nodes, so no name or comment can become markup.
 
+import { count } from "./format.js";
+
+const PAGE_ROWS = 100;
+
 export const byId = (id) => document.getElementById(id);
 
 const present = (children) => children.flat(Infinity).filter((child) => child != null && child !== false);
@@ -41,6 +45,37 @@ export const note = (...children) => h("p", { class: "note" }, children);
 
 export const banner = (kind, title, ...words) =>
   h("p", { class: `banner ${kind}` }, h("strong", null, title), " ", words);
+
+export const section = (title, detail, ...content) =>
+  h(
+    "section",
+    { class: "group" },
+    h("header", null, h("h3", null, title, " ", h("span", { class: "note" }, detail))),
+    content,
+  );
+
+const pageOf = new Map();
+
+/** The items on the open page of the list called `name`, and the buttons that turn it, if it has several. */
+export function pages(name, items, changed) {
+  const last = Math.max(0, Math.ceil(items.length / PAGE_ROWS) - 1);
+  const page = Math.min(pageOf.get(name) ?? 0, last);
+  const shown = items.slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS);
+  const turn = (words, to) => {
+    const beyond = to < 0 || to > last;
+    const onclick = () => {
+      if (!beyond) pageOf.set(name, to);
+      changed();
+    };
+    return h("button", { "data-key": `${words} ${name}`, "aria-disabled": String(beyond), onclick }, words);
+  };
+  const range = `${count(page * PAGE_ROWS + 1)}–${count(page * PAGE_ROWS + shown.length)} of ${count(items.length)}`;
+  return [
+    shown,
+    last > 0 &&
+      h("div", { class: "actions" }, note(range), turn("Previous", page - 1), turn("Next", page + 1)),
+  ];
+}
 
 /** Headings are [title, class]; rows are `row()`s. */
 export function table(headings, rows) {

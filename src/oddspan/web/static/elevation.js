@@ -23,6 +23,8 @@ const LAYERS = {
   new: "alarm",
 };
 const MOST_NAMED = 6;
+// A name keeps this far from the middle of another sensor's alarm.
+const CLEAR_PX = 12;
 
 function extent(places, axis) {
   let [low, high] = [Infinity, -Infinity];
@@ -157,10 +159,10 @@ export class Elevation {
   }
 
   #paintMarks() {
-    const { pen, width } = begin(byId("marks"));
+    const { pen, width, height } = begin(byId("marks"));
     if (!width || !this.#structure) return;
     // Names go under the marks, so that none can hide an alarm.
-    this.#paintNames(pen, width);
+    this.#paintNames(pen, width, height);
     this.#symbols = [];
     for (const [kind, ink] of Object.entries(LAYERS)) {
       const layer = this.#layer(this.#marks[kind] ?? []);
@@ -181,17 +183,36 @@ export class Elevation {
     }
   }
 
-  /** Name the selected sensor and a few new alarms, wherever a name would not cover another. */
-  #paintNames(pen, width) {
+  /** Name the selected sensor and a few new alarms, each on a side where it cannot be taken for another's. */
+  #paintNames(pen, width, height) {
     const alarms = this.#marks.new ?? [];
-    const placed = [];
-    for (const place of [this.#selected, ...(alarms.length <= MOST_NAMED ? alarms : [])].filter(Boolean)) {
+    const named = [this.#selected, ...(alarms.length <= MOST_NAMED ? alarms : [])].filter(Boolean);
+    const marked = ["new", "standing", "shelved"].flatMap((kind) => this.#marks[kind] ?? []);
+    const taken = marked.map((place) => ({ name: place.name, at: this.#locate(place), half: CLEAR_PX }));
+    for (const place of new Map(named.map((each) => [each.name, each])).values()) {
       const [x, y] = this.#locate(place);
       const half = pen.measureText(place.name).width / 2 + 4;
-      const covers = (other) => Math.abs(other.x - x) < other.half + half && Math.abs(other.y - y) < 15;
-      if (placed.some(covers)) continue;
-      placed.push({ x, y, half });
-      tag(pen, colour("ink"), place.name, x, y - 20, width);
+      const centre = Math.min(Math.max(x, half), width - half);
+      const sides = [
+        [centre, y - 20],
+        [centre, y + 20],
+        [x + half + 12, y],
+        [x - half - 12, y],
+      ];
+      const free = ([tagX, tagY]) =>
+        Math.min(tagX, width - tagX) >= half &&
+        Math.min(tagY, height - tagY) >= 7 &&
+        taken.every(
+          (other) =>
+            other.name === place.name ||
+            Math.abs(other.at[0] - tagX) >= other.half + half ||
+            Math.abs(other.at[1] - tagY) >= 7 + CLEAR_PX,
+        );
+      const at = sides.find(free);
+      if (!at) continue;
+      taken.push({ at, half });
+      line(pen, colour("ink"), x, y, ...at);
+      tag(pen, colour("ink"), place.name, ...at, width);
     }
   }
 

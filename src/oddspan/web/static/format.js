@@ -39,14 +39,17 @@ export const secondsBetween = (from, to) => (Date.parse(to) - Date.parse(from)) 
 const ORDINALS = { one: "st", two: "nd", few: "rd", other: "th" };
 const ordinalRules = new Intl.PluralRules("en", { type: "ordinal" });
 
-export const ordinal = (rank) => `${count(rank)}${ORDINALS[ordinalRules.select(rank)]}`;
+const ordinal = (rank) => `${count(rank)}${ORDINALS[ordinalRules.select(rank)]}`;
+
+/** The neighbour whose gap is a reading's distance. */
+export const nearest = ({ k }) => (k === 1 ? "nearest" : `${ordinal(k)} nearest`);
 
 export const where = ({ position: [x, y, z] }) =>
   Object.entries({ x, y, z })
     .map(([axis, metres]) => `${axis} ${number(+metres.toFixed(1))}`)
     .join(", ") + " m";
 
-export const along = ({ position }) => `${number(Math.round(position[0]) + 0)} m`;
+export const along = ({ position }, axis = 0) => `${number(Math.round(position[axis]) + 0)} m`;
 
 /** A station's words as a sentence. */
 export const sentence = (words) =>

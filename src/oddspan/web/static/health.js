@@ -46,7 +46,7 @@ function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median,
       figure(
         "Share of raw",
         percent(share),
-        `The limit is ${MOST_SHARE * 100}%`,
+        `Radio bytes, against sending every reading to the gateway. The limit is ${MOST_SHARE * 100}%`,
         share > MOST_SHARE ? "warning" : "",
       ),
     worst &&

@@ -3,7 +3,7 @@
 import { roundLink } from "./address.js";
 import { remarks } from "./alarms.js";
 import { byId, fill, h, note, row, symbol, table } from "./dom.js";
-import { count, duration, moment } from "./format.js";
+import { count, duration, moment, secondsBetween } from "./format.js";
 
 const KINDS = {
   threshold: "Outlier",
@@ -59,20 +59,22 @@ function lanes({ runs, round, next }) {
 }
 
 function runRow(run, roundSeconds) {
-  const rounds = run.last_round - run.first_round + 1;
   const ends = [
     roundLink(run.first_round, run.first_round, run.kind),
-    rounds > 1 && ["–", roundLink(run.last_round, run.last_round, run.kind)],
+    run.last_round > run.first_round && ["–", roundLink(run.last_round, run.last_round, run.kind)],
   ];
-  return row([KINDS[run.kind], ends, moment(run.first), duration(rounds * roundSeconds)]);
+  return row([
+    KINDS[run.kind],
+    ends,
+    moment(run.first),
+    duration(secondsBetween(run.first, run.last) + roundSeconds),
+  ]);
 }
 
 function episode(alarm) {
-  const raised = roundLink(alarm.raised_round, `round ${alarm.raised_round}`, alarm.id);
-  const cleared = alarm.cleared_round !== null && [
-    ", cleared in ",
-    roundLink(alarm.cleared_round, `round ${alarm.cleared_round}`, alarm.id),
-  ];
+  const when = (round, time) => [roundLink(round, `round ${round}`, alarm.id), ` (${moment(time)})`];
+  const raised = when(alarm.raised_round, alarm.raised);
+  const cleared = alarm.cleared !== null && [", cleared in ", when(alarm.cleared_round, alarm.cleared)];
   const company = alarm.sensors.count > 1 && ` (one of ${count(alarm.sensors.count)} sensors)`;
   return h(
     "li",
@@ -92,7 +94,7 @@ export function showHistory(history, roundSeconds, changed) {
     };
     return h("button", { "data-key": words, "data-before": before, onclick }, words);
   };
-  const headings = [["Was"], ["Rounds"], ["From", "spare"], ["For", "right"]];
+  const headings = [["Was"], ["Rounds"], ["From"], ["For", "right"]];
   const rows = history.runs.map((run) => runRow(run, roundSeconds));
   const pages = [
     page.before !== null && turn("Newest", null),

@@ -1,26 +1,27 @@
 // The tabs beside the sensor panel, and the lists of a round: flagged, absent and pending.
 
-import { sensorLink } from "./address.js";
+import { absentList } from "./absent.js";
+import { amend, sensorLink } from "./address.js";
 import { alarmList } from "./alarms.js";
-import { byId, fill, h, note, row, symbol, table } from "./dom.js";
-import { along, count, measure, moment, plural, reading } from "./format.js";
+import { byId, fill, h, note, pages, row, section, symbol, table } from "./dom.js";
+import { along, count, measure, moment, nearest, plural, reading } from "./format.js";
 import { MARK_NAMES } from "./scene.js";
 
-const MOST_ROWS = 300;
 const MOST_PENDING_NAMES = 20;
-
-const section = (title, detail, ...content) =>
-  h(
-    "section",
-    { class: "group" },
-    h("header", null, h("h3", null, title, " ", h("span", { class: "note" }, detail))),
-    content,
-  );
 
 const unlisted = (total, listed, view) =>
   total > listed && note(`${count(total - listed)} more are listed at /api/rounds/${view.round}.`);
 
-function flaggedIn(channel, { scene, selected }) {
+function terms(channel) {
+  const { threshold, top } = channel;
+  return note(
+    `A reading’s distance is the gap to its ${nearest(channel)} other reading (k). `,
+    threshold !== null && `An outlier’s is at least ${measure(threshold, channel)} (d). `,
+    top !== null && `“Rank only” is among the ${count(top)} of greatest distance, but no outlier.`,
+  );
+}
+
+function flaggedIn(channel, { scene, selected, changed }) {
   const verdict = scene.view.channels[channel.name];
   const query = [
     `k = ${channel.k}`,
@@ -44,7 +45,7 @@ function flaggedIn(channel, { scene, selected }) {
     ];
     return row([sensorLink(sensor), standing, ...numbers], sensor === selected);
   };
-  const rows = verdict.flags.slice(0, MOST_ROWS).map(line);
+  const [shown, turner] = pages(`flagged ${channel.name}`, verdict.flags, changed);
   const headings = [
     ["Sensor"],
     ["Flag"],
@@ -53,27 +54,13 @@ function flaggedIn(channel, { scene, selected }) {
     ["Distance", "right"],
     ["Rank", "right spare"],
   ];
-  return section(...title, table(headings, rows), unlisted(verdict.flagged, rows.length, scene.view));
-}
-
-function absentList({ scene: { view }, roster }) {
-  const part = (set, title, meaning) => {
-    const names = roster.sampled ? set.names : roster.within(set, MOST_ROWS).map(({ name }) => name);
-    return section(
-      `${title} ${count(set.count)}`,
-      meaning,
-      h(
-        "div",
-        { class: "names" },
-        names.map((name) => sensorLink(name)),
-      ),
-      unlisted(set.count, names.length, view),
-    );
-  };
-  return [
-    part(view.unreached, "Unreached", "their readings are not in this round"),
-    part(view.no_reading, "No reading", "heard, but they had none"),
-  ];
+  return section(
+    ...title,
+    terms(channel),
+    turner,
+    table(headings, shown.map(line)),
+    unlisted(verdict.flagged, verdict.flags.length, scene.view),
+  );
 }
 
 function pendingList({ pending, status }) {
@@ -122,18 +109,18 @@ const TABS = [
   },
 ];
 
-let chosen = TABS[0];
+const nameOf = (tab) => tab.title.toLowerCase();
 
 export function showLists(context) {
   const tabs = TABS.filter((tab) => tab.when?.(context) ?? !tab.when);
-  if (!tabs.includes(chosen)) chosen = tabs[0];
+  const chosen = tabs.find((tab) => nameOf(tab) === context.tab) ?? tabs[0];
   const button = (tab) => {
     const size = tab.size(context);
     const attributes = {
       role: "tab",
       "aria-selected": String(tab === chosen),
       "aria-controls": "list",
-      "data-key": tab.title,
+      "data-key": nameOf(tab),
       tabindex: tab === chosen ? 0 : -1,
     };
     return h(
@@ -149,12 +136,11 @@ export function showLists(context) {
   fill(byId("list"), chosen.content(context));
 }
 
-export function watchTabs(changed) {
+export function watchTabs() {
   const choose = (button) => {
-    chosen = TABS.find(({ title }) => title === button.dataset.key);
+    amend({ tab: button.dataset.key === nameOf(TABS[0]) ? null : button.dataset.key });
     button.focus();
     byId("list").scrollTop = 0;
-    changed();
   };
   byId("tabs").addEventListener(
     "click",

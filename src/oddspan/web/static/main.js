@@ -3,11 +3,12 @@
 
 import "./token.js";
 
-import { address, go } from "./address.js";
+import { address, amend, go } from "./address.js";
 import { showBanners } from "./banners.js";
 import { showControls, watchControls } from "./controls.js";
 import { byId, fill, legend } from "./dom.js";
 import { Elevation } from "./elevation.js";
+import { revealSensor, watchFind } from "./find.js";
 import { measure, where } from "./format.js";
 import { staleness } from "./freshness.js";
 import { showHealth } from "./health.js";
@@ -72,7 +73,10 @@ function setUp(site, layout) {
   byId("site-name").textContent = site.name;
   fill(byId("elevation-legend"), legend([...Object.entries(MARK_NAMES), ["gateway", "Gateway"]]));
   byId("main").hidden = false;
-  elevation = new Elevation(roster.places, site.gateways, describe, ({ name }) => go({ sensor: name }));
+  elevation = new Elevation(roster.places, site.gateways, describe, ({ name }) => {
+    go({ sensor: name });
+    revealSensor();
+  });
 }
 
 /** The round that the address names, and the one before it. */
@@ -106,7 +110,7 @@ function renderSensor(site, name, version) {
   return place;
 }
 
-function renderSite(site, { round, sensor }, stale) {
+function renderSite(site, { round, sensor, tab }, stale) {
   const { status } = stations;
   // A hidden tab has no stream, so versions come from the status as well.
   const saved = Math.max(status?.last_saved ?? -1, stream.newest?.round ?? -1);
@@ -125,11 +129,15 @@ function renderSite(site, { round, sensor }, stale) {
   }
 
   const selected = sensor ?? (scene && suggest());
+  // A suggestion depends on what this page has seen, so a link to a held round must name it.
+  if (!sensor && selected && scene.view.round === round) amend({ sensor: selected });
   elevation.show(scene?.marks, renderSensor(site, selected, version));
   byId("elevation-note").textContent = scene?.omissions.join("; ") ?? "";
   const held = round !== null;
   showSummary(site, scene, alarms, { held, stale });
-  showLists({ site, roster, scene, alarms, newest: stream.newest, selected, pending, status, held, act });
+  const absences = () => want("the absences", "/api/absences", saved);
+  const { newest } = stream;
+  showLists({ site, scene, newest, alarms, absences, pending, status, selected, tab, held, act, changed });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
   showHealth(want("mesh health", "/api/health", saved).value, site);
   return { scene, missing, pending };
@@ -149,11 +157,9 @@ function render() {
   showBanners({ ...shown, stations, site, failures, stale, round: chosen.round, newest: stream.newest });
 }
 
-watchControls(
-  () => stream.newest?.round,
-  (letters, most) => roster?.search(letters, most) ?? [],
-);
-watchTabs(changed);
+watchControls(() => stream.newest?.round);
+watchFind((letters) => roster.search(letters));
+watchTabs();
 addEventListener("hashchange", changed);
 addEventListener("pointerdown", ({ button, target }) => {
   pressing = button === 0 && target.closest("main a, main button") !== null;

@@ -15,23 +15,20 @@ export class Roster {
     this.sampled = numbers.length < site.sensors;
   }
 
-  /** The places of a sensor set, up to `most` of them. */
-  within({ ranges }, most = Infinity) {
+  /** The places of a sensor set. */
+  within({ ranges }) {
     const found = [];
     for (const [first, end] of ranges) {
       let at = this.#firstFrom(first);
-      while (found.length < most && this.places[at]?.number < end) found.push(this.places[at++]);
+      while (this.places[at]?.number < end) found.push(this.places[at++]);
     }
     return found;
   }
 
-  /** Up to `most` names that hold these letters, in any case. */
-  search(letters, most) {
-    const [found, wanted] = [[], letters.toLowerCase()];
-    for (const { name } of this.places) {
-      if (name.toLowerCase().includes(wanted) && found.push(name) === most) break;
-    }
-    return found;
+  /** The names that hold these letters, in any case. */
+  search(letters) {
+    const wanted = letters.toLowerCase();
+    return this.places.filter(({ name }) => name.toLowerCase().includes(wanted)).map(({ name }) => name);
   }
 
   #firstFrom(number) {

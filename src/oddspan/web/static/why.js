@@ -1,18 +1,17 @@
 // Why a reading was flagged, or why there is nothing to say about it.
 
 import { bar, byId, figure, fill, h, note, symbol } from "./dom.js";
-import { measure, ordinal, reading, where } from "./format.js";
+import { measure, nearest, reading, where } from "./format.js";
 import { showHistogram } from "./histogram.js";
 import { MARK_NAMES } from "./scene.js";
 
 function flagged(flag) {
   const { channel, distance } = flag;
   const d = channel.threshold;
-  const nearest = channel.k === 1 ? "nearest" : `${ordinal(channel.k)} nearest`;
-  const gap = `The ${nearest} other ${channel.name} reading is ${measure(distance, channel)} away.`;
+  const gap = `The ${nearest(channel)} other ${channel.name} reading is ${measure(distance, channel)} away.`;
   const verdict = flag.threshold
-    ? "That is at least d, so this is an outlier."
-    : `${d === null ? "This channel has no threshold" : "That is less than d"}, so it is listed for its rank only.`;
+    ? "That is at least d, the channel’s threshold, so this is an outlier."
+    : `${d === null ? "This channel has no threshold" : "That is less than d, the channel’s threshold"}, so it is listed for its rank only.`;
   const doubt =
     flag.certain === false && " It is not proved to stay one, whatever the unreached sensors read.";
   const longest = Math.max(distance, d ?? 0) * 1.1;

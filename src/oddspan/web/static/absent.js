@@ -1,0 +1,58 @@
+// The sensors that a round lacks: where they are and for how long, the longest first.
+
+import { sensorLink } from "./address.js";
+import { note, pages, row, section, table } from "./dom.js";
+import { along, count, duration, secondsBetween } from "./format.js";
+import { MARK_NAMES } from "./scene.js";
+
+const KINDS = [
+  ["unreached", "unreached", "their readings are not in this round"],
+  ["no_reading", "silent", "heard, but they had none"],
+];
+
+/** Each place with the absence that it was in by round `round`, if that still lasts. Both lists rise. */
+function matched(places, absences, round) {
+  let at = 0;
+  return places.map((place) => {
+    while (absences[at]?.stop <= place.number) at++;
+    const absence = absences[at];
+    return { place, absence: absence?.start <= place.number && absence.first_round <= round && absence };
+  });
+}
+
+export function absentList({ site, scene: { view, marks }, absences, selected, changed }) {
+  if (view.status === "refused")
+    return note(`Round ${view.round} was refused, so it has no sensor’s reading.`);
+  const { value: known } = absences();
+  const lasted = (absence) => {
+    if (absence) return duration(secondsBetween(absence.first, view.time) + site.round_seconds);
+    return known?.whole && known.round >= view.round ? "since ended" : "";
+  };
+  const line = ({ place, absence }) =>
+    row(
+      [sensorLink(place.name), place.channel.name, along(place), along(place, 2), lasted(absence)],
+      place.name === selected,
+    );
+  const headings = [
+    ["Sensor"],
+    ["Channel", "spare"],
+    ["At", "right"],
+    ["Height", "right spare"],
+    ["For", "right"],
+  ];
+  const since = ({ absence }) => (absence ? absence.first_round : view.round + 1);
+  const part = ([kind, mark, meaning]) => {
+    const absent = matched(marks[mark], known?.[kind] ?? [], view.round);
+    absent.sort((a, b) => since(a) - since(b) || a.place.position[0] - b.place.position[0]);
+    const [shown, turner] = pages(kind, absent, changed);
+    const unlisted = view[kind].count - absent.length;
+    return section(
+      `${MARK_NAMES[mark]} ${count(view[kind].count)}`,
+      meaning,
+      turner,
+      shown.length > 0 && table(headings, shown.map(line)),
+      unlisted > 0 && note(`This is a sample. /api/rounds/${view.round} names the other ${count(unlisted)}.`),
+    );
+  };
+  return KINDS.map(part);
+}
