@@ -244,8 +244,9 @@ class Stations:
                 raise BrokenPromise(f"note {link.id} was saved twice")
             return
         decision = Decision.decode(link.body)
+        undated = msgspec.structs.replace(decision, time_ms=None).encode() if decision.time_ms else link.body
         if decision.round != link.round or (
-            link.body not in self._decided and decision.reason != NOBODY_DECIDED
+            undated not in self._decided and decision.reason != NOBODY_DECIDED
         ):
             raise BrokenPromise(f"round {link.round} is not what any station decided for it")
         if self.rounds and link.previous != self.rounds[-1].digest:

@@ -25,6 +25,7 @@ from oddspan.station.decision import (
     members,
     ranges,
     refused,
+    time_of,
 )
 from oddspan.station.record import Tip
 from oddspan.web.backend import WebOptions
@@ -152,6 +153,9 @@ class FakeBackend:
         entries = self.log.entries[first : first + limit]
         self.rounds_read += len(entries)
         return entries
+
+    def time_ms(self, round):
+        return time_of(self.log.entries[round].body)
 
     def notes(self, first, limit):
         return self.log.notes[first : first + limit]

@@ -12,10 +12,16 @@ from msgspec import Struct
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.sim.border import Slot
 from oddspan.sim.medium import Outage
+from oddspan.station.calendar import Milliseconds
 from oddspan.station.health import HostHealth
 
 REPORT_S: Final = 1.0
 """A paced host reports at least this often, times `transport.stretch`, and each station answers."""
+
+
+def stage(slot: Slot, round_slots: int) -> tuple[int, bool]:
+    """The round, and whether its readings are taken. Until then a standstill can still put them off."""
+    return slot // round_slots, slot % round_slots > 0
 
 
 class Report(Struct, tag="report", omit_defaults=True):
@@ -30,6 +36,8 @@ class Report(Struct, tag="report", omit_defaults=True):
     dark: list[int] = []
     """Its gateways that have no power."""
     health: HostHealth | None = None
+    began: tuple[Milliseconds, Milliseconds] | None = None
+    """In real time, when the round of `slot` began: how long ago, and at what Unix time by its clock."""
 
 
 class Pulse(Struct, tag="pulse", omit_defaults=True):

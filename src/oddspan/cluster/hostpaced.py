@@ -16,14 +16,16 @@ import math
 import time
 from dataclasses import replace
 from pathlib import Path
+from time import time as wall_s
 from typing import Final
 
 from oddspan.cluster.config import Cluster, host_index, host_name
 from oddspan.cluster.host import Host
 from oddspan.cluster.hostcheckpoint import Checkpoint, Checkpoints
-from oddspan.cluster.hostlink import REPORT_S, Heard, Pulse, Report
+from oddspan.cluster.hostlink import REPORT_S, Heard, Pulse, Report, stage
 from oddspan.cluster.hostpace import Pace
 from oddspan.cluster.transport import stretch
+from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.medium import Medium
@@ -68,6 +70,7 @@ class PacedHost(Host):
         self._unheeded: dict[str, dict[int, tuple[int, Ask | Finish]]] = {}
         self._answers: dict[int, Answer] = {}
         self._report_due_s = self._saved_s = -math.inf
+        self._stage, self._began_s = (-1, False), 0.0
         self._saving: asyncio.Future[None] | None = None
 
     async def _play(self) -> None:
@@ -123,6 +126,7 @@ class PacedHost(Host):
         slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
         self._pace = Pace(self._medium, slots_per_s, started_s)
         self._running, self._started_s = True, started_s
+        self._note_round()
         self._report_due_s = -math.inf
 
     def _step(self) -> float:
@@ -132,6 +136,7 @@ class PacedHost(Host):
         if medium.awaited:
             self._mind_neighbours()
         more = self._advance(pace.target)
+        self._note_round()
         report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
         call = self._pulses[voice].call if (voice := self._voice()) else 0
         if report or now_s >= self._report_due_s or self._reported.slot < call <= medium.now:
@@ -156,8 +161,16 @@ class PacedHost(Host):
             ):
                 log.warning("%s is too slow; its radios are silent here until it catches up", host_name(host))
 
+    def _note_round(self) -> None:
+        slot, round_slots = self._medium.now, self._world.round_slots
+        if (reached := stage(slot, round_slots)) > self._stage:
+            self._stage, self._began_s = reached, time.monotonic() - slot % round_slots / SLOTS_PER_SECOND
+
     def _dress(self, report: Report) -> Report:
         report.pace, report.dark = self._pace.target, self._medium.dark_gateways()
+        if self._cluster.speed == 1:
+            age_s = time.monotonic() - self._began_s
+            report.began = round(1000 * age_s), round(1000 * (wall_s() - age_s))
         return report
 
     def _checkpoint(self, now_s: float) -> None:

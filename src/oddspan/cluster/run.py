@@ -24,7 +24,7 @@ from oddspan.station.decision import Decision
 from oddspan.station.store import Reader
 
 START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
-"""Fixed, so that a repeated run repeats its files byte for byte."""
+"""For readings without times. Fixed, so that a repeated run repeats its files byte for byte."""
 WARMUP_ROUNDS: Final = 20
 PROGRESS_S: Final = 1.0
 """How often the station is asked while the hosts play."""

@@ -4,16 +4,19 @@ import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from time import time as wall_s
 from typing import Final
 
 from oddspan.cluster.config import Cluster, host_index, host_name
 from oddspan.cluster.hostdesk import gateway_desk
-from oddspan.cluster.hostlink import Pulse, Report
+from oddspan.cluster.hostlink import Pulse, Report, stage
 from oddspan.cluster.station_pair import PairThread
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.cluster.worker import Worker
 from oddspan.errors import DecodeError
+from oddspan.sim.world import settings_for
 from oddspan.site.model import Site
+from oddspan.station.calendar import Sighting
 
 TICK_S: Final = 0.25
 
@@ -24,14 +27,25 @@ class DeskThread(Worker):
         self.desk = gateway_desk(cluster, site)
         self.handler = Handler(Report, self._receive, down=partial(self._receive, report=None))
         self._pair = pair
+        self._round_slots = settings_for(site, cluster.protocol).round_slots
+        self._stage = (-1, False)
         self._term: int | None = None
         self._reports: deque[tuple[int, Report | None, float]] = deque()
         """Each with its host and the time of its arrival. None stands for a lost connection."""
         pair.subscribers.append(self.wake)
 
     def _receive(self, peer: str, report: Report | None) -> None:
+        if report and report.began:
+            self._sight(stage(report.slot, self._round_slots), *report.began)
         self._reports.append((host_index(peer), report, time.monotonic()))
         self.wake()
+
+    def _sight(self, reached: tuple[int, bool], age_ms: int, hosts_ms: int) -> None:
+        """The first host to tell of a round speaks for all."""
+        if reached > self._stage:
+            self._stage, own_ms = reached, round(1000 * wall_s()) - age_ms
+            self._pair.keeper.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], hosts_ms)
+            self._pair.wake()
 
     def _step(self) -> Callable[[Endpoint], None] | None:
         desk, keeper = self.desk, self._pair.keeper

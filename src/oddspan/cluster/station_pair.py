@@ -12,6 +12,7 @@ from oddspan.cluster.config import Cluster
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.cluster.worker import Worker
 from oddspan.site.model import Site
+from oddspan.station.calendar import Calendar
 from oddspan.station.replica_keeper import TICK_S, Keeper
 from oddspan.station.replica_messages import Message
 from oddspan.station.store import Store
@@ -30,6 +31,7 @@ class PairThread(Worker):
             sensors=site.sensors,
             channels=len(site.channels),
             delays=", ".join(f"{key} = {rounds}" for key, rounds in structs.asdict(site.alarms).items()),
+            calendar=Calendar.of(site),
         )
         self.handler = Handler(Message, self._receive)
         self.subscribers: list[Callable[[], None]] = [self._log_standing]

@@ -12,7 +12,7 @@ from oddspan.cluster.keys import token_for
 from oddspan.cluster.station_desk import DeskThread
 from oddspan.cluster.station_pair import PairThread
 from oddspan.site.model import Site
-from oddspan.station.decision import Decision
+from oddspan.station.decision import Decision, time_of
 from oddspan.station.health import HostHealth
 from oddspan.station.record import Entry, Note
 from oddspan.web.backend import Unavailable, WebOptions
@@ -83,6 +83,11 @@ class StationBackend:
 
     def rounds(self, first: int, limit: int) -> Sequence[Entry]:
         return self._keeper.reader.rounds(first, limit)
+
+    def time_ms(self, round: int) -> int | None:
+        for entry in self.rounds(round, 1):
+            return time_of(entry.body)
+        raise Unavailable("this station is copying its log again")
 
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         return self._keeper.reader.notes(first, limit)

@@ -20,12 +20,15 @@ __all__ = [
     "Pass",
     "Ranges",
     "Status",
+    "dated",
     "members",
     "ranges",
     "refused",
+    "time_of",
 ]
 
 _VERSION: Final = 2
+_TIME_BYTES: Final = 8
 
 Status = Literal["complete", "partial", "incomplete", "refused"]
 Fate = Literal["pruned", "refined", "pulled"]
@@ -73,10 +76,14 @@ class Decision(Struct, frozen=True):
     explanation: Explanation = Explanation()
     version: int = _VERSION
     """Of its stored form. Rounds of version 1 keep the alarm rules under which operators acted on them."""
+    time_ms: int | None = None
+    """When its readings were taken, in Unix milliseconds, if `calendar.py` has dated it."""
 
     def encode(self) -> bytes:
         out = Writer()
         out.fixed(self.version, 8)
+        if self.version > 1:
+            out.fixed(0, 8)
         out.number(self.round, 16)
         out.fixed(get_args(Status).index(self.status), 2)
         out.flag(self.reason is not None)
@@ -96,7 +103,7 @@ class Decision(Struct, frozen=True):
         for each in self.explanation.passes:
             out.number(each.query_bytes, 6)
             out.number(each.summary_bytes, 8)
-        return out.to_bytes()
+        return dated(out.to_bytes(), self.time_ms)
 
     @staticmethod
     def decode(data: bytes, explained: bool = True) -> "Decision":
@@ -104,6 +111,8 @@ class Decision(Struct, frozen=True):
         source = Reader(data)
         if not 1 <= (version := source.fixed(8)) <= _VERSION:
             raise DecodeError(f"a decision of version {version}; this program reads up to version {_VERSION}")
+        if version > 1 and source.fixed(8):
+            source.fixed(8 * _TIME_BYTES)
         number, status = source.number(16), get_args(Status)[source.fixed(2)]
         try:
             reason = source.blob().decode() if source.flag() else None
@@ -120,7 +129,22 @@ class Decision(Struct, frozen=True):
             [_read_channel(source) for _ in range(source.number())],
             _read_explanation(source) if explained else Explanation(),
             version,
+            time_of(data),
         )
+
+
+def dated(body: bytes, time_ms: int | None) -> bytes:
+    """Gives an encoded decision a time, unless it has one or is of version 1. Its second byte says which."""
+    if time_ms is None or body[:2] != bytes((_VERSION, 0)):
+        return body
+    return bytes((_VERSION, 1)) + time_ms.to_bytes(_TIME_BYTES, signed=True) + body[2:]
+
+
+def time_of(body: bytes) -> int | None:
+    """An encoded decision's `time_ms`, without the cost of decoding it."""
+    if body[:1] > b"\1" and body[1:2] == b"\1":
+        return int.from_bytes(body[2 : 2 + _TIME_BYTES], signed=True)
+    return None
 
 
 def refused(round: int, reason: str, sensors: int = 0, channels: int = 0, decided_slot: int = 0) -> Decision:

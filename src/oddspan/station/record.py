@@ -29,7 +29,7 @@ class Identity(Struct, frozen=True, array_like=True):
 
     log: str
     start_s: Annotated[int, Meta(ge=0, le=2**36)]
-    """The time of round 0, in Unix seconds. It labels rounds, and decides nothing."""
+    """When the log was made, in Unix seconds. Rounds without a time of their own are dated from it."""
     site: str
     """The site's fingerprint."""
     stations: tuple[str, ...]

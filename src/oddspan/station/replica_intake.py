@@ -10,7 +10,8 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import Final, TypeVar
 
-from oddspan.station.decision import Decision
+from oddspan.station.calendar import Calendar, Sighting
+from oddspan.station.decision import Decision, dated, time_of
 from oddspan.station.record import MAX_NOTE_BYTES, Link, Note, Tip
 from oddspan.station.replica_messages import BATCH_ROUNDS, MESSAGE_BYTES, Beat, Draft, Offer
 from oddspan.station.store import Reader
@@ -37,7 +38,8 @@ def draft_of(decision: Decision) -> Draft:
 
 
 class Intake:
-    def __init__(self, store: Reader, refusal: Callable[[int], bytes]) -> None:
+    def __init__(self, store: Reader, refusal: Callable[[int], bytes], calendar: Calendar) -> None:
+        self._calendar = calendar
         self._store = store
         self._refusal = refusal
         self._notes: dict[str, bytes] = {}
@@ -62,6 +64,8 @@ class Intake:
         for link in links:
             if isinstance(link, Note):
                 self._notes.pop(link.id, None)
+            else:
+                self._calendar.saved = Sighting.of(link.round, time_of(link.body))
 
     def drain(self) -> list[Draft]:
         drafts, self._unstored = list(self._unstored.values()), {}
@@ -86,10 +90,13 @@ class Intake:
         Rounds wait until every linked station has made its offer. While `patient`, only exact ones go.
         """
         links: list[Link] = []
+        before = self._calendar.saved
         for draft in bounded(self._best_drafts(tip.rounds, linked)):
             if patient and draft.merit[0] < _GRADES["complete"]:
                 break
-            links.append(tip.next_round(draft.body))
+            body = dated(draft.body, self._calendar.infer(draft.round, before))
+            before = Sighting.of(draft.round, time_of(body))
+            links.append(tip.next_round(body))
             tip = tip.after(links[-1:])
         for note_id, body in self.notes:
             links.append(tip.next_note(note_id, body))

@@ -20,7 +20,8 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import UserError
-from oddspan.station.decision import Decision, refused
+from oddspan.station.calendar import Calendar, Sighting
+from oddspan.station.decision import Decision, refused, time_of
 from oddspan.station.record import MAX_NOTE_BYTES, Link, Tip
 from oddspan.station.replica import Replica, Report, Role, State
 from oddspan.station.replica_election import BEAT_S, Election
@@ -57,6 +58,7 @@ class Keeper:
         sensors: int,
         channels: int,
         delays: str = "",
+        calendar: Calendar | None = None,
         new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
         self.status = Status(name, reason="opening its store")
@@ -65,6 +67,8 @@ class Keeper:
         """For any thread. It raises StoreError in place of damaged data, which then gets repaired."""
         self.gateways = 0
         """Set this to the number of gateways that the station is connected to."""
+        self.sighted: tuple[Sighting, Sighting] | None = None
+        """In real time, set this to when the latest round began, by this station's clock and by a host's."""
         self.fit = True
         """Clear this while another part of the station cannot do its share of a leader's job."""
         self._store = store
@@ -72,6 +76,7 @@ class Keeper:
         self._index = self._names.index(name)
         self._site = site
         self._delays = delays
+        self._calendar = calendar or Calendar()
         self._refusal = lambda number: refused(number, NOBODY_DECIDED, sensors, channels).encode()
         self._new_start = new_start
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
@@ -131,13 +136,21 @@ class Keeper:
         self._stuck = None
         self._replica = Replica(self._index, len(self._names), state, self._new_start())
         self._election = Election(self._replica, now_s)
-        self._intake = Intake(self._store, self._refusal)
+        self._intake = Intake(self._store, self._refusal, self._calendar)
         self._transfer = Transfer(self._store)
+        self._calendar.saved = self._last_time(state.saved.rounds)
         self._strangers: dict[int, str] = {}
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[Link] = []
         self._backed_s = now_s
         self._open = True
+
+    def _last_time(self, rounds: int) -> Sighting | None:
+        """That of the last saved round or, if that is damaged, of a sound one not far before."""
+        for power in range(rounds.bit_length()):
+            for entry in self._transfer.check(Span("round", rounds - 2**power, 1)):
+                return Sighting.of(entry.number, time_of(entry.body))
+        return None
 
     def _give_up(self, error: StoreError, now_s: float) -> None:
         reason = f"its store cannot be used: {error}"
@@ -161,11 +174,9 @@ class Keeper:
             peer, message = self._messages.popleft()
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
-        for _ in range(len(self._decisions)):
-            if (decision := self._decisions.popleft()).round >= replica.state.saved.rounds:
-                intake.add_draft(draft_of(decision))
         self._follow_notes()
         intake.saved(replica.unstored)
+        self._take_decisions()
 
         election.gateways = self.gateways
         election.fit = self.fit and self._transfer.broken is None
@@ -183,6 +194,17 @@ class Keeper:
         self._stall.end()
         sends += self._transfer.requests(replica.state.saved, election.beats, now_s)
         return self._beats(self._beat, now_s) + sends
+
+    def _take_decisions(self) -> None:
+        # Counted first, as a round's sighting is set before its decision.
+        decided = len(self._decisions)
+        for witness, sighting in zip((self.status.name, "a host"), self.sighted or (), strict=False):
+            self._calendar.sight(witness, sighting)
+        start_ms = 1000 * self._identity.start_s if self._identity else 0
+        for _ in range(decided):
+            if (decision := self._decisions.popleft()).round >= self._replica.state.saved.rounds:
+                time_ms = self._calendar.date(decision.round, start_ms)
+                self._intake.add_draft(draft_of(structs.replace(decision, time_ms=time_ms)))
 
     def _take(self, peer: int, message: Message, now_s: float) -> Message | None:
         if isinstance(message, Beat):
@@ -216,6 +238,8 @@ class Keeper:
         self._strangers.pop(peer, None)
         self._election.hear(peer, beat, now_s)
         replica.receive(peer, beat.report)
+        if beat.sighting:
+            self._calendar.sight(self._names[peer], beat.sighting)
         for note_id, body in beat.notes:
             self._intake.add_note(note_id, body)
 
@@ -352,6 +376,7 @@ class Keeper:
             delays=self._delays,
             fit=election.fit,
             sound=self._transfer.fault is None,
+            sighting=self.sighted[0] if self.sighted else None,
         )
 
     def _beats(self, make: Callable[[int], Beat], now_s: float) -> list[tuple[int, Message]]:

@@ -4,6 +4,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta, Struct
 
+from oddspan.station.calendar import Sighting
 from oddspan.station.record import Chain, Count, Identity, Link, Tip
 from oddspan.station.replica import Report
 
@@ -60,6 +61,8 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """It could do a leader's whole job."""
     sound: bool = True
     """It knows of no damage in its store."""
+    sighting: Sighting | None = None
+    """When the latest round began, by its clock."""
 
 
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):

@@ -20,7 +20,7 @@ class Unavailable(Exception):
 class Backend(Protocol):
     """A station as the web sees it.
 
-    `rounds`, `notes` and `start_time` are called from several worker threads at once. Everything else is
+    `rounds`, `notes`, `time_ms` and `start_time` are called from several worker threads at once. The rest is
     called on the event loop, and must not block. Reads may raise `StoreError`.
     """
 
@@ -31,10 +31,13 @@ class Backend(Protocol):
         """`last_saved` and `notes` must describe one and the same moment of the log."""
 
     def start_time(self) -> datetime:
-        """The time of round 0. Asked only of a station that is serving or has pending rounds."""
+        """When the log was made. Asked only of a station that is serving or has pending rounds."""
 
     def rounds(self, first: int, limit: int) -> Sequence[Entry]:
         """Up to `limit` consecutive entries from round `first`. Only saved rounds are asked for."""
+
+    def time_ms(self, round: int) -> int | None:
+        """The time that is stored in a saved round, if any."""
 
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""

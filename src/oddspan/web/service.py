@@ -15,6 +15,7 @@ from oddspan.web.keeper import Keeper
 from oddspan.web.ledger import Ledger
 from oddspan.web.pulse import Pulse
 from oddspan.web.stalls import Stalls
+from oddspan.web.times import Times
 from oddspan.web.views import Views
 from oddspan.web.webhook import Webhook
 
@@ -30,7 +31,7 @@ class Service:
         self.backend = backend
         self.options = options
         self.pulse = Pulse(backend)
-        self.views = Views(backend.site, backend.start_time)
+        self.views = Views(backend.site, Times(backend, self.pulse))
         self.rounds = Feed(backend, self.pulse, self.views.round)
         self.round_views = Feed(backend, self.pulse, self.views.round_view)
         self.tallies = Feed(backend, self.pulse, self.views.tally)

@@ -2,7 +2,6 @@
 
 import heapq
 from collections.abc import Callable, Mapping, Sequence
-from datetime import UTC, datetime, timedelta
 from fractions import Fraction
 from functools import cached_property, lru_cache
 from itertools import islice
@@ -19,6 +18,7 @@ from oddspan.station.health import BUSIEST, NAMED_SINGLE_PARENTS, HostHealth, Se
 from oddspan.station.record import Entry
 from oddspan.web import models
 from oddspan.web.ledger import Deed, Episode, Happening, Origin
+from oddspan.web.times import Times
 
 YEAR_S: Final = 365 * 86_400
 LAYOUT_SENSORS: Final = 100_000
@@ -34,9 +34,9 @@ _NO_NAMES: Final = msgspec.Raw(b"[]")
 class Views:
     """Safe to use from several threads."""
 
-    def __init__(self, site: Site, start_time: Callable[[], datetime]) -> None:
+    def __init__(self, site: Site, times: Times) -> None:
         self._site = site
-        self._start_time = start_time
+        self._times = times
         # A generated site spells a name each time that it is asked, and the same few are flagged for hours.
         self._flagged_name: Callable[[int], str] = lru_cache(_CACHED_NAMES)(lambda n: site.names[n])
         # Through the decimal, so that 4026 steps of 0.1 are 402.6 and not 402.60000000000002.
@@ -48,15 +48,17 @@ class Views:
         return msgspec.json.encode(self._record(Decision.decode(entry.body, explained=False)) | chain)
 
     def pending(self, decision: Decision) -> bytes:
-        return msgspec.json.encode(self._record(decision))
+        record = self._record(decision)
+        if decision.time_ms is None:
+            record["time"] = self.time(decision.round)
+        return msgspec.json.encode(record)
 
     def tally(self, entry: Entry) -> bytes:
         decision = Decision.decode(entry.body, explained=False)
         outliers = sum(len(channel.threshold) for channel in decision.channels)
         unreached = _count(self._unreached(decision))
-        return msgspec.json.encode(
-            models.Tally(entry.round, self.time(entry.round), decision.status, outliers, unreached)
-        )
+        time = self._times.of_record(entry.round, decision.time_ms)
+        return msgspec.json.encode(models.Tally(entry.round, time, decision.status, outliers, unreached))
 
     def round_view(self, entry: Entry) -> bytes:
         decision = Decision.decode(entry.body)
@@ -175,18 +177,12 @@ class Views:
         return self._site.channels[int(self._site.channel_of[sensor])].name
 
     def time(self, round: int) -> str:
-        slots = self._site.round_slots
-        moment = self._start + timedelta(milliseconds=round * slots * 1000 // SLOTS_PER_SECOND)
-        return moment.isoformat(timespec="milliseconds" if slots % SLOTS_PER_SECOND else "seconds") + "Z"
-
-    @cached_property
-    def _start(self) -> datetime:
-        return self._start_time().astimezone(UTC).replace(tzinfo=None)
+        return self._times.of_round(round)
 
     def _head(self, decision: Decision) -> dict[str, Any]:
         return {
             "round": decision.round,
-            "time": self.time(decision.round),
+            "time": self._times.of_record(decision.round, decision.time_ms),
             "status": decision.status,
             "reason": decision.reason,
             "decided_after_s": decision.decided_slot / SLOTS_PER_SECOND,
