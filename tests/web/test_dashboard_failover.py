@@ -25,12 +25,12 @@ def cluster(tmp_path):
         yield cluster
 
 
-def test_a_stations_warning_is_shown_for_as_long_as_it_lasts(cluster, visit):
-    page = visit(cluster.urls[0])
+def test_any_stations_warning_is_shown_for_as_long_as_it_lasts(cluster, visit):
+    page = visit(cluster.urls[1])
     cluster.backends[0].warning = "the stations' [alarms] differ"
-    expect(page.locator("#banners")).to_contain_text("Check the settings. The stations' [alarms] differ.")
+    expect(page.locator("#banners")).to_contain_text("Trouble at station a. The stations' [alarms] differ.")
     cluster.backends[0].warning = None
-    expect(page.locator("#banners")).not_to_contain_text("Check the settings")
+    expect(page.locator("#banners")).not_to_contain_text("Trouble")
 
 
 @contextmanager
@@ -70,7 +70,13 @@ def behind_unawares(cluster):
     yield
 
 
-@pytest.mark.parametrize("fault", [dead, hung, recovering, cut_off, behind_unawares])
+@contextmanager
+def alarms_stalled(cluster):
+    dashboard.amend_status(cluster.backends[0], stalls={"alarms": "its alarms are behind its log"})
+    yield
+
+
+@pytest.mark.parametrize("fault", [dead, hung, recovering, cut_off, behind_unawares, alarms_stalled])
 def test_the_page_carries_on_at_another_station(cluster, visit, fault):
     page = visit(cluster.urls[0])
     expect_round(page, 2)

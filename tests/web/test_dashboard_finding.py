@@ -89,6 +89,15 @@ def test_on_a_phone_a_tapped_mark_brings_its_explanation_into_view_with_clock_ti
     expect(page.locator("#history")).to_contain_text("raised in round 2 (2027-03-02 08:31:00 UTC)")
 
 
+def test_on_a_phone_a_change_of_tab_keeps_the_list_in_view(cluster, visit):
+    cluster.save(outliers=[4])
+    page = visit(f"{cluster.urls[0]}/#tab=flagged", width=390, height=400)
+    expect_round(page, 0)
+    page.get_by_role("tab", name="Alarms").click()
+    expect(page.get_by_role("tabpanel", name="Alarms")).to_be_visible()
+    assert page.evaluate("scrollY") > 0
+
+
 def test_the_keyboard_goes_from_a_name_to_its_panel_and_back_and_out_of_the_search(cluster, visit):
     cluster.save(outliers=range(SENSORS), times=ALARM_ROUNDS)
     page = visit(cluster.urls[0])

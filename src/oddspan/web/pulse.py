@@ -80,6 +80,7 @@ class Pulse:
             now = time.monotonic()
             if self._saved_at is not None and before.serving:
                 self._paces.append((now - self._saved_at) / (self.rounds - rounds))
-            self._saved_at = now
+            # Rounds that a station finds on its disk, or catches up on, may be of any age.
+            self._saved_at = now if before.serving else None
         if self.rounds > rounds or not self.status.serving:
             self._round_or_tick.fire()

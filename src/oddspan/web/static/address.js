@@ -21,8 +21,11 @@ export function go(changes) {
   location.hash = link(changes);
 }
 
-/** As `go`, but without a step for the browser's Back. */
-export const amend = (changes) => location.replace(link(changes));
+/** As `go`, but with no step for the browser's Back, and no jump to the top at an empty address. */
+export function amend(changes) {
+  history.replaceState(null, "", link(changes));
+  dispatchEvent(new HashChangeEvent("hashchange"));
+}
 
 /** `key` tells apart several links to the same thing in one list. */
 export const sensorLink = (name, key = "") =>

@@ -4,6 +4,8 @@ import { roundLink } from "./address.js";
 import { banner, byId, fill } from "./dom.js";
 import { count, moment, plural, sentence } from "./format.js";
 
+const names = (things) => things.map(({ name }) => name).join(", ");
+
 function aboutCluster({ stations: { status }, stale, site, newest, pending }) {
   const shown = newest && ` The page stops at round ${newest.round}, ${moment(newest.time)}.`;
   if (stale) return banner("warning", ...stale, pending && " They are listed under Pending.", shown);
@@ -32,7 +34,6 @@ function aboutVerdict({ scene: { view } = {} }) {
 function aboutCoverage({ scene, site }) {
   if (!scene?.thin) return null;
   const { round, covered } = scene.view;
-  const names = (channels) => channels.map(({ name }) => name).join(", ");
   return banner(
     "warning",
     `Round ${round} covers ${count(covered)} of ${plural(site.sensors, "sensor")}.`,
@@ -49,11 +50,15 @@ function aboutFailures({ stations, failures }) {
   );
 }
 
-function aboutSettings({ stations: { status } }) {
-  return status?.warning ? banner("warning", "Check the settings.", sentence(status.warning)) : null;
+/** Of every station: the one that should send the webhook may not be the one that the page reads from. */
+function aboutStations({ stations: { all } }) {
+  const warning = all.filter(({ status }) => status?.warning);
+  return [...Map.groupBy(warning, ({ status }) => status.warning)].map(([words, stations]) =>
+    banner("warning", `Trouble at station ${names(stations)}.`, sentence(words)),
+  );
 }
 
 export function showBanners(state) {
-  const parts = [aboutCluster, aboutSettings, aboutFailures, aboutAddress, aboutVerdict, aboutCoverage];
+  const parts = [aboutCluster, aboutStations, aboutFailures, aboutAddress, aboutVerdict, aboutCoverage];
   fill(byId("banners"), ...parts.map((about) => about(state)));
 }

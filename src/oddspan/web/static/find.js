@@ -13,7 +13,7 @@ let origin = null;
 export function revealSensor() {
   const { top } = byId("sensor").getBoundingClientRect();
   const stacked = byId("sensor").offsetLeft <= byId("list").offsetLeft;
-  if (stacked || top < 0 || top > innerHeight - 100) byId("sensor").scrollIntoView();
+  if (stacked || top < 0 || top > innerHeight - 100) scrollBy(0, top - byId("notices").offsetHeight);
   byId("sensor-title").focus({ preventScroll: true });
 }
 

@@ -41,7 +41,8 @@ function fitness({ status, behind }) {
   if (!status) return 0;
   if (!status.serving) return 1;
   if (behind && performance.now() - behind.since > LAG_PATIENCE_MS) return 2;
-  return status.saving ? 4 : 3;
+  if (!status.saving) return 3;
+  return status.stalls.alarms ? 4 : 5;
 }
 
 export class Stations {
