@@ -73,9 +73,10 @@ also favoured Python's allocator: 0.364 against 0.385. Without huge pages malloc
 against 0.435, side by side on the Xeon), which may be why. So the best design on one processor was a loss on
 the other, and it took 14% more memory at 60,000 sensors.
 
-`cluster/hostpages.py` keeps the allocator, and asks Linux once to collapse the heap. Whole runs of 30 rounds fell
-from 23.5, 26.0 and 25.3 CPU-seconds to 21.6, 23.8 and 22.7. Only lockstep hosts do it, as the kernel may stall to
-find the pages, and a paced host owes heartbeats.
+`cluster/hostpages.py` (in 06183f1) kept the allocator, and asked Linux once to collapse the heap. Whole runs of 30 rounds fell
+from 23.5, 26.0 and 25.3 CPU-seconds to 21.6, 23.8 and 22.7. Only lockstep hosts did it, as the kernel may stall to
+find the pages, and a paced host owes heartbeats. It has since been removed: 9% of one mode did not pay for calling
+the kernel through `ctypes`.
 
 ## What else was tried
 

@@ -18,7 +18,7 @@ from oddspan.station.record import Identity, Tip
 from oddspan.station.replica import Report, Role, State
 from oddspan.station.replica_messages import Beat, Message
 from oddspan.station.store import FILE, Reader
-from oddspan.station.store_tools import backup, prepare_replacement, verify
+from oddspan.station.store_tools import backup, prepare_replacement, unproved, verify
 from tests.sites import random_site
 from tests.station.test_store import IDENTITY, all_sound, execute, fill, real_stations
 
@@ -105,14 +105,17 @@ def test_one_lost_station_is_replaced_without_loss(running, tmp_path):
     assert all_sound(stations, rounds, tmp_path)
 
 
-def test_a_survivor_that_has_restarted_since_leaves_a_doubt(running, tmp_path):
+def test_a_survivor_that_has_restarted_since_is_named_and_no_loss_need_be_accepted(running, tmp_path):
     stations, rounds = running
     stations.kill("a", "b")
     shutil.rmtree(tmp_path / "a")
     stations.start("b")
     stations.run(1, rounds)
-    with pytest.raises(UserError, match="cannot be ruled out: b has not caught up"):
-        replace(stations, tmp_path, "a")
+    assert unproved({name: stations.machines[name].keeper._beat(0) for name in "bc"}) == ["b"]
+    assert replace(stations, tmp_path, "a") == []
+    assert Reader(tmp_path / "a").head()[1].lost, "a second loss must still stop the cluster"
+    stations.start("a")
+    assert all_sound(stations, rounds, tmp_path)
 
 
 def test_a_cluster_comes_back_from_one_backup_only_once_the_loss_is_accepted(running, tmp_path):

@@ -56,18 +56,29 @@ def replace_station(
 
     from oddspan.cluster.config import load_cluster
     from oddspan.cluster.files import exclusive
+    from oddspan.cluster.zeros import fingerprint_with_zeros
     from oddspan.site.load import load_site
-    from oddspan.station.store_tools import prepare_replacement
+    from oddspan.station.store_tools import prepare_replacement, unproved
 
     config = load_cluster(cluster, site=site, keys=keys)
     folder = data or config.folder(config.station(name).name)
-    fingerprint = load_site(Path(config.site)).fingerprint
+    loaded = load_site(Path(config.site))
+    fingerprint = fingerprint_with_zeros(loaded)
     with exclusive(folder):
         survivors = asyncio.run(_hear_survivors(config, config.station(name).name, fingerprint, wait))
-        accepted = prepare_replacement(folder, fingerprint, config.station_names, survivors, accept_loss)
+        accepted = prepare_replacement(
+            folder, loaded.fingerprint, config.station_names, survivors, accept_loss
+        )
     for survivor, beat in sorted(survivors.items()):
         print(f"{survivor} has saved {beat.report.state.saved.rounds:,} rounds.")
-    print(f"A loss cannot be ruled out: {'; '.join(accepted)}." if accepted else "No saved round is lost.")
+    if accepted:
+        print(f"A loss cannot be ruled out: {'; '.join(accepted)}.")
+    elif provisos := unproved(survivors):
+        print(
+            f"No saved round is lost, unless the disk of {' or '.join(provisos)} was put back to an old copy."
+        )
+    else:
+        print("No saved round is lost.")
     print(f"{folder} is ready. Start station {name}, and it will copy the rest from the others.")
 
 

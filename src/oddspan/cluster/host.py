@@ -11,8 +11,8 @@ import numpy as np
 
 from oddspan.cluster.config import Address, Cluster, Role, host_index, host_name
 from oddspan.cluster.hostlink import Heard, Pulse, Report
-from oddspan.cluster.hostpages import gather_pages
 from oddspan.cluster.transport import Endpoint, Handler
+from oddspan.cluster.zeros import fingerprint_with_zeros
 from oddspan.errors import DecodeError, UserError
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
@@ -39,9 +39,7 @@ class Host(ABC):
     _endpoint: Endpoint
     _medium: Medium
 
-    def __init__(
-        self, cluster: Cluster, site: Site, index: int, flash: dict[int, bytes] | None = None
-    ) -> None:
+    def __init__(self, cluster: Cluster, site: Site, index: int) -> None:
         hosts, cut_across = len(cluster.host_addresses), cluster.hosts.cut_across
         nodes = site.share(hosts, index, cut_across)
         settings = settings_for(site, cluster.protocol)
@@ -53,7 +51,7 @@ class Host(ABC):
             settings,
             nodes,
             installer.boot,
-            installer.commission() if flash is None else flash,
+            self._flash(installer, nodes.tolist()),
             seed=cluster.seed,
             rounds=cluster.rounds,
             warmup=cluster.warmup,
@@ -69,9 +67,12 @@ class Host(ABC):
         self._reported = Report(0)
         self._wake = asyncio.Event()
 
+    def _flash(self, installer: Installer, nodes: list[int]) -> dict[int, bytes]:
+        return installer.commission()
+
     async def serve(self, listen: Address | None = None) -> None:
         name = host_name(self._index)
-        self._endpoint = Endpoint(self._cluster, name, self._site.fingerprint, self._handlers())
+        self._endpoint = Endpoint(self._cluster, name, fingerprint_with_zeros(self._site), self._handlers())
         try:
             await self._endpoint.listen(listen)
             for station in self._stations:
@@ -182,7 +183,6 @@ class LockstepHost(Host):
         self._medium = Medium(self._world, self._border, trace=start_part(folder, cluster.trace))
         self._end = self._world.rounds * self._world.round_slots
         self._lost: str | None = None
-        gather_pages()
 
     async def _play(self) -> None:
         airtime = []

@@ -28,6 +28,7 @@ from oddspan.cluster.transport import stretch
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.sim.border import Border, Crossing
+from oddspan.sim.installer import Installer
 from oddspan.sim.medium import Medium
 from oddspan.site.model import Site
 
@@ -53,13 +54,17 @@ class PacedHost(Host):
     _started_s: float
 
     def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
-        nodes = site.share(len(cluster.host_addresses), index, cluster.hosts.cut_across)
         played = repr((site.fingerprint, cluster.protocol)).encode()
-        self._checkpoints = Checkpoints(folder, played + nodes.astype("<i8").tobytes())
-        checkpoint = self._checkpoints.load()
-        super().__init__(cluster, site, index, checkpoint.flash if checkpoint else None)
+        self._checkpoints = Checkpoints(folder, played)
+        self._loaded = checkpoint = self._checkpoints.load()
+        super().__init__(cluster, site, index)
         self._saved_slot = checkpoint.slot if checkpoint else 0
         if checkpoint:
+            sensors = [node for node in self._world.nodes if node < site.sensors]
+            if checkpoint.sensors != sensors:
+                folders = (cluster.folder(host_name(each)) for each in range(len(cluster.host_addresses)))
+                others = filter(None, (Checkpoints(each, played).load() for each in folders))
+                checkpoint = checkpoint.with_sensors(sensors, others)
             checkpoint.restore(self._world.meters)
         else:
             self._medium = Medium(self._world, self._border)
@@ -72,6 +77,14 @@ class PacedHost(Host):
         self._report_due_s = self._saved_s = -math.inf
         self._stage, self._began_s = (-1, False), 0.0
         self._saving: asyncio.Future[None] | None = None
+
+    def _flash(self, installer: Installer, nodes: list[int]) -> dict[int, bytes]:
+        self._survey = installer.fingerprint()
+        if self._loaded:
+            if (flash := self._loaded.flash_for(nodes, self._survey)) is not None:
+                return flash
+            log.warning("the survey or the firmware has changed; commissioning every node afresh")
+        return installer.commission()
 
     async def _play(self) -> None:
         slot = await self._learn_clock()
@@ -89,7 +102,7 @@ class PacedHost(Host):
             if self._saving:
                 await asyncio.wait([self._saving])
             if self._running and self._medium.now:
-                self._checkpoints.save(Checkpoint.of(self._medium))
+                self._checkpoints.save(Checkpoint.of(self._medium, self._survey))
 
     async def _change(self, within_s: float) -> None:
         timer = asyncio.get_running_loop().call_later(within_s, self._wake.set)
@@ -177,7 +190,7 @@ class PacedHost(Host):
         due = self._medium.finished or now_s >= self._saved_s + CHECKPOINT_S
         if due and (self._saving is None or self._saving.done()):
             self._saved_s = now_s
-            saving = asyncio.to_thread(self._checkpoints.save, Checkpoint.of(self._medium))
+            saving = asyncio.to_thread(self._checkpoints.save, Checkpoint.of(self._medium, self._survey))
             self._saving = asyncio.ensure_future(saving)
 
     def _voice(self) -> str | None:

@@ -23,6 +23,7 @@ from oddspan.cluster.config import Address, Cluster, Hosts, Station, load_cluste
 from oddspan.cluster.files import write_whole
 from oddspan.cluster.keys import make_keys, token_for
 from oddspan.cluster.ports import Ports
+from oddspan.cluster.zeros import require_same_zeros
 from oddspan.errors import UserError
 from oddspan.site.model import Site
 from oddspan.site.write import written_whole
@@ -69,6 +70,8 @@ def earlier_cluster(folder: Path, site: Site) -> Cluster | None:
             f"{folder} holds the rounds of another site: the roster, the queries or the length of a round"
             " differ; name a new folder"
         )
+    for station in STATIONS:
+        require_same_zeros(site, folder / station)
     if not (folder / "cluster.toml").exists():
         return None
     if not marker.exists():

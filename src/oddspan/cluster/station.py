@@ -20,6 +20,7 @@ from oddspan.cluster.files import exclusive
 from oddspan.cluster.process import run_process, together
 from oddspan.cluster.station_pair import PairThread
 from oddspan.cluster.transport import Endpoint, Handler
+from oddspan.cluster.zeros import fingerprint_with_zeros, require_same_zeros
 from oddspan.site.load import load_site
 
 SWITCH_S: Final = 0.00005
@@ -37,6 +38,7 @@ def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | Non
 
 async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
     site, names = load_site(cluster.site), cluster.station_names
+    require_same_zeros(site, folder)
     pair = PairThread(cluster, name, folder, site)
     handlers: dict[Role, Handler] = {"station": pair.handler}
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]
@@ -51,7 +53,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         parts += [desk.run, lambda _: serve(StationBackend(site, pair, desk), options)]
 
     gc.freeze()
-    endpoint = Endpoint(cluster, name, site.fingerprint, handlers)
+    endpoint = Endpoint(cluster, name, fingerprint_with_zeros(site), handlers)
     with closing(pair.keeper):
         try:
             await endpoint.listen(listen)

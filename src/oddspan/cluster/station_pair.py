@@ -11,6 +11,7 @@ from msgspec import structs
 from oddspan.cluster.config import Cluster
 from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.cluster.worker import Worker
+from oddspan.cluster.zeros import record_zeros
 from oddspan.site.model import Site
 from oddspan.station.calendar import Calendar
 from oddspan.station.replica_keeper import TICK_S, Keeper
@@ -37,6 +38,7 @@ class PairThread(Worker):
         self.subscribers: list[Callable[[], None]] = [self._log_standing]
         """Called on the event loop after the keeper's status has changed."""
         self._logged = ""
+        self._site, self._folder = site, folder
 
     def _receive(self, peer: str, message: Message) -> None:
         self.keeper.receive(peer, message)
@@ -45,6 +47,8 @@ class PairThread(Worker):
     def _step(self) -> Callable[[Endpoint], None] | None:
         before = self.keeper.status
         sends = self.keeper.step(time.monotonic())
+        if self.keeper.status.serving and not before.serving:
+            record_zeros(self._site, self._folder)
         changed = self.keeper.status != before
         return partial(self._announce, sends, changed) if sends or changed else None
 

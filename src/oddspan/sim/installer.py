@@ -1,6 +1,8 @@
 """The real firmware for a medium. Apart from world.py, as it brings in the routing and SciPy."""
 
+import hashlib
 from functools import cache
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +11,9 @@ from oddspan.mesh import install
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.route import Settings
 from oddspan.site.model import Site
+
+FLASH_VERSION: Final = 1
+"""Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
 
 
 class Installer:
@@ -22,6 +27,14 @@ class Installer:
         self._channel = dict(zip(sensors.tolist(), site.channels_of(sensors).tolist(), strict=True))
         self.survey = cache(site.survey)
         self.homes: list[int] = [row for row in np.unique(site.home_of(nodes)).tolist() if row >= 0]
+
+    def fingerprint(self) -> bytes:
+        """A digest of all that `commission` starts from."""
+        digest = hashlib.sha256(repr(self._settings).encode())
+        for row in self.homes:
+            for part in vars(self.survey(row)).values():
+                digest.update(np.asarray(part, "<f8").tobytes())
+        return digest.digest()
 
     def commission(self) -> dict[int, bytes]:
         flash: dict[int, bytes] = {}

@@ -119,17 +119,12 @@ def _seal(db: sqlite3.Connection, source: Path) -> None:
     set_head(db, identity, structs.replace(state, lost=True))
 
 
-def doubts(survivors: Mapping[str, Beat]) -> list[str]:
-    """Why rounds saved with the lost station might be on none of the others. Empty if that is ruled out."""
-    found = []
-    for name, beat in survivors.items():
-        if beat.report.state.lost:
-            found.append(f"{name} has lost data too")
-        elif beat.stalled:
-            found.append(f"{name} cannot write to its disk, and so cannot show that it is up to date")
-        elif beat.report.role is Role.RECOVERING:
-            found.append(f"{name} has not caught up since it started, so its disk could be an old copy")
-    return found
+def unproved(survivors: Mapping[str, Beat]) -> list[str]:
+    """Those that have restarted or stalled, and cannot yet show that their disks are current.
+
+    They are believed, as they are when the lost station simply starts with an empty folder.
+    """
+    return sorted(name for name, beat in survivors.items() if beat.report.role is Role.RECOVERING)
 
 
 def prepare_replacement(
@@ -146,7 +141,7 @@ def prepare_replacement(
                     f"{name} cannot use its store, which may hold saved rounds: see to its disk first"
                 )
         identity = _agreed({own, *(beat.identity for beat in survivors.values())}, site, stations)
-        found = doubts(survivors)
+        found = [f"{name} has lost data too" for name, beat in survivors.items() if beat.report.state.lost]
         if found and not accept_loss:
             most = max(state.saved.rounds, *(beat.report.state.saved.rounds for beat in survivors.values()))
             raise UserError(
