@@ -302,7 +302,7 @@ class Keeper:
         try:
             self._store.write(Write(self._synced.identity, self._synced.state, mended=mended))
         except BrokenStoreError as error:
-            self._transfer.broken = str(error)
+            self._transfer.broken = f"a repair failed: {error}"
         except StoreError:
             pass  # The links are asked for again.
         else:
