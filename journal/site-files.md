@@ -1,41 +1,80 @@
-# Tables as people save them
+# Tables as people and loggers save them
+
+## How we knew that the first rules were wrong
+
+Small files modelled on real exports were misread without a word: one typo made every `1.234` into 1234, a
+first record half an interval off the grid lost every second record, `21.04.08` made midnight last a year, and
+two loggers with one name became one. `readings.csv` and the importer each had their own way to put times on
+rounds, and each failed where the other worked. They now share `times.py`, `timeline.py` and `cells.py`.
 
 ## Numbers that can be read two ways
 
-`1,234` and `1.234` are the only spellings with two readings, and a wrong guess is a factor of 1,000 in a
-reading, which this product would then report as an outlier. Three rules were considered.
+`1,234` and `1.234` are the only spellings with two readings, and a wrong guess is a factor of 1,000.
 
-1. By separator alone: semicolons mean decimal commas. It misreads a semicolon file with decimal points.
+1. By separator alone. It misreads a semicolon file with decimal points.
 2. Refuse every such cell. It refuses a clean file that has three decimals.
-3. Follow the decimal mark that the file's other numbers show, and fall back on the separator's usual mark,
-   refusing the other one. This was chosen.
+3. Follow the decimal mark of the file's other numbers. This was the first choice, and a single `12,5` then
+   rescaled the whole file, or only its later batches. A majority vote would still rescale a slip the other way.
+4. A mark groups thousands only on proof, such as `1.234,5`, or if the site says so. This was chosen. It refuses
+   `1,234` beside `2.5`, which rule 3 read rightly.
 
-It can still be wrong: a semicolon file whose only marks are commas between thousands reads as decimals. And a
-file is read in batches of 60,000 cells, so evidence that comes only in a later batch does not reach back.
+It can still be wrong: a semicolon file whose only marks are commas between thousands reads as decimals.
 
-Dates have the same doubt between day and month, but only the gaps between times matter. Both orders are
-tried, and a file is refused only if both fit and give different rounds.
+Dates were once let through in either order if the gaps came out the same. Rounds now bear their dates, so
+every order that fits must give the same ones.
 
-## Python's `csv`, not Polars
+## Hourly records
+
+A radio round is at most 120 s, because of the mesh's clocks.
+
+| | 200 hourly records | 1,272 daily records | |
+|---|---|---|---|
+| a round every 30 s, most of them empty | 23,881 rounds | 3,660,481 rounds | every sensor raises a "no reading" alarm between records |
+| a round for each record, dated by the records | 200 | 1,272 | chosen; a round's time is no longer `round_seconds` after the last |
+
+It applies by itself only beyond 120 s, where no `round_seconds` could match. Below that an empty round may be
+what the author meant, so there is a note. The importer writes `round` beside `time`, which states the
+interval without editing anyone's `site.toml`.
+
+The interval is taken within one sensor's records. Taken from all the file's times, three loggers 20 minutes
+apart would each get rounds of their own, and never be compared.
+
+## Where the grid lies
+
+Counting from the earliest record fails when other records fall halfway between rounds: with halves to even
+they pair off, and with jitter they do so at random. Halves now go to the earlier round. If every series keeps
+to one phase, that is the grid. If not, and the plain grid would pass over a record, ten shifts are tried. The
+plain grid stays wherever it loses nothing, since that is the documented rule.
+
+That needs every time before any row is placed. The file used to be parsed twice; its batches now wait in a
+scratch file. A long CSV of 1.8 million timed rows fell from 18.5 to 10.7 CPU seconds. A timed Parquet file of 16
+million, whose first pass read one column, rose from 8.6 to 9.7.
+
+## Libraries
 
 CSV goes through the standard library, for row numbers that match a spreadsheet's despite titles, blank rows
-and quoted line ends, and so that only Parquet needs Polars. A site of 720,000 readings and 47,000 links is
-checked in 1.5 s and 83 MB. The cost of large files is paid once a machine ([site-loading.md](site-loading.md)).
+and quoted line ends, and so that only Parquet needs Polars ([site-loading.md](site-loading.md)).
+
+charset-normalizer tells the encoding. Its own ranking was trusted at first. On 1,500 small rosters with names
+such as `µε` and `−1.5`, each in up to four encodings, it was wrong 201 times; every case looked at was UTF-8
+taken for Windows-1252. So of the encodings that it finds possible, UTF-8 is taken first.
+
+dateutil reads only dates with a month's name. Given whole stamps it reads `GMT+1` as an hour behind, ignores
+`CET`, and fills in a missing day from today's date. Dates in figures go to `strptime`, once for each order.
 
 ## What rewritten samples found
 
-Ten small samples were rewritten in 485 ways, one change at a time, and the parsed site was compared.
+Samples were rewritten one change at a time, and the parsed site was compared.
 
 | found | kind | now |
 |---|---|---|
 | a row of totals in `gateways.csv` became a gateway called `Total` | silent | refused by name |
 | a no-break space made a different sensor name | silent | read as a space |
-| a `Remarks` column in wide readings | refused | noted and skipped |
-| a row of units under the header | refused | skipped |
-| a blank row among a TOA5 file's header rows | refused, with the wrong cause | header rows are told by having no time |
+| a quote left open swallowed the rows after it (found by reading) | silent | refused |
+| a `Remarks` column, a row of units, a blank row in a TOA5 header | refused | read |
 
-Reading the code for the same kinds found two more silent ones. A quote left open in an unread column swallowed
-all the rows after it. And a TOA5 file whose blank fourth row had been dropped lost its first record.
+With the present rules, 373 rewritings of seven samples gave no silent misreading. Still refused, with the row:
+accountants' negatives such as `(7)`, spreadsheet errors such as `#DIV/0!`, and dates left as serial numbers.
 
-Still refused, with the row: accountants' negatives such as `(7)`, spreadsheet errors such as `#DIV/0!`, and
-dates left as serial numbers, which cannot be told from seconds elapsed.
+A record that is cut off in its last cell looks like a whole one without a line end. The importer drops it if
+that cell is shorter than the one above, and says so. `readings.csv` only notes it, as people write those by hand.

@@ -9,9 +9,9 @@ import pytest
 from numpy import nan
 from numpy.testing import assert_array_equal
 
-from oddspan.site import parquet, spool, table
+from oddspan.errors import UserError
+from oddspan.site import cells, parquet, table
 from oddspan.site.numerals import BadNumber, Numerals
-from oddspan.site.times import BadStamp, rounds_of
 
 STEPS = [[6000, -10203, 4125, 1500], [nan] * 4, [12220, nan, nan, nan]]
 
@@ -116,7 +116,7 @@ def test_any_nodes_get_their_readings_from_rows_in_any_order(site_with, file, mo
         (table, "BATCH_CELLS"),
         (parquet, "BATCH_CELLS"),
         (parquet, "SLICE_CELLS"),
-        (spool, "BLOCK_CELLS"),
+        (cells, "BLOCK_CELLS"),
     ]:
         monkeypatch.setattr(module, name, 50)
     values = np.random.default_rng(0).integers(-9999, 9999, (200, 4))
@@ -204,10 +204,10 @@ def test_check_tells_of_what_is_allowed_but_probably_unmeant(site_with, clean):
     ("separator", "cells", "wanted"),
     [
         (",", ["1.234", "", "1e3", "NA"], [1.234, nan, 1000, nan]),
-        (",", ["1,234", "2.5"], [1234, 2.5]),
+        (",", ["1,234", "2.5", "1,000.5"], [1234, 2.5, 1000.5]),
         (",", ["1,234", "2,5"], [1.234, 2.5]),
         (";", ["1,234"], [1.234]),
-        (";", ["1.234", "2,5"], [1234, 2.5]),
+        (";", ["1.234", "2.000,5"], [1234, 2000.5]),
         (";", ["1.234", "0.125"], [1.234, 0.125]),
         (
             ";",
@@ -226,6 +226,9 @@ def test_a_number_follows_the_decimal_mark_of_its_file(separator, cells, wanted)
         (",", ["1,234"]),
         (";", ["1.234"]),
         (";", ["1,234", "1.5", "1,5"]),
+        (",", ["1,234", "2.5"]),
+        (";", ["1.234", "2,5"]),
+        (",", ["1.234", "1,234"]),
         (",", ["1_0"]),
         (",", ["1.2.3"]),
         (",", ["1 2"]),
@@ -236,33 +239,38 @@ def test_a_number_that_is_unclear_is_refused(separator, cells):
         Numerals(separator).parse(cells)
 
 
-@pytest.mark.parametrize(
-    "spelling",
-    [
-        "%Y-%m-%dT%H:%M:%SZ",
-        "%Y-%m-%d %H:%M:%S UTC",
-        "%Y%m%dT%H%M%S",
-        "%Y/%m/%d %H:%M:%S",
-        "%d.%m.%Y %H:%M:%S",
-        "%d/%m/%Y %H:%M:%S",
-        "%m/%d/%y %I:%M:%S %p",
-        "%d-%b-%Y %H:%M:%S",
-        "%A, %B %d, %Y %I:%M:%S %p",
-        "%a, %d %b %Y %H:%M:%S +0100",
-    ],
-)
-def test_dates_in_other_spellings_give_the_same_rounds(spelling):
-    rounds = [1, 0, 2, 1442, 1443]
-    stamps = [(datetime(2027, 3, 12, 23, 59) + timedelta(seconds=30 * n)).strftime(spelling) for n in rounds]
-    assert list(rounds_of(stamps, 30).values()) == rounds
+def test_a_stated_decimal_mark_settles_what_the_file_cannot_show():
+    assert_array_equal(Numerals(";", ",").parse(["1.234", "2,5"]), [1234, 2.5])
+    assert_array_equal(Numerals(";", ",").parse(["1.234"]), [1234])
+    assert_array_equal(Numerals(";", ".").parse(["1.234", "1,234"]), [1.234, 1234])
+    with pytest.raises(BadNumber, match="does not fit decimal_mark"):
+        Numerals(";", ",").parse(["1.234", "2.5"])
 
 
-def test_a_time_belongs_to_the_nearest_round_across_time_zones():
-    stamps = ["2027-03-28T01:59:50+01:00", "2027-03-28T03:00:04+02:00", "2027-03-28T01:00:35Z"]
-    assert list(rounds_of(stamps, 30).values()) == [0, 0, 2]
+@pytest.mark.parametrize("batch_cells", [table.BATCH_CELLS, 2])
+@pytest.mark.parametrize(("usual", "slip"), [("1.234", "12,5"), ("1,234", "12.5"), ("1.234", "1.200,5")])
+def test_one_slip_of_the_decimal_mark_rescales_nothing(site_with, usual, slip, batch_cells, monkeypatch):
+    monkeypatch.setattr(table, "BATCH_CELLS", batch_cells)
+    first = usual.replace("1", "0")
+    site = site_with(readings_csv=f"round\tH1\n0\t{first}\n1\t{usual}\n2\t{slip}\n3\t{usual}\n")
+    with pytest.raises(UserError, match=f"row 4: H1 '{slip}'"):
+        site.check()
 
 
-def test_day_and_month_are_in_doubt_only_where_the_order_matters():
-    assert list(rounds_of(["02/03/2027 08:00", "02/03/2027 08:01"], 30).values()) == [0, 2]
-    with pytest.raises(BadStamp, match="day/month"):
-        rounds_of(["02/03/2027 23:59", "03/03/2027 00:00"], 30)
+def test_a_row_that_is_repeated_counts_once(site_with, clean):
+    assert_is_clean(site_with(readings_csv=clean["readings.csv"] + "0,H1,612.5\n"))
+
+
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
+def test_tables_in_other_encodings_mean_the_same(site_with, clean, encoding):
+    assert_is_clean(
+        site_with(**{name: text.encode(encoding) for name, text in clean.items() if "csv" in name})
+    )
+
+
+@pytest.mark.parametrize("text", ["sensor,x\n−1.50,0.5\n", "µε0,0.5\n°C,1\n", "a" * 63 + "é"])
+def test_utf_8_is_never_taken_for_another_encoding(tmp_path, text, monkeypatch):
+    monkeypatch.setattr(table, "SAMPLE_BYTES", 64)
+    (tmp_path / "file").write_bytes(text.encode())
+    with table.open_text(tmp_path / "file") as file:
+        assert file.read() == text

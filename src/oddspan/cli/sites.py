@@ -62,6 +62,9 @@ def check(folder: SiteFolder) -> None:
     print(site.name)
     print(f"  sensors: {site.sensors:,}; gateways: {site.gateways:,}; events: {len(site.events):,}")
     print(f"  rounds: {rounds}, of {site.round_seconds} s")
+    if site.start is not None:
+        last = site.time_of(site.rounds - 1)
+        print(f"  times: {site.start:%F %T} to {last:%F %T} UTC, a round every {site.interval_s:,.10g} s")
     counts = np.bincount(site.channel_of, minlength=len(site.channels))
     for channel, count in zip(site.channels, counts, strict=True):
         query = [f"{count:,} sensor" + "s" * int(count != 1), f"k = {channel.k}"]
@@ -135,6 +138,12 @@ def import_toa5(
         ),
     ] = None,
     replace: Annotated[bool, typer.Option("--replace", help="Overwrite the site's readings.")] = False,
+    date_order: Annotated[
+        str | None, typer.Option(help="dmy, mdy or ymd, where the dates cannot show it. Default: the site's.")
+    ] = None,
+    time_zone: Annotated[
+        str | None, typer.Option(help="Of the loggers' clocks: Europe/Athens, +02:00. Default: the site's.")
+    ] = None,
 ) -> None:
     """Turn Campbell TOA5 logger files into a site's readings."""
     from rich.console import Console
@@ -144,5 +153,5 @@ def import_toa5(
     if every is not None and math.isnan(every):
         raise UserError("--every must be a number of seconds")
     with Console(stderr=True).status("Reading the logger files"):
-        report = toa5.import_toa5(folder, files, every, replace)
+        report = toa5.import_toa5(folder, files, every, replace, date_order, time_zone)
     print(*report, sep="\n")

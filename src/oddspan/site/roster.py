@@ -48,16 +48,22 @@ class Index:
             loose.setdefault(_loosely(name), []).append(name)
         return loose
 
-    def find(self, name: str) -> int:
+    def get(self, name: str) -> int | None:
         if name in self.numbers:
             return self.numbers[name]
-        match self._loose.get(_loosely(name), []):
-            case [only]:
-                return self.numbers[only]
-            case [first, second, *_]:
-                raise LookupError(f"{self._kind} {shown(name)} could be {first!r} or {second!r}")
+        fitting = self._loose.get(_loosely(name), [])
+        return self.numbers[fitting[0]] if len(fitting) == 1 else None
+
+    def find(self, name: str) -> int:
+        if (number := self.numbers.get(name)) is None and (number := self.get(name)) is None:
+            raise LookupError(self.why_not(name))
+        return number
+
+    def why_not(self, name: str) -> str:
+        if fitting := self._loose.get(_loosely(name)):
+            return f"{self._kind} {shown(name)} could be {fitting[0]!r} or {fitting[1]!r}"
         hint = suggest(name, self.numbers) if len(self.numbers) <= SUGGEST_AMONG else ""
-        raise LookupError(f"{self._kind} {shown(name)} is not in {self._listed_in}{hint}")
+        return f"{self._kind} {shown(name)} is not in {self._listed_in}{hint}"
 
 
 @dataclass(frozen=True)

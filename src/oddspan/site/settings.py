@@ -1,9 +1,11 @@
 """site.toml: the queries, the radio, and the shape of a generated bridge."""
 
 import math
+import re
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass
+from datetime import datetime, tzinfo
 from decimal import Decimal
 from difflib import get_close_matches
 from fractions import Fraction
@@ -18,6 +20,7 @@ from oddspan.site import limits
 SLOTS_PER_SECOND: Final = 100
 FREQUENCIES: Final = 16
 DRIFT_PPM: Final = 5.0
+DATE_ORDERS: Final = ("dmy", "mdy", "ymd")
 STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""
 
@@ -69,6 +72,15 @@ class AlarmSettings(Struct, frozen=True):
     unreached_rounds: int = 10
 
 
+class ReadingsSettings(Struct, frozen=True):
+    """What a readings file may be unable to show of itself."""
+
+    decimal_mark: str | None = None
+    date_order: str | None = None
+    time_zone: str | None = None
+    interval_seconds: float | None = None
+
+
 @dataclass(frozen=True)
 class SiteSettings:
     name: str
@@ -78,6 +90,7 @@ class SiteSettings:
     alarms: AlarmSettings
     bridge: Bridge | None
     battery: Battery
+    readings: ReadingsSettings
 
 
 def suggest(word: str, known: Iterable[str], cutoff: float = 0.6) -> str:
@@ -152,7 +165,7 @@ def parse_settings(text: str, path: Path) -> SiteSettings:
         table = tomllib.loads(text, parse_float=Decimal)
     except (ValueError, ArithmeticError, RecursionError) as error:
         raise UserError(f"{path} is not valid TOML: {error}") from None
-    top = _Section(f"{path}:", table, "name round_seconds radio battery channels alarms bridge")
+    top = _Section(f"{path}:", table, "name round_seconds radio battery channels alarms readings bridge")
     seconds = top.exact("round_seconds", limits.MIN_ROUND_SECONDS, limits.MAX_ROUND_SECONDS) or Fraction(30)
     if (seconds * SLOTS_PER_SECOND).denominator != 1:
         raise UserError(f"{path}: round_seconds must be a whole number of 10 ms slots")
@@ -174,6 +187,7 @@ def parse_settings(text: str, path: Path) -> SiteSettings:
             DRIFT_PPM if drift_ppm is None else drift_ppm,
         ),
         battery=_battery(path, top.values.get("battery", {})),
+        readings=readings_settings(f"{path}: [readings]", top.values.get("readings", {})),
         alarms=_alarms(path, top.values.get("alarms", {})),
         bridge=_bridge(path, top.values["bridge"]) if "bridge" in top.values else None,
     )
@@ -210,6 +224,36 @@ def _battery(path: Path, table: Any) -> Battery:
 def _alarms(path: Path, table: Any) -> AlarmSettings:
     section = _Section(f"{path}: [alarms]", table, " ".join(AlarmSettings.__struct_fields__))
     return AlarmSettings(**{key: section.whole(key, 1, limits.MAX_ROUNDS) or 1 for key in section.values})
+
+
+def readings_settings(where: str, table: Any) -> ReadingsSettings:
+    section = _Section(where, table, " ".join(ReadingsSettings.__struct_fields__))
+    mark, order = section.text("decimal_mark", ""), section.text("date_order", "").lower()
+    for key, value, known in (("decimal_mark", mark, (".", ",")), ("date_order", order, DATE_ORDERS)):
+        if value and value not in known:
+            raise UserError(f"{where} {key} is {value!r}; it must be {' or '.join(map(repr, known))}")
+    if zone := section.text("time_zone", ""):
+        try:
+            time_zone(zone)
+        except (ValueError, KeyError, OSError):
+            raise UserError(
+                f"{where} time_zone is {zone!r}; it must be such as 'Europe/Athens', '+02:00' or 'UTC'"
+            ) from None
+    interval = section.number("interval_seconds", 0.001, 10**9)
+    return ReadingsSettings(mark or None, order or None, zone or None, interval)
+
+
+def time_zone(name: str) -> tzinfo:
+    """A name from the time zone database, or an offset such as `+02:00` or `GMT-5`."""
+    offset = re.fullmatch(r"(?:z|utc|gmt)?\s*(?:([+-])(\d\d?)(?::?(\d\d))?)?", name.lower())
+    if offset is None:
+        from zoneinfo import ZoneInfo
+
+        return ZoneInfo(name)
+    sign, hours, minutes = offset.groups("")
+    zone = datetime.fromisoformat(f"2000-01-01T00:00{sign or '+'}{hours:0>2}:{minutes:0>2}").tzinfo
+    assert zone is not None
+    return zone
 
 
 def _bridge(path: Path, table: Any) -> Bridge:

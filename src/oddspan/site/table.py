@@ -1,15 +1,17 @@
 """CSV files as people and spreadsheets save them, read in batches so that size costs no memory."""
 
 import csv
+import math
 import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import Final, TextIO
 
 import numpy as np
+from charset_normalizer import from_bytes
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
@@ -18,9 +20,14 @@ from oddspan.site.numerals import BadNumber, Numerals
 from oddspan.site.settings import suggest
 
 BATCH_CELLS: Final = 60_000
-TITLE_ROWS: Final = 30
+TITLE_ROWS: Final = 60
 """How far down the header may be."""
 SEPARATORS: Final = ",;\t|"
+ENCODINGS: Final = {"utf_8": "utf-8-sig", "utf_16": "utf-16", "cp1252": "cp1252"}
+SAMPLE_BYTES: Final = 2**20
+"""A file's encoding is told from this much of it."""
+_OF_A_RECORD: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
+"""A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
 
 
 def shown(cell: str) -> str:
@@ -31,22 +38,41 @@ def heading(cell: str) -> str:
     return re.sub(r"\s*[(\[](m|s)[)\]]$", "", cell.strip().casefold())
 
 
-def _names_units(row: list[str]) -> bool:
-    """Such as `,,m,m,m` under the header. A row of data has a name or a number in its first cell."""
-    return (
-        bool(row) and row[0].strip() in ("", "-") and not any(re.match(r"\s*[-+.,]*\d", cell) for cell in row)
-    )
-
-
 @contextmanager
-def open_text(path: Path, errors: str = "strict") -> Iterator[TextIO]:
+def open_text(path: Path) -> Iterator[TextIO]:
     try:
-        with path.open(encoding="utf-8-sig", errors=errors, newline="") as file:
+        with path.open("rb") as raw:
+            sample = raw.read(SAMPLE_BYTES)
+        while len(sample) > SAMPLE_BYTES // 2 and sample[-1] >= 0x80:
+            sample = sample[:-2]  # half a character would rule out the right encoding
+        matches = from_bytes(
+            sample, cp_isolation=list(ENCODINGS), threshold=math.inf, preemptive_behaviour=False
+        )
+        # Left to its own ranking, the library takes a UTF-8 minus sign among digits for Windows-1252.
+        best = min((list(ENCODINGS).index(match.encoding) for match in matches), default=0)
+        with path.open(encoding=list(ENCODINGS.values())[best], newline="") as file:
             yield file
-    except UnicodeDecodeError:
-        raise UserError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from None
+    except UnicodeError:
+        raise UserError(f"{path} is not text in one encoding; save it as 'CSV UTF-8'") from None
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None
+
+
+def logger_format(path: Path) -> str | None:
+    """The name with which a Campbell logger's file begins."""
+    try:
+        with path.open("rb") as file:
+            found = re.match(rb"\W*(TOA5|TOACI1|TOB\d)\b", file.read(40).replace(b"\0", b"").upper())
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from None
+    return found[1].decode() if found else None
+
+
+def _cells(line: str, separator: str) -> list[str]:
+    try:
+        return next(csv.reader([line], delimiter=separator, skipinitialspace=True))
+    except csv.Error:
+        return []
 
 
 def check_size(path: Path, max_bytes: int) -> None:
@@ -55,39 +81,63 @@ def check_size(path: Path, max_bytes: int) -> None:
 
 
 class Table:
-    """A file whose header is the first row that has one of the spellings of each `needed` column."""
+    """A file whose header is the first row that has one of the spellings of each `needed` column.
+
+    A row that also `fits` is preferred. In a `logged` table, any rows under the header that hold no number
+    or time describe the columns; in others, only rows that begin with an empty cell do.
+    """
 
     def __init__(
         self,
         path: Path,
         needed: Sequence[str],
         max_bytes: int = limits.MAX_TABLE_BYTES,
-        errors: str = "strict",
+        *,
+        name: Callable[[str], str] = heading,
+        fits: Callable[[list[str]], bool] = bool,
+        logged: bool = False,
+        decimal_mark: str | None = None,
     ) -> None:
         check_size(path, max_bytes)
-        self.path, self._errors = path, errors
-        self.header_row, self.separator, header = self._find_header([column.split("|") for column in needed])
+        self.path, self._name, self._fits, self._logged = path, name, fits, logged
+        with open_text(path) as file:
+            self.header_row, self.separator, header = self._find_header(file, [c.split("|") for c in needed])
+            file.seek(0)
+            self._head = list(islice(file, self.header_row))
+            self._head += takewhile(self._describes_columns, islice(file, TITLE_ROWS))
         self.header = [cell.strip() for cell in header]
-        self.headings = [heading(cell) for cell in header]
-        self.numerals = Numerals(self.separator)
+        self.headings = [name(cell) for cell in header]
+        self.title = _cells(self._head[0], self.separator)
+        under = _cells(next(filter(str.strip, self._head[self.header_row :]), ""), self.separator)
+        self.units = [cell.strip() for cell in under] + [""] * (len(header) - len(under))
+        self.numerals = Numerals(self.separator, decimal_mark)
+        self.cut_short = False
+        """Once all is read: the last line has no end, and less in it than the line above."""
 
-    def _find_header(self, needed: list[list[str]]) -> tuple[int, str, list[str]]:
+    def _describes_columns(self, line: str) -> bool:
+        cells = _cells(line, self.separator)
+        return (
+            line.count('"') % 2 == 0
+            and (self._logged or not cells or cells[0].strip() in ("", "-"))
+            and (cells[:1] == ["TS"] or not any(map(_OF_A_RECORD.search, cells)))  # TOA5 allows the unit 1
+        )
+
+    def _find_header(self, file: TextIO, needed: list[list[str]]) -> tuple[int, str, list[str]]:
         nearest: tuple[list[list[str]], int, list[str]] | None = None
-        with open_text(self.path, self._errors) as file:
-            for number, line in enumerate(islice(file, TITLE_ROWS), 1):
-                if number == 1 and line.startswith(('"TOA5"', "TOA5")) and needed != [["timestamp"]]:
-                    raise UserError(f"{self.path} is a logger's TOA5 file; `oddspan import-toa5` reads those")
-                for separator in SEPARATORS:
-                    try:
-                        cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
-                    except csv.Error:
-                        continue
-                    headings = set(map(heading, cells))
-                    missing = [spellings for spellings in needed if headings.isdisjoint(spellings)]
-                    if not missing and len(cells) > 1:
+        unfit = None
+        for number, line in enumerate(islice(file, TITLE_ROWS), 1):
+            for separator in SEPARATORS:
+                cells = _cells(line, separator)
+                headings = set(map(self._name, cells))
+                missing = [spellings for spellings in needed if headings.isdisjoint(spellings)]
+                if not missing and len(cells) > 1:
+                    if self._fits(cells):
                         return number, separator, cells
-                    if len(missing) < len(nearest[0] if nearest else needed):
-                        nearest = missing, number, cells
+                    unfit = number, separator, cells
+                if len(missing) < len(nearest[0] if nearest else needed):
+                    nearest = missing, number, cells
+        if unfit:
+            return unfit
         if nearest is None or not nearest[0]:
             columns = ", ".join(" or ".join(spellings) for spellings in needed)
             raise UserError(f"{self.path} has no header row of two or more columns with {columns}")
@@ -116,19 +166,18 @@ class Table:
                     raise self.error(self.header_row, f"unknown column {shown(cell)}{hint}")
         return [f"{self.path}: not read: the column {shown(cell)}" for cell in others]
 
-    def batches(self, max_rows: int | None = None) -> Iterator["Rows"]:
+    def batches(self, max_rows: int | None = None, whole_only: bool = False) -> Iterator["Rows"]:
+        """With `whole_only`, a last line that is cut short is left out."""
         width, count, last = len(self.header), 0, list[str]()
-        self.numerals = Numerals(self.separator)
-        with open_text(self.path, self._errors) as file:
+        with open_text(self.path) as file:
+            body = islice(file, len(self._head), None)
             # The added blank line comes out as a row of its own, unless an open quote has swallowed it.
-            lines = chain(islice(file, self.header_row, None), ["\n"])
+            lines = chain(self._records(body, whole_only) if self._logged else body, ["\n"])
             reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True)
-            first = self.header_row + 1
+            first = len(self._head) + 1
             try:
                 while rows := list(islice(reader, max(1, BATCH_CELLS // width))):
                     numbers: Sequence[int] = range(first, first + len(rows))
-                    if first == self.header_row + 1 and _names_units(rows[0]):
-                        rows[0] = []
                     first, last = first + len(rows), rows[-1]
                     if set(map(len, rows)) != {width} or not all(map(str.strip, map("".join, rows))):
                         numbers, rows = self._squared(numbers, rows)
@@ -139,10 +188,23 @@ class Table:
                         yield Rows(self, numbers, list(chain.from_iterable(rows)))
             except csv.Error as error:
                 raise self.error(
-                    self.header_row + reader.line_num, f"{error}; is a quote left open?"
+                    len(self._head) + reader.line_num, f"{error}; is a quote left open?"
                 ) from None
         if last:
             raise self.error(first - 1, "a quote is left open")
+
+    def _records(self, lines: Iterator[str], whole_only: bool) -> Iterator[str]:
+        """Downloads that were joined repeat the head of the file, which becomes blank lines."""
+        head, above = {*self._head, "\ufeff" + self._head[0]}, self._head[-1]
+        for line in lines:
+            if line[-1] not in "\r\n":
+                cells, others = (text.strip().split(self.separator) for text in (line, above))
+                shorter = len(cells[-1]) < len(others[-1]) and above not in head and line[-1] != '"'
+                self.cut_short = len(cells) < len(others) or shorter or line.count('"') % 2 == 1
+                if self.cut_short and whole_only:
+                    return
+            above = line
+            yield "\n" if line in head else line
 
     def _squared(self, numbers: Sequence[int], rows: list[list[str]]) -> tuple[list[int], list[list[str]]]:
         """Drop blank rows, and give the others the header's width."""

@@ -21,7 +21,7 @@ from oddspan.site.spool import Spool, SpoolWriter
 class TableSite(Site):
     def __init__(self, folder: Path, settings: SiteSettings, files: dict[str, Path]) -> None:
         super().__init__(folder, settings)
-        self._radio, self._files = settings.radio, files
+        self._settings, self._radio, self._files = settings, settings.radio, files
         self._roster = read_roster(files["sensors.csv"], files["gateways.csv"], self.channels)
         self.names = self._roster.names
         self.sensors = len(self._roster.channel_of)
@@ -56,19 +56,19 @@ class TableSite(Site):
     @cached_property
     def _spool(self) -> Spool:
         tables = [self._files["sensors.csv"], self._readings_path]
-        settings = self.round_slots, [(channel.name, channel.resolution) for channel in self.channels]
+        steps = [(channel.name, channel.resolution) for channel in self.channels]
+        settings = self.round_slots, self._settings.readings, steps
         return Spool(cached(tables, settings, self._write_spool), self.sensors)
 
     def _write_spool(self, file: IO[bytes]) -> None:
         sensors = Index(self.names[: self.sensors], "sensor", "sensors.csv")
         if "readings.csv" in self._files:
-            source: Source = CsvSource(self._readings_path, sensors, self.round_seconds)
+            source: Source = CsvSource(self._readings_path, sensors, self._settings.readings.decimal_mark)
         else:
             from oddspan.site.parquet import ParquetSource
 
-            source = ParquetSource(self._readings_path, sensors, self.round_seconds)
-        resolution = np.array([channel.resolution for channel in self.channels])[self.channel_of]
-        SpoolWriter(source, self.names, self._roster.zero, resolution).write(file)
+            source = ParquetSource(self._readings_path, sensors)
+        SpoolWriter(source, self._roster, self._settings, file).write()
 
     @cached_property
     def events(self) -> list[Event]:
@@ -85,7 +85,7 @@ class TableSite(Site):
 
     @property
     def interval_s(self) -> float:
-        return self._spool.contents.interval_s
+        return self._spool.contents.interval_s or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:

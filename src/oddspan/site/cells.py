@@ -1,0 +1,69 @@
+"""A table of rounds by sensors in a file, which keeps the record nearest to each round.
+
+The file is sparse: a cell that was never written has nearness 0, and is no reading.
+"""
+
+import os
+from itertools import pairwise
+from typing import IO, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+BLOCK_CELLS: Final = 2**16
+"""Cells within one such block are stored with one read and one write."""
+
+
+class Clash(ValueError):
+    """Two records of one sensor have the same time and different values."""
+
+    def __init__(self, index: int) -> None:
+        self.index = index
+
+
+class Cells:
+    def __init__(self, file: IO[bytes], nearness: str, value: str) -> None:
+        self._file, self.dtype = file, np.dtype([("nearness", nearness), ("value", value)])
+        self.passed_over = 0
+
+    def values(self, start: int, count: int) -> NDArray[np.float64]:
+        cells = self._read(start, count)
+        return np.where(cells["nearness"] > 0, cells["value"], np.nan)
+
+    def put(
+        self, places: NDArray[np.int64], nearness: NDArray[np.uint32] | int, values: NDArray[np.float64]
+    ) -> None:
+        """A record that is stored already counts once. Raises Clash."""
+        cells = np.zeros(len(places), self.dtype)
+        cells["nearness"], cells["value"] = nearness, values
+        order = np.argsort(places, kind="stable")
+        if not np.diff(places[order]).all():
+            order = np.lexsort((~cells["nearness"], places))
+            again = np.flatnonzero(np.diff(places[order]) == 0) + 1
+            self._compare(cells[order[again - 1]], cells[order[again]], order[again])
+            order = np.delete(order, again)
+        places, cells = places[order], cells.take(order)
+        borders = np.flatnonzero(np.diff(places // BLOCK_CELLS, prepend=-1, append=-1))
+        for low, high in pairwise(borders.tolist()):
+            start, new = int(places[low]), cells[low:high]
+            offsets = places[low:high] - start
+            block = self._read(start, int(offsets[-1]) + 1).copy()
+            if (taken := block["nearness"][offsets] > 0).any():
+                old = block[offsets]
+                self._compare(old[taken], new[taken], order[low:high][taken])
+                new = np.where(new["nearness"] > old["nearness"], new, old)
+            block.put(offsets, new)
+            self._file.seek(start * self.dtype.itemsize)
+            self._file.write(block.tobytes())
+            self._file.flush()
+
+    def _compare(self, old: NDArray[np.void], new: NDArray[np.void], indices: NDArray[np.int64]) -> None:
+        same_time = old["nearness"] == new["nearness"]
+        if (clashing := same_time & (old["value"] != new["value"])).any():
+            raise Clash(int(indices[clashing].min()))
+        self.passed_over += int(np.count_nonzero(~same_time))
+
+    def _read(self, start: int, count: int) -> NDArray[np.void]:
+        size = count * self.dtype.itemsize
+        data = os.pread(self._file.fileno(), size, start * self.dtype.itemsize)
+        return np.frombuffer(data.ljust(size, b"\0"), self.dtype)

@@ -1,0 +1,59 @@
+"""The outline of a site around imported readings: a channel for each unit, and one gateway."""
+
+import json
+import math
+from collections import Counter
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+from oddspan.site.write import write_csv
+
+USUAL_EXPONENT: Final = -3
+DIGITS: Final = 5
+"""A finer resolution than the usual one keeps at most this many digits of a typical value."""
+FEWEST_DIGITS: Final = 3
+"""A typical value keeps this many, even if a wild one then passes 32 bits of steps."""
+
+
+def write_outline(folder: Path, name: str, units: dict[str, str], values: NDArray[np.float64]) -> None:
+    """`units` is by sensor, and `values` has a column for each."""
+    spellings = Counter(unit.lower() for unit in set(units.values()))
+    # mV and MV must not share a channel.
+    names = {
+        unit: (unit if spellings[unit.lower()] > 1 else unit.lower()) or "other" for unit in units.values()
+    }
+    if len(names) > limits.MAX_CHANNELS:
+        raise UserError(
+            f"the fields have {len(names)} units, and a site at most {limits.MAX_CHANNELS} channels"
+        )
+    lines = [f"name = {_quoted(name)}", "round_seconds = 30", "", "[radio]", "range_m = 90", "loss = 0.05"]
+    for channel, unit in {channel: unit for unit, channel in names.items()}.items():
+        own = [names[each] == channel for each in units.values()]
+        lines += ["", f"[channels.{_quoted(channel)}]", f"unit = {_quoted(unit)}"]
+        lines += [f"resolution = {_resolution(values[:, own]):g}", f"k = {min(max(sum(own) // 20, 1), 10)}"]
+        lines += ["top = 3"]
+    roster = ((sensor, names[unit], row, 0, 0) for row, (sensor, unit) in enumerate(units.items()))
+    write_csv(folder / "sensors.csv", ["sensor", "channel", *"xyz"], roster)
+    write_csv(folder / "gateways.csv", ["gateway", *"xyz"], [("gateway 1", len(units) / 2, 5, 0)])
+    (folder / "site.toml").write_text("\n".join(lines) + "\n", encoding="utf-8")
+
+
+def _resolution(values: NDArray[np.float64]) -> float:
+    sizes = np.abs(values[np.isfinite(values) & (values != 0)])
+    if not len(sizes):
+        return 10.0**USUAL_EXPONENT
+    leading = max(math.floor(math.log10(np.median(sizes))), -25)
+    exponent = USUAL_EXPONENT
+    while exponent > leading + 1 - DIGITS and not np.allclose(sizes, sizes.round(-exponent), 1e-9, 0):
+        exponent -= 1
+    fitting = math.ceil(math.log10(sizes.max()) - math.log10(2**30))
+    return 10.0 ** max(exponent, min(fitting, leading + 1 - FEWEST_DIGITS, 30))
+
+
+def _quoted(text: str) -> str:
+    return json.dumps(text, ensure_ascii=False)
