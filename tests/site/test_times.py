@@ -58,7 +58,7 @@ def after(seconds):
         "%a, %d %b %Y %H:%M:%S +0000",
     ],
 )
-def test_dates_in_other_spellings_give_the_same_times(load, spelling):
+def test_dates_in_other_spellings_give_the_same_rounds(load, spelling):
     rounds, first = [1, 0, 2, 1442, 1443], datetime(2027, 3, 12, 23, 59, tzinfo=UTC)
     site = load(counting((first + timedelta(seconds=30 * n)).strftime(spelling) for n in rounds))
     assert site.start == first
