@@ -7,13 +7,16 @@ import argparse
 import tempfile
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.alternatives.web_array_timers import ArrayTimers
 from oddspan.site.load import load_site
 from oddspan.site.settings import AlarmSettings
+from oddspan.station import alarms, alarms_severity
 from oddspan.station.alarms import Tracker
 from tests.web.fake import decide, decide_exactly
 from tests.web.helpers import bridge
@@ -25,10 +28,23 @@ def delays(site, rounds):
     flags = sum(len(channel.threshold) for decision in decisions for channel in decision.channels)
     print(f"{site.name}: {len(decisions):,} rounds, {flags:,} threshold flags")
     for on, off in (1, 1), (2, 2), (3, 3), (3, 10), (3, 60), (10, 10):
-        site.alarms, tracker = AlarmSettings(on, off), Tracker()
-        steps = [tracker.take(decision, site) for decision in decisions]
-        raised = [alarm.sensor for step in steps for alarm in step.raised if alarm.kind == "outlier"]
-        print(f"  on {on}, off {off}: {len(raised):,} alarms, on {len(set(raised)):,} sensors")
+        site.alarms = AlarmSettings(on, off)
+        print(f"  on {on}, off {off}: {outcome(site, decisions)}")
+    site.alarms = AlarmSettings()
+    print(f"  rounds in a row only: {outcome(site, [replace(each, version=1) for each in decisions])}")
+    rivals = [(alarms, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
+    rivals += [(alarms_severity, "LEAST_GROWTH", thresholds) for thresholds in (1, 2, 8)]
+    rivals += [(alarms_severity, "CREEP_ROUNDS", rounds) for rounds in (1, 16, 10**9)]
+    for module, name, value in rivals:
+        with patch.object(module, name, value):
+            print(f"  {name} = {value}: {outcome(site, decisions)}")
+
+
+def outcome(site, decisions):
+    tracker = Tracker()
+    rises = [rise for each in decisions for rise in tracker.take(each, site).raised if rise.reading]
+    first = [rise.alarm.sensor for rise in rises if not rise.escalated]
+    return f"{len(first):,} alarms, on {len(set(first)):,} sensors; {len(rises) - len(first):,} raised again"
 
 
 def cost(site):

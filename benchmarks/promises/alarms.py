@@ -1,6 +1,10 @@
 """The alarms that the saved rounds imply, as docs/alarms.md has it, and whether each station listed those."""
 
-from dataclasses import dataclass
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from fractions import Fraction
+from functools import cache
 from itertools import count, takewhile
 
 import numpy as np
@@ -13,8 +17,8 @@ class Episode:
     raised: int
     sensors: int
     cleared: float = np.inf
-    replaced: float = np.inf
-    """The round in which its sensor's next alarm rose."""
+    escalations: list[int] = field(default_factory=list)
+    """The rounds in which it was raised again."""
 
 
 def tag(alarm):
@@ -36,18 +40,50 @@ def _evidence(round, truth):
     }
 
 
+class Growth:
+    """Whether an active outlier has become much worse. Everything is in steps."""
+
+    def __init__(self, value, distance, number):
+        self.size, self.baseline, self.number, self.streak = distance, value, number, 0
+
+    def doubled(self, value, distance, number, d, on):
+        reach, self.number = d / 4 * (number - self.number), number
+        self.baseline += np.clip(value - self.baseline, -reach, reach)
+        grown = max(distance - self.size, int(abs(value - self.baseline)))
+        self.streak = (self.streak + 1) * (grown >= self.size and grown >= 4 * d)
+        if self.streak == on:
+            self.__init__(value, self.size + grown, number)
+            return True
+        return False
+
+
+def _escalate(round, now, found, growths, truth):
+    alarms = {truth.names[sensors[0]]: alarm for alarm, sensors in now.items() if alarm.startswith("outlier")}
+    for name, verdict in round["channels"].items():
+        step, threshold = truth.channels[name]["resolution"], truth.channels[name].get("threshold", 0)
+        d = math.ceil(Fraction(str(threshold)) / Fraction(str(step))) or 1
+        for entry in verdict["threshold"]:
+            steps = *np.rint([entry["value"] / step, entry["distance"] / step]), round["round"]
+            if (alarm := alarms.get(entry["sensor"])) in growths:
+                if growths[alarm].doubled(*steps, d, truth.alarms["on_rounds"]):
+                    found[alarm].escalations.append(round["round"])
+            elif alarm:
+                growths[alarm] = Growth(*steps)
+
+
 def episodes(history, truth):
     """Every alarm by its id, and how many rounds that was worked out from."""
-    found, latest, active, timers = {}, {}, set(), {}
+    found, growths, active, timers = {}, {}, set(), {}
     numbers = list(takewhile(history.rounds.__contains__, count()))
     for number in numbers:
         now = {}
         for kind, (present, absent) in _evidence(history.rounds[number], truth).items():
             on = truth.alarms["on_rounds" if kind == "outlier" else "unreached_rounds"]
-            raised, streak = timers.setdefault(kind, (np.full(len(present), -1), np.zeros(len(present), int)))
+            raised, streak = timers.setdefault(kind, (np.full(len(present), -1), np.zeros(len(present))))
             up = raised >= 0
-            streak += np.where(up, absent, present)
-            streak[np.where(up, present, absent)] = 0
+            streak[:] = np.where(
+                up, (streak + absent) * ~present, np.maximum(streak + present - absent / 2, 0)
+            )
             turned = streak >= np.where(up, truth.alarms["off_rounds"], on)
             raised[turned], streak[turned] = np.where(up, -1, number)[turned], 0
             for sensor in np.flatnonzero(raised >= 0):
@@ -56,20 +92,26 @@ def episodes(history, truth):
         for alarm in active - now.keys():
             found[alarm].cleared = number
         for alarm in now.keys() - active:
-            if earlier := latest.get(tag(alarm)):
-                earlier.replaced = number
-            found[alarm] = latest[tag(alarm)] = Episode(number, len(now[alarm]))
+            found[alarm] = Episode(number, len(now[alarm]))
+        _escalate(history.rounds[number], now, found, growths, truth)
         active = set(now)
     return found, len(numbers)
 
 
 def listings(history, found, rounds):
     """An acknowledgement that was sent but not yet confirmed may show or not."""
-    sent_s, saved_in = {}, {}
+    sent_s, acks = {}, defaultdict(list)
     for act in history.events["act"]:
         sent_s.setdefault(act["alarm"], act["t"])
     for ack in history.confirmed:
-        saved_in[ack["alarm"]] = min(ack["notes"], saved_in.get(ack["alarm"], np.inf))
+        acks[ack["alarm"]].append(ack)
+
+    @cache
+    def saved_in(alarm, raised_again):
+        """An acknowledgement counts for certain if it was sent after the alarm was last seen to rise."""
+        since_s = history.first_s[raised_again] if raised_again else -np.inf
+        return min((ack["notes"] for ack in acks[alarm] if ack["sent"] > since_s), default=np.inf)
+
     shelvings = {event["comment"]: tag(event["alarm"]) for event in history.events["shelving"]}
     for listing in history.events["alarms"]:
         number = listing["round"]
@@ -83,11 +125,10 @@ def listings(history, found, rounds):
             state, shelf = listing["states"].get(alarm, "closed"), listing["shelves"].get(alarm)
             unseen, seen = ("new", "standing") if number < episode.cleared else ("returned", "closed")
             allowed = {seen} if sent_s.get(alarm, np.inf) < listing["t"] else set()
-            if saved_in.get(alarm, np.inf) > listing["notes"]:
+            raised_again = max((each for each in episode.escalations if each <= number), default=None)
+            if saved_in(alarm, raised_again) > listing["notes"]:
                 allowed.add(unseen)
-            if episode.replaced <= number:
-                allowed = {"closed"}
             if shelf and shelvings.get(shelf["comment"]) == tag(alarm) and number < shelf["until_round"]:
-                allowed = {each if each == "closed" else "shelved" for each in allowed}
+                allowed = {"shelved"}
             if state not in allowed and (listing["whole"] or state != "closed"):
                 yield "alarms", f"{who} shows {alarm} as {state}, not as {' or '.join(sorted(allowed))}"

@@ -192,8 +192,14 @@ class Recorder:
             path = "/api/sensor?" + str(httpx.QueryParams(name=sensor))
             while not (history := (await self.ask(station, path))[1]) and time.time() < until_s:
                 await asyncio.sleep(0.5)
-            alarms[sensor] = history and {alarm["id"]: alarm["acknowledged"] for alarm in history["alarms"]}
+            alarms[sensor] = history and {alarm["id"]: _acknowledgement(alarm) for alarm in history["alarms"]}
         self.log("audit", station=station, last=after, notes=listed and listed["notes"], alarms=alarms)
+
+
+def _acknowledgement(alarm):
+    """One that came before the alarm was raised again is only among its actions."""
+    earlier = (action for action in alarm["actions"] if action["change"] == "acknowledged")
+    return alarm["acknowledged"] or next(earlier, None)
 
 
 def _in_brief(listed):

@@ -7,14 +7,21 @@ from benchmarks.promises.alarms import tag
 from benchmarks.promises.history import Peak
 
 MOST_REPEATS = 20
+UNSAVED = ("not_saving", "unsaved_raised", "saving_again")
+
+
+def is_saved(body):
+    return all(change["change"] not in UNSAVED for change in body["changes"])
 
 
 def handled(history):
+    """The saved deliveries that get through. An unsaved one's number counts as the last one too."""
     last = -1
     for delivery in history.events["delivery"]:
         if delivery["accepted"] and delivery["body"]["sequence"] > last:
             last = delivery["body"]["sequence"]
-            yield delivery["body"]
+            if is_saved(delivery["body"]):
+                yield delivery["body"]
 
 
 def breaches(history, found):
@@ -31,6 +38,10 @@ def _repeats(history):
     bodies, accepted, again = {}, set(), set()
     for delivery in history.events["delivery"]:
         sequence = delivery["body"]["sequence"]
+        if not is_saved(delivery["body"]):
+            # A station that cannot save cannot note its progress either.
+            accepted.clear()
+            continue
         if bodies.setdefault(sequence, delivery["body"]) != delivery["body"]:
             yield f"delivery {sequence} came again with other content"
         again = again | {sequence} if sequence in accepted else set()
@@ -45,7 +56,8 @@ def _of_rounds(history, changes, found):
     last = max((stop["last"] for stop in history.events["stop"]), default=-1)
     due = Counter()
     for alarm, episode in found.items():
-        for change, number in (("raised", episode.raised), ("cleared", episode.cleared)):
+        rises = [("raised", number) for number in (episode.raised, *episode.escalations)]
+        for change, number in (*rises, ("cleared", episode.cleared)):
             due[number, change, alarm, episode.sensors] = int(number <= last)
     given = Counter(
         (change["round"], change["change"], change["alarm"], change["sensors"]["count"])
@@ -93,5 +105,8 @@ def _shelves(history, changes):
             yield f"never came: {overdue} was unshelved in round {until.pop(overdue)}"
         if change["change"] == "shelved":
             until[shelf] = number + rounds.get(change["action"]["comment"], 0)
-        if change["shelved"] != (shelf in until):
+        # An acknowledgement may be of an older alarm, which the shelf does not hold.
+        if change["shelved"] != (shelf in until) and (
+            change["shelved"] or change["change"] != "acknowledged"
+        ):
             yield f"{change['alarm']} was {change['change']} in round {number}, with a wrong `shelved`"

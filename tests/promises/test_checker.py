@@ -14,6 +14,8 @@ from benchmarks.promises.check import PROMISES, judge
 from benchmarks.promises.history import History
 from benchmarks.promises.truth import Truth, kth_gaps
 from tests.sites import write_site
+from tests.web.fake import decide_exactly, served
+from tests.web.helpers import answered, get
 
 READINGS = [100, 101, 103, 106, 110, 115, 500, 900, 905, np.nan, 102, 104]
 ROUNDS = 40
@@ -374,6 +376,24 @@ def test_the_checkers_alarms_skip_missing_data_and_share_one_for_lost_sensors(tr
         "no_reading-9": (9, np.inf, 1),
         "unreached-12": (12, 25, 2),
     }
+
+
+def test_the_checker_and_the_product_agree_on_flickering_and_worsening_outliers(tmp_path):
+    rng = np.random.default_rng(0)
+    readings = np.tile(np.arange(12.0), (200, 1))
+    leaps = rng.choice([0, 300], (200, 4), p=[0.95, 0.05]).cumsum(axis=0)
+    readings[:, :4] += (100 + leaps) * [1, -1, 3, -3] * (rng.random((200, 4)) < [0.3, 0.5, 0.7, 1])
+    with served(write_site(tmp_path / "site", readings, [(0, 12)]), tmp_path) as cluster:
+        run = Run()
+        for number, row in enumerate(readings):
+            cluster.save(decide_exactly(cluster.site, number, row))
+        run.rounds = get(f"{cluster.urls[0]}/api/rounds", limit=200)
+        run.followed = run.served_s = list(range(200))
+        events = answered(f"{cluster.urls[0]}/api/events", limit=1000)
+    found, _ = episodes(run.history(), Truth(tmp_path / "site"))
+    rises = {(alarm, number) for alarm, each in found.items() for number in (each.raised, *each.escalations)}
+    assert rises == {(event["alarm"], event["round"]) for event in events if event["change"] == "raised"}
+    assert len(rises) > len(found) > 3
 
 
 def test_a_host_that_stops_all_rounds_is_a_breach_also_where_deadlines_are_not_judged(truth):

@@ -2,6 +2,7 @@ import random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
 from oddspan.station.alarms import AlarmId, Tracker
@@ -25,12 +26,12 @@ def site(tmp_path_factory):
     return small_site(tmp_path_factory.mktemp("alarms"))
 
 
-def play(site, rounds, kind="outlier"):
+def play(site, rounds, kind="outlier", **stored):
     """The rounds in which alarms of one kind were raised, and were cleared."""
     tracker, raised, cleared = Tracker(), [], []
     for number, made_up in enumerate(rounds):
-        step = tracker.take(decide(site, number, **made_up), site)
-        raised += [number for alarm in step.raised if alarm.kind == kind]
+        step = tracker.take(replace(decide(site, number, **made_up), **stored), site)
+        raised += [number for rise in step.raised if rise.alarm.kind == kind]
         cleared += [number for alarm in step.cleared if alarm.kind == kind]
     return raised, cleared
 
@@ -39,9 +40,62 @@ def test_an_alarm_waits_three_rounds_to_rise_and_ten_to_clear(site):
     assert play(site, [FLAGGED] * 5 + [{}] * 12) == ([2], [14])
 
 
-def test_a_flicker_raises_nothing_and_does_not_clear_an_alarm(site):
-    assert play(site, [FLAGGED, FLAGGED, {}] * 9) == ([], [])
+def test_a_gauge_that_is_far_out_in_two_rounds_of_three_or_every_other_round_alarms(site):
+    assert play(site, [FLAGGED, FLAGGED, {}] * 9) == ([4], [])
+    assert play(site, [FLAGGED, {}] * 9) == ([8], [])
+
+
+@pytest.mark.parametrize("kind", ["unreached", "no_reading"])
+def test_a_sensor_that_is_missing_in_two_rounds_of_three_alarms(site, kind):
+    assert play(site, [{kind: [(4, 5)]}, {kind: [(4, 5)]}, {}] * 9, kind) == ([18], [])
+
+
+def test_a_rare_flicker_raises_nothing_and_does_not_clear_an_alarm(site):
+    assert play(site, ([FLAGGED] * 2 + [{}] * 4) * 9) == ([], [])
+    assert play(site, [FLAGGED, {}, {}] * 30) == ([], [])
     assert play(site, [FLAGGED] * 3 + ([{}] * 9 + [FLAGGED]) * 4) == ([2], [])
+
+
+def hanger(value, distance):
+    """In steps. The threshold is 40."""
+    return {"outliers": {4: (value, distance)}}
+
+
+def severities(site, rounds):
+    tracker = Tracker()
+    steps = [tracker.take(decide(site, number, **made_up), site) for number, made_up in enumerate(rounds)]
+    return {number: rise.severity for number, step in enumerate(steps) for rise in step.raised}
+
+
+def test_an_outlier_that_gets_much_worse_is_raised_again_each_time_with_a_higher_severity(site):
+    rounds = [hanger(-1000, 200)] * 5 + [hanger(-1500, 700)] * 5 + [hanger(-5000, 4200)] * 9
+    assert severities(site, rounds) == {2: 3, 7: 5, 12: 7}
+
+
+def test_a_slow_crack_is_raised_again_at_each_doubling(site):
+    rounds = [hanger(-number, 200 + number) for number in range(1000)]
+    assert list(severities(site, rounds).values()) == [3, 4, 5]
+
+
+def test_a_hanger_that_drops_to_near_the_decks_readings_is_raised_again_though_its_distance_is_the_same(site):
+    assert severities(site, [hanger(5000, 160)] * 5 + [hanger(2000, 160)] * 5) == {2: 3, 7: 7}
+
+
+def test_temperature_a_spike_and_a_recovery_raise_nothing_again(site):
+    warming = [hanger(5000 + 8 * number, 160) for number in range(500)]
+    spike = [hanger(5000, 160)] * 5 + [hanger(4000, 1160)] * 2 + [hanger(5000, 160)] * 5
+    healing = [hanger(4000 + 5 * number, 1160 - 5 * number) for number in range(200)]
+    assert [list(severities(site, rounds)) for rounds in (warming, spike, healing)] == [[2]] * 3
+
+
+def test_rounds_that_the_first_release_stored_keep_its_rules(site):
+    assert play(site, [FLAGGED, FLAGGED, {}] * 9, version=1) == ([], [])
+    assert play(site, [hanger(-1000, 200)] * 5 + [hanger(-5000, 4200)] * 9, version=1) == ([2], [])
+
+
+def test_a_channel_with_too_few_readings_does_not_hold_its_neighbours_timer(site):
+    rounds = [{"outliers": [4, 5]}] * 2 + [{"too_few": [0]}] * 9 + [{"outliers": [4, 5]}]
+    assert play(site, rounds) == ([11], [])
 
 
 def test_a_rank_is_no_alarm(site):
@@ -115,13 +169,16 @@ def test_ranges_give_what_a_timer_for_each_sensor_would(tmp_path, seed):
                     bad, good = bad + 1, 0
                     raised = number if raised is None and bad >= delay else raised
                 elif exact and fate not in blind[kind]:
-                    bad, good = 0, good + 1
+                    bad, good = max(0, bad - 0.5) if raised is None else 0, good + 1
                     raised = None if good >= off else raised
                 timers[kind, sensor] = raised, bad, good
 
         tracker.take(decision, site)
         tracker = msgspec.msgpack.decode(msgspec.msgpack.encode(tracker), type=Tracker)
         found = {(a.kind, s): a.raised for a, where in tracker.active().items() for s in members(where)}
+        assert all(
+            where == [(a.sensor, a.sensor + 1)] for a, where in tracker.active().items() if a.sensor >= 0
+        )
         assert found == {key: timer[0] for key, timer in timers.items() if timer[0] is not None}
 
 

@@ -7,6 +7,7 @@ with served(site, tmp_path, stations=2) as cluster:
 """
 
 import asyncio
+import secrets
 import socket
 import threading
 from contextlib import contextmanager, suppress
@@ -92,7 +93,7 @@ class Log:
     def __init__(self, site):
         self.site = site
         self.entries, self.notes, self.pending, self.health = [], [], [], []
-        self.tip = Tip()
+        self.id, self.tip = secrets.token_hex(8), Tip()
         self.saving, self.leader = True, "a"
         self.listeners = []
         self._lock = threading.RLock()
@@ -138,6 +139,7 @@ class FakeBackend:
             last_saved=tip.rounds - 1 if tip.rounds else None,
             saving=log.saving and not self.frozen,
             serving=self.serving,
+            log=log.id,
             term=1,
             pending=len(log.pending),
             notes=tip.notes,
@@ -160,8 +162,8 @@ class FakeBackend:
     def notes(self, first, limit):
         return self.log.notes[first : first + limit]
 
-    async def pending(self, limit):
-        return self.log.pending[:limit]
+    async def pending(self, limit, first=0):
+        return [decision for decision in self.log.pending if decision.round >= first][:limit]
 
     async def submit(self, note):
         while not self.status().saving:

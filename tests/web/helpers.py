@@ -62,6 +62,13 @@ def get(url, **params):
     return response.json()
 
 
+def answered(url, **params):
+    """Waits out the 503 of a station that is still working out its alarms."""
+    return eventually(
+        lambda: (response := http.get(url, params=params or None)).is_success and response
+    ).json()
+
+
 def eventually(condition):
     deadline = time.monotonic() + 60
     while not (result := condition()):

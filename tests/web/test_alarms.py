@@ -1,21 +1,20 @@
 import asyncio
-import json
 import random
 import sqlite3
-import threading
 from contextlib import closing
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from itertools import groupby
 from typing import get_args
 
+import apsw
 import pytest
 
 from oddspan.station.alarms_notes import Act, encode_note
 from oddspan.station.decision import ranges
-from oddspan.web import keeper, routes_alarms, runs, webhook
+from oddspan.web import keeper, routes_alarms
 from oddspan.web.ledger import Ledger
 from oddspan.web.models import ChangeKind
 from tests.web.fake import Log, served
-from tests.web.helpers import eventually, get, http, small_site
+from tests.web.helpers import answered, get, http, small_site
 
 ALARM = "outlier-4-2"
 
@@ -28,12 +27,12 @@ def cluster(tmp_path):
 
 
 def states(url):
-    answer = eventually(lambda: (response := http.get(f"{url}/api/alarms")).is_success and response)
-    return {alarm["id"]: alarm["state"] for alarm in answer.json()["alarms"]}
+    return {alarm["id"]: alarm["state"] for alarm in answered(f"{url}/api/alarms")["alarms"]}
 
 
-def post(url, action, alarm=ALARM, **more):
-    return http.post(f"{url}/api/alarms/{action}", json={"alarms": [alarm], **more})
+def post(url, action, alarm=ALARM, key=None, **more):
+    headers = {"Idempotency-Key": key} if key else {}
+    return http.post(f"{url}/api/alarms/{action}", json={"alarms": [alarm], **more}, headers=headers)
 
 
 def test_an_acknowledgement_at_one_station_shows_at_the_other(cluster):
@@ -67,14 +66,135 @@ def test_a_late_acknowledgement_does_not_silence_a_later_episode(cluster):
     assert states(cluster.urls[0]) == {"outlier-4-15": "new"}
 
 
+def test_a_returned_alarm_stays_listed_with_its_own_reading_when_the_next_one_rises(cluster):
+    cluster.save(times=10)
+    cluster.save(outliers={4: (9000, 5000)}, times=3)
+    listed = get(f"{cluster.urls[0]}/api/alarms")["alarms"]
+    assert [(each["state"], each["reading"]["value"]) for each in listed] == [
+        ("new", 900),
+        ("returned", 402.6),
+    ]
+
+
+def test_an_acknowledged_alarm_that_gets_much_worse_is_new_again(cluster):
+    url = cluster.urls[0]
+    post(url, "acknowledge", comment="small")
+    cluster.save(outliers={4: (12026, 9632)}, times=3)
+    (alarm,) = get(f"{url}/api/alarms")["alarms"]
+    assert (alarm["id"], alarm["state"], alarm["severity"], alarm["acknowledged"]) == (ALARM, "new", 8, None)
+    assert (alarm["reading"]["value"], alarm["escalated"]["reading"]["value"]) == (402.6, 1202.6)
+    assert [action["comment"] for action in alarm["actions"]] == ["small"]
+    again = get(f"{url}/api/events")[-1]
+    assert (again["change"], again["escalated"], again["reading"]["value"]) == ("raised", True, 1202.6)
+    (alarm,) = post(url, "acknowledge", comment="large").json()["alarms"]
+    assert (alarm["state"], alarm["acknowledged"]["comment"]) == ("standing", "large")
+
+
+def test_a_second_acknowledgement_is_kept_beside_the_first(cluster):
+    post(cluster.urls[0], "acknowledge", operator="day shift", comment="loose")
+    (alarm,) = post(cluster.urls[1], "acknowledge", operator="night shift", comment="tight").json()["alarms"]
+    both = [("day shift", "loose"), ("night shift", "tight")]
+    assert alarm["acknowledged"] == alarm["actions"][0]
+    for actions in (alarm["actions"], get(f"{cluster.urls[0]}/api/events", after=1)):
+        assert [(each["operator"], each["comment"]) for each in actions] == both
+
+
+def test_requests_with_one_key_are_saved_once_at_any_station_even_if_both_reach_the_log(cluster, monkeypatch):
+    a, b, held = *cluster.urls, []
+
+    async def paused(note):
+        held.append(note)
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster.backends[0], "submit", paused)
+        patch.setattr(routes_alarms, "SAVE_TIMEOUT_S", 0.1)
+        assert post(a, "acknowledge", key="press 1").status_code == 503
+    assert post(b, "acknowledge", key="press 1").is_success
+    cluster.save_note(*held)
+    cluster.saving = False
+    assert post(a, "acknowledge", key="press 1").is_success
+    assert "another action" in post(a, "shelve", key="press 1", seconds=60).json()["detail"]
+    assert [event["change"] for event in get(f"{a}/api/events")] == ["raised", "acknowledged"]
+
+
+def test_a_shelf_in_force_is_listed_after_its_alarm_has_closed_and_can_be_ended(cluster):
+    url = cluster.urls[0]
+    post(url, "acknowledge")
+    post(url, "shelve", seconds=7 * 86_400)
+    cluster.save(times=20)
+    assert states(url) == {ALARM: "shelved"}
+    cluster.save(outliers=[4], times=3)
+    assert states(url) == {"outlier-4-25": "shelved"}
+    post(url, "shelve", seconds=0)
+    assert states(url) == {"outlier-4-25": "new"}
+
+
+def test_a_shelf_is_not_printed_on_older_alarms(cluster):
+    cluster.save(times=10)
+    cluster.save(outliers=[4], times=3)
+    post(cluster.urls[0], "shelve", "outlier-4-15", seconds=600)
+    history = get(f"{cluster.urls[0]}/api/sensor", name="S4")["alarms"]
+    assert [(each["state"], bool(each["shelved"])) for each in history] == [
+        ("shelved", True),
+        ("returned", False),
+    ]
+
+
+def test_a_closed_alarm_that_sensors_shared_stays_in_each_ones_history(cluster):
+    url = cluster.urls[0]
+    cluster.save(unreached=[(9, 30)], times=10)
+    post(url, "acknowledge", "unreached-12", comment="crane")
+    cluster.save(times=10)
+    for name, comments in ("S8", []), ("S9", ["crane"]), ("S29", ["crane"]), ("S30", []):
+        history = get(f"{url}/api/sensor", name=name)["alarms"]
+        assert [each["acknowledged"]["comment"] for each in history if each["state"] == "closed"] == comments
+
+
+def test_a_restart_does_not_cut_a_sensors_history_in_two(cluster):
+    cluster.save(status="refused")
+    cluster.save(unreached=[(0, 20)])
+    cluster.save(outliers=[4], times=2)
+    runs = get(f"{cluster.urls[0]}/api/sensor", name="S4")["runs"]
+    spans = [(run["kind"], run["first_round"], run["last_round"]) for run in runs]
+    assert spans == [("unreached", 3, 4), ("threshold", 0, 6), ("top", 0, 6)]
+
+
+def test_events_are_one_ordered_record_that_can_be_paged_and_selected(cluster):
+    url = f"{cluster.urls[0]}/api/events"
+    post(cluster.urls[1], "shelve", seconds=0, comment="it was not shelved")
+    cluster.save(outliers=[6], unreached=[(20, 30)], times=10)
+    events = get(url)
+    assert [(each["number"], each["round"], each["change"], each["alarm"]) for each in events] == [
+        (1, 2, "raised", ALARM),
+        (2, 2, "unshelved", ALARM),
+        (3, 5, "raised", "outlier-6-5"),
+        (4, 12, "cleared", ALARM),
+        (5, 12, "raised", "unreached-12"),
+    ]
+    assert events == get(f"{cluster.urls[1]}/api/events", after=-1, limit=10**30)
+    selections = [
+        ({"after": 1, "limit": 2}, [2, 3]),
+        ({"after": 5}, []),
+        ({"before": 10**30, "limit": 2}, [4, 5]),
+        ({"sensor": "S25"}, [5]),
+        ({"alarm": ALARM, "after": 1}, [2, 4]),
+        ({"since": events[2]["time"], "until": events[3]["time"]}, [3]),
+        ({"since": "2027-03-02T09:31:01+01:00"}, [3, 4, 5]),
+        ({"until": "2027-03-02"}, []),
+    ]
+    for query, numbers in selections:
+        assert [each["number"] for each in get(url, **query)] == numbers, query
+
+
 def test_a_shelf_holds_a_sensors_later_alarms_and_ends_on_time(cluster):
     url = cluster.urls[0]
     assert post(url, "shelve", seconds=600).json()["alarms"][0]["shelved"]["until_round"] == 22
     cluster.save(times=10)
     cluster.save(outliers=[4], times=9)
-    assert states(url) == {"outlier-4-15": "shelved"}
+    assert states(url) == {"outlier-4-15": "shelved", ALARM: "shelved"}
     cluster.save(outliers=[4])
-    assert states(url) == {"outlier-4-15": "new"}
+    assert states(url) == {"outlier-4-15": "new", ALARM: "returned"}
 
 
 def test_a_shelf_can_be_ended_early(cluster):
@@ -111,6 +231,8 @@ def test_an_acknowledgement_is_confirmed_only_once_it_is_saved(cluster, monkeypa
         ('{"alarms": ["outlier-4-2"], "seconds": 1e9}', 422),
         ('{"alarms": ["outlier-4-2"], "seconds": 1, "coment": ""}', 422),
         ('{"alarms": ["outlier-4-2"], "seconds": 1, "comment": "\\ud800"}', 422),
+        ('{"alarms": ["outlier-4-2"], "seconds": 1, "operator": ""}', 422),
+        ('{"alarms": ["outlier-4-2"], "seconds": 1, "operator": " \\u00a0\\u200b"}', 422),
         ('{"alarms": ["\\ud800"], "seconds": 1}', 422),
         ('{"\\ud800": 1}', 422),
         ("{", 422),
@@ -173,9 +295,7 @@ def test_a_full_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
 
     def full(ledger, decision):
         take(ledger, decision)
-        error = sqlite3.OperationalError("database or disk is full")
-        error.sqlite_errorcode = sqlite3.SQLITE_FULL
-        raise error
+        raise apsw.FullError("database or disk is full")
 
     with monkeypatch.context() as patch:
         patch.setattr(keeper, "PATIENCE_S", 0.2)
@@ -220,13 +340,28 @@ def test_stations_agree_however_they_read_the_log(tmp_path):
     dumps = []
     for options in cluster.options:
         with closing(sqlite3.connect(options.folder / "derived.sqlite")) as db:
-            dumps.append(dict(db.execute("SELECT * FROM rows")))
+            dumps.append("".join(db.iterdump()))
     assert dumps[0] == dumps[1]
-    assert all(kind in str(dumps[0]) for kind in get_args(ChangeKind))
+    assert all(f"'{kind}'" in dumps[0] for kind in get_args(ChangeKind))
 
 
-def test_a_sensors_history_matches_the_rounds_page_by_page(tmp_path, monkeypatch):
-    monkeypatch.setattr(runs, "PAGE_ROUNDS", 16)
+def true_runs(truth, sensor):
+    missing = ("unreached", "no_reading")
+    for kind, blind in (
+        ("threshold", missing),
+        ("top", missing),
+        ("no_reading", missing[:1]),
+        ("unreached", ()),
+    ):
+        hidden = [any(sensor in having[each] for each in blind) for having in truth]
+        told = [(n, sensor in having[kind]) for n, having in enumerate(truth) if not hidden[n]]
+        for listed, group in groupby(told, lambda pair: pair[1]):
+            if listed:
+                rounds = [n for n, _ in group]
+                yield kind, rounds[0], rounds[-1]
+
+
+def test_a_sensors_history_matches_the_rounds_page_by_page(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
         truth = busy_log(cluster, 2, 200)
         url = f"{cluster.urls[0]}/api/sensor"
@@ -236,126 +371,10 @@ def test_a_sensors_history_matches_the_rounds_page_by_page(tmp_path, monkeypatch
             found, page = [], {"next": 10**6}
             while page["next"] is not None:
                 page = get(url, name=f"S{sensor}", before=page["next"], limit=3)
-                for run in page["runs"]:
-                    found += [(n, run["kind"]) for n in range(run["first_round"], run["last_round"] + 1)]
-            expected = [
-                (n, kind) for n, having in enumerate(truth) for kind in having if sensor in having[kind]
-            ]
-            assert sorted(found) == sorted(expected)
+                found += [(run["kind"], run["first_round"], run["last_round"]) for run in page["runs"]]
+            assert sorted(found) == sorted(true_runs(truth, sensor))
         assert cluster.backends[0].rounds_read == 0
         assert [http.get(url, params={"name": name}).status_code for name in ("G0", "' OR 1 --")] == [
             404,
             404,
         ]
-
-
-@pytest.fixture
-def hook(monkeypatch):
-    """A receiver that records every request, and answers with its `status`."""
-    monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self):
-            status = server.status
-            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            (server.accepted if status == 204 else server.refused).append(body)
-            self.send_response(status)
-            self.end_headers()
-
-        def log_message(self, *_):
-            pass
-
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.status, server.accepted, server.refused = 204, [], []
-        server.url = f"http://127.0.0.1:{server.server_port}/"
-        threading.Thread(target=server.serve_forever, args=(0.02,)).start()
-        yield server
-        server.shutdown()
-
-
-def changes(deliveries):
-    return [
-        (c["change"], c["alarm"], c["round"], c["shelved"]) for each in deliveries for c in each["changes"]
-    ]
-
-
-def test_the_webhook_tells_each_change_once_in_order_when_nothing_fails(tmp_path, hook):
-    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
-        cluster.save(outliers=[4], times=3)
-        post(cluster.urls[1], "acknowledge", comment="seen")
-        post(cluster.urls[0], "shelve", seconds=360)
-        cluster.save(unreached=[(10, 30)], times=12)
-        eventually(lambda: len(changes(hook.accepted)) >= 6)
-    assert changes(hook.accepted) == [
-        ("raised", ALARM, 2, False),
-        ("acknowledged", ALARM, 2, False),
-        ("shelved", ALARM, 2, True),
-        ("cleared", ALARM, 12, True),
-        ("raised", "unreached-12", 12, False),
-        ("unshelved", ALARM, 14, False),
-    ]
-    assert hook.accepted[1]["changes"][0]["action"]["comment"] == "seen"
-
-
-def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_path, hook):
-    rng = random.Random(3)
-    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
-        for turn in range(6):
-            hook.status = 500
-            refusals = len(hook.refused)
-            busy_log(cluster, turn, 60)
-            eventually(lambda: len(hook.refused) > refusals)  # noqa: B023
-            hook.status, accepted = 204, len(hook.accepted)
-            eventually(lambda: len(hook.accepted) > accepted)  # noqa: B023
-            index = "ab".index(cluster.leader)
-            cluster.stop(index)
-            cluster.leader = rng.choice("ab")
-            cluster.wake()
-            cluster.start(index)
-        cluster.save(outliers=[0], times=14)
-        cluster.save(times=10)
-        last = cluster.tip.rounds - 1
-        eventually(lambda: changes(hook.accepted)[-1][2] == last)
-    with closing(
-        sqlite3.connect(cluster.options["ab".index(cluster.leader)].folder / "derived.sqlite")
-    ) as db:
-        expected = sorted(
-            int(key[8:]) for (key,) in db.execute("SELECT key FROM rows WHERE key LIKE 'changes %'")
-        )
-    first = {}
-    for delivery in hook.accepted:
-        assert first.setdefault(delivery["sequence"], delivery) == delivery
-    assert list(first) == expected
-
-
-def test_a_failing_webhook_is_logged_once_and_never_with_its_url(tmp_path, hook, caplog):
-    caplog.set_level("INFO")
-    hook.status = 500
-    with served(small_site(tmp_path), tmp_path, webhook=f"{hook.url}secret") as cluster:
-        cluster.save(outliers=[4], times=3)
-        eventually(lambda: len(hook.refused) > 3)
-        hook.status = 204
-        eventually(lambda: "no longer failing" in caplog.text)
-    assert caplog.text.count("the webhook failed: <Response [500") == 1
-    assert "secret" not in caplog.text
-
-
-def test_a_webhook_added_to_an_old_log_starts_a_day_back(tmp_path, hook):
-    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
-        cluster.stop(0)
-        cluster.save(outliers=[4], times=3)
-        cluster.save(outliers=[4, 6], times=2880)
-        cluster.start(0)
-        eventually(lambda: hook.accepted)
-    assert changes(hook.accepted) == [("raised", "outlier-6-5", 5, False)]
-
-
-def test_a_new_leader_does_not_repeat_what_is_known_to_be_delivered(tmp_path, hook):
-    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
-        cluster.save(outliers=[4], times=3)
-        eventually(lambda: cluster.notes)
-        cluster.stop(0)
-        cluster.leader = "b"
-        cluster.save(outliers=[4, 6], times=3)
-        eventually(lambda: len(cluster.notes) == 2)
-    assert [change[1] for change in changes(hook.accepted)] == [ALARM, "outlier-6-5"]

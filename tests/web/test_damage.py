@@ -2,20 +2,26 @@
 
 import random
 import shutil
-import sqlite3
 from contextlib import closing
+from itertools import count
 
+import apsw
 import pytest
 
 from oddspan.station.alarms_notes import Act, Delivered, encode_note
-from oddspan.web import keeper
+from oddspan.web import keeper, vault
 from oddspan.web.ledger import Ledger
+from oddspan.web.vault import PAGE_BYTES, Untrusted
 from tests.web.fake import Log, served
-from tests.web.helpers import eventually, http, small_site
+from tests.web.helpers import answered, eventually, http, small_site
+from tests.web.receiver import changes, handled, receiving
 from tests.web.test_alarms import busy_log
 
-PAGE_BYTES = 4096
-PATHS = ["alarms?limit=1000", *(f"sensor?name=S{sensor}&limit=1000" for sensor in range(40))]
+PATHS = [
+    "alarms?limit=1000",
+    "events?limit=1000",
+    *(f"sensor?name=S{sensor}&limit=1000" for sensor in range(40)),
+]
 
 
 def scribble(data, older, rng):
@@ -46,13 +52,13 @@ def cut(data, older, rng):
 
 def catch_up(path, log):
     with closing(Ledger(path, log.site)) as ledger:
-        ledger.take(log.entries[ledger.rounds :], log.notes[ledger.progress.notes :], log.tip.rounds)
+        ledger.take(log.entries[ledger.rounds :], log.notes[ledger.progress.notes :])
     return path.read_bytes()
 
 
 def answers(ledger):
     yield ledger.progress
-    yield ledger.counts(), ledger.listed(None, 0, 1000)
+    yield ledger.counts(), ledger.listed(None, 0, 1000), ledger.events(0, 10**6)
     for sensor in range(40):
         yield ledger.alarms_of(sensor, 50), ledger.runs_of(sensor, 10**6, 1000)
     place = ledger.progress.delivered
@@ -62,29 +68,66 @@ def answers(ledger):
     yield None
 
 
-@pytest.mark.parametrize("harm", [scribble, flip, blank, lose_writes, cut])
-def test_a_damaged_ledger_never_gives_another_answer_or_delivery(tmp_path, harm):
-    log, path, rng = Log(small_site(tmp_path)), tmp_path / "derived.sqlite", random.Random(0)
+@pytest.fixture(scope="module")
+def made(tmp_path_factory):
+    """A log, its file at two times, and the true answers."""
+    folder = tmp_path_factory.mktemp("made")
+    log, path = Log(small_site(folder)), folder / "derived.sqlite"
     busy_log(log, 1, 60)
     older = catch_up(path, log)
     log.save_note(encode_note(Delivered(30)))
     busy_log(log, 2, 60)
     sound = catch_up(path, log)
     with closing(Ledger(path, log.site)) as ledger:
-        truth = list(answers(ledger))
-    refusals = 0
+        return log, older, sound, list(answers(ledger))
+
+
+def refuses(made, path, damaged, running):
+    """Otherwise every answer was true. If `running`, the damage comes after the file has been opened."""
+    log, _, sound, truth = made
+    path.write_bytes(sound if running else damaged)
+    try:
+        with closing(Ledger(path, log.site)) as ledger:
+            path.write_bytes(damaged)
+            ledger.take(log.entries[ledger.rounds :], log.notes[ledger.progress.notes :])
+            for answer, true in zip(answers(ledger), truth, strict=True):
+                assert answer == true
+    except Untrusted:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("running", [False, True], ids=["stopped", "running"])
+@pytest.mark.parametrize("harm", [scribble, flip, blank, lose_writes, cut])
+def test_a_damaged_ledger_never_gives_another_answer_or_delivery(made, tmp_path, harm, running):
+    (_, older, sound, _), rng, refusals = made, random.Random(0), 0
     for _ in range(60):
         harm(data := bytearray(sound), older, rng)
-        Ledger.delete(path)
-        path.write_bytes(data)
-        try:
-            catch_up(path, log)
-            with closing(Ledger(path, log.site)) as ledger:
-                for answer, true in zip(answers(ledger), truth, strict=True):
-                    assert answer == true
-        except keeper._DAMAGE:
-            refusals += 1
+        refusals += refuses(made, tmp_path / "derived.sqlite", data, running)
     assert refusals
+
+
+@pytest.mark.parametrize("sector_bytes", [512, PAGE_BYTES])
+def test_every_zeroed_sector_is_noticed_at_the_start(made, tmp_path, sector_bytes):
+    sound = made[2]
+    for at in range(0, len(sound), sector_bytes):
+        damaged = sound[:at] + bytes(sector_bytes) + sound[at + sector_bytes :]
+        assert damaged == sound or refuses(made, tmp_path / "derived.sqlite", damaged, running=False)
+
+
+def test_a_commit_that_finds_no_room_leaves_the_file_as_it_was(made, tmp_path, monkeypatch):
+    (log, older, _, _), path, write = made, tmp_path / "derived.sqlite", vault._CheckedFile.xWrite
+
+    def cramped(file, data, offset):
+        if offset >= len(older):
+            raise apsw.FullError("database or disk is full")
+        write(file, data, offset)
+
+    path.write_bytes(older)
+    monkeypatch.setattr(vault._CheckedFile, "xWrite", cramped)
+    with pytest.raises(apsw.FullError):
+        catch_up(path, log)
+    assert path.read_bytes() == older
 
 
 @pytest.fixture
@@ -115,11 +158,35 @@ def test_a_station_whose_file_was_scribbled_on_answers_as_the_other_does(cluster
     assert told(cluster.urls[0]) == truth
 
 
+def test_a_leader_sends_every_delivery_whichever_sector_of_its_file_is_zeroed(tmp_path):
+    with receiving() as hook, served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        path, url = cluster.options[0].folder / "derived.sqlite", f"{cluster.urls[0]}/api/events"
+        busy_log(cluster, 5, 20)
+        cluster.save(times=30)
+        for sector in count():
+            events = answered(url, limit=1000)
+            eventually(lambda: len(changes(handled(hook.accepted))) == len(events))  # noqa: B023
+            cluster.stop(0)
+            if sector * PAGE_BYTES >= path.stat().st_size:
+                break
+            with path.open("r+b") as file:
+                file.seek(sector * PAGE_BYTES)
+                file.write(bytes(PAGE_BYTES))
+            cluster.save(outliers=[sector], times=3)
+            cluster.start(0)
+    assert [each["alarm"] for each in events if each["change"] == "raised"][-sector:] == [
+        f"outlier-{sensor}-{52 + 3 * sensor}" for sensor in range(sector)
+    ]
+
+
 def test_rows_that_vanish_under_a_running_station_are_worked_out_again(cluster):
     busy_log(cluster, 4, 100)
     truth = told(cluster.urls[0])
-    with closing(sqlite3.connect(cluster.options[0].folder / "derived.sqlite")) as db, db:
-        assert db.execute("DELETE FROM rows WHERE key LIKE 'latest %'").rowcount
+    cluster.stop(0)
+    cluster.start(0)
+    assert http.get(f"{cluster.urls[0]}/api/events", params={"limit": 0}).is_success
+    with closing(apsw.Connection(str(cluster.options[0].folder / "derived.sqlite"))) as db:
+        db.execute("DELETE FROM alarms WHERE raised > 50")
     assert http.get(f"{cluster.urls[0]}/api/alarms").status_code == 503
     assert told(cluster.urls[0]) == truth
 

@@ -21,7 +21,8 @@ def url(tmp_path_factory):
     folder = tmp_path_factory.mktemp("description")
     with served(small_site(folder), folder) as cluster:
         cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(11, 1, 10, np.ones(2), np.ones(2)))
-        cluster.pending.append(decide(cluster.site, 12, [2]))
+        cluster.pending += [decide(cluster.site, number, [4]) for number in (12, 13, 14)]
+        cluster.saving = False
         cluster.save(outliers=[2, 3], unreached=[(5, 9)], times=12)
         yield cluster.urls[0]
 
@@ -54,7 +55,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 12
+    assert checked == 14
 
 
 def test_the_manual_names_every_route_and_metric(url):

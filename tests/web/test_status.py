@@ -5,7 +5,7 @@ from oddspan.web import keeper, stalls, webhook
 from oddspan.web.pulse import Pulse
 from tests.web.fake import FakeBackend, served
 from tests.web.helpers import eventually, get, http, small_site
-from tests.web.test_alarms import hook  # noqa: F401
+from tests.web.test_webhook import hook  # noqa: F401
 
 
 def shown(cluster):

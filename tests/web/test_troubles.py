@@ -3,10 +3,10 @@
 import asyncio
 import errno
 import gc
-import sqlite3
 import threading
 from contextlib import suppress
 
+import apsw
 import pytest
 
 from oddspan.station import trouble
@@ -26,12 +26,6 @@ def cluster(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(keeper, "RETRY_S", 0.01)
     with served(small_site(tmp_path), tmp_path) as cluster:
         yield cluster
-
-
-def sqlite_error(code, text):
-    error = sqlite3.OperationalError(text)
-    error.sqlite_errorcode = code
-    return error
 
 
 def fail_for_a_while(cluster, monkeypatch, owner, name, outcome):
@@ -55,11 +49,11 @@ def fail_for_a_while(cluster, monkeypatch, owner, name, outcome):
 @pytest.mark.parametrize(
     ("error", "room", "line"),
     [
-        (sqlite_error(sqlite3.SQLITE_FULL, "disk is full"), False, "cannot write {}: disk is full"),
-        (sqlite_error(sqlite3.SQLITE_IOERR, "I/O"), False, "cannot write {}: I/O (its disk has little or no"),
-        (sqlite_error(sqlite3.SQLITE_CANTOPEN, "unable"), False, "cannot write {}: unable (its disk has"),
+        (apsw.FullError("disk is full"), False, "cannot write {}: disk is full"),
+        (apsw.IOError("I/O"), False, "cannot write {}: I/O (its disk has little or no"),
+        (apsw.CantOpenError("unable"), False, "cannot write {}: unable (its disk has"),
         (OSError(errno.EROFS, "Read-only file system"), True, "cannot write {}: Read-only file system; no"),
-        (sqlite_error(sqlite3.SQLITE_IOERR, "I/O"), True, "{}: I/O; working out the alarms again"),
+        (apsw.IOError("I/O"), True, "{}: I/O; working out the alarms again"),
         (Untrusted("a row is missing"), True, "{}: a row is missing; working out the alarms again"),
         (ZeroDivisionError(), True, "cannot keep {}; trying again"),
     ],

@@ -59,6 +59,7 @@ class StationBackend:
             last_saved=status.last_saved,
             saving=status.saving and not hung,
             serving=status.serving,
+            log=status.identity.log if status.identity else None,
             term=status.term,
             pending=status.pending,
             notes=status.notes,
@@ -92,11 +93,11 @@ class StationBackend:
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         return self._keeper.reader.notes(first, limit)
 
-    async def pending(self, limit: int) -> Sequence[Decision]:
+    async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
         status = self._keeper.status
         if not status.pending:
             return []
-        drafts = self._keeper.reader.drafts(status.rounds, limit)
+        drafts = self._keeper.reader.drafts(max(first, status.rounds), limit)
         return await asyncio.to_thread(lambda: [Decision.decode(draft.body) for draft in drafts])
 
     async def submit(self, note: bytes) -> None:

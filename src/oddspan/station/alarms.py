@@ -1,9 +1,10 @@
 """Alarms and sensor histories, as a function of the saved rounds alone.
 
-Each round says one of three things about a sensor and a condition: present, absent or unknown. A timer
-raises an alarm after `on` rounds of "present" with no "absent" among them, and clears it after `off` rounds
-of "absent" with no "present" among them. "Unknown" holds the timer, which is why missing data never clears
-an alarm, and why a lossy link cannot keep one from being raised.
+Each round says one of three things about a sensor and a condition: present, absent or unknown. A timer raises
+an alarm once "present" has been said `on` times, each "absent" taking back half of one. It clears the alarm
+after `off` rounds of "absent" with no "present" among them. "Unknown" holds the timer, which is why missing
+data never clears an alarm, and why a lossy link cannot keep one from being raised. It does not end a run
+either.
 
 An outlier alarm belongs to one sensor. Sensors that go missing and reach the delay in the same round share
 one alarm, which clears when the last of them is back.
@@ -12,14 +13,15 @@ All state is kept for stretches of sensor numbers, and a healthy sensor has none
 time in proportion to its lists of ranges, however many sensors they hold.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import Enum
 from typing import Final, Literal, NamedTuple, TypeVar
 
 from msgspec import Struct, field
 
 from oddspan.site.load import Site
-from oddspan.station.decision import Decision
+from oddspan.station.alarms_severity import Course, absence_severity, outlier_severity
+from oddspan.station.decision import Decision, Outlier, ranges
 
 Kind = Literal["outlier", "unreached", "no_reading"]
 RunKind = Literal["threshold", "top", "unreached", "no_reading"]
@@ -28,6 +30,8 @@ A = TypeVar("A")
 B = TypeVar("B")
 
 GROUP: Final = -1
+ABSENCES_TO_FORGET: Final = 2
+"""So many rounds without a condition take back one round with it. More raises more alarms from noise."""
 _END: Final = (2**63, 2**63, None)
 
 
@@ -37,29 +41,35 @@ class Condition(Enum):
     UNKNOWN = 3
 
 
+_Evidence = list[tuple[int, int, Condition]]
+
+
 class AlarmId(NamedTuple):
     kind: Kind
     sensor: int
-    """GROUP unless the kind is "outlier"."""
+    """GROUP for an alarm that sensors share."""
     raised: int
 
     def __str__(self) -> str:
-        return f"{self.tag}-{self.raised}" if self.kind == "outlier" else self.tag
+        return self.tag if self.sensor == GROUP else f"{self.tag}-{self.raised}"
 
     @property
     def tag(self) -> str:
-        """What a shelf holds: all of a sensor's outlier alarms, or one alarm of another kind."""
-        return f"{self.kind}-{self.sensor if self.kind == 'outlier' else self.raised}"
+        """What a shelf holds: a sensor's own alarms of one kind, or one shared alarm."""
+        return f"{self.kind}-{self.raised if self.sensor == GROUP else self.sensor}"
 
 
 class Timer(NamedTuple):
     alarm: AlarmId | None
     rounds: int
-    """Rounds towards raising or, with an alarm, towards clearing."""
+    """The absences that would bring it back to zero or, with an alarm, the rounds towards clearing."""
 
 
 class Run(NamedTuple):
-    """The sensors from `start` up to `stop` were in one list from round `first` to round `last`."""
+    """The sensors from `start` up to `stop` were in one list in rounds `first` and `last`.
+
+    No round between them showed otherwise.
+    """
 
     kind: RunKind
     start: int
@@ -68,8 +78,18 @@ class Run(NamedTuple):
     last: int
 
 
+class Rise(NamedTuple):
+    """An alarm is raised or, if it is `escalated`, raised again."""
+
+    alarm: AlarmId
+    sensors: list[Range]
+    reading: Outlier | None
+    severity: int
+    escalated: bool = False
+
+
 class Step(NamedTuple):
-    raised: dict[AlarmId, list[Range]]
+    raised: list[Rise]
     cleared: list[AlarmId]
     ended: list[Run]
 
@@ -78,90 +98,129 @@ class Tracker(Struct):
     """Everything that must be remembered between rounds. Its encoding is the snapshot."""
 
     rounds: int = 0
-    """How many rounds it has taken."""
+    """The round after the last one that it has taken."""
     timers: dict[Kind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
-    runs: dict[RunKind, list[tuple[int, int, int]]] = field(default_factory=dict)
-    """The stretches that are in each list now, and since which round."""
+    runs: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
+    """The stretches whose runs have not ended, with the first and last round of each so far."""
+    courses: dict[int, Course] = field(default_factory=dict)
+    """By sensor, for the active outlier alarms."""
 
     def take(self, decision: Decision, site: Site) -> Step:
-        assert decision.round == self.rounds
-        lists = _lists(decision, site.sensors)
-        exact = decision.status in ("complete", "partial")
-        unlisted = Condition.ABSENT if exact else Condition.UNKNOWN
-        too_few = {index for index, channel in enumerate(decision.channels) if channel.too_few}
-
-        def unflagged(sensor: int) -> Condition:
-            return Condition.UNKNOWN if too_few and site.channel_of[sensor] in too_few else unlisted
-
-        step = Step({}, [], [])
-        delays = site.alarms
-        missing = [*lists["unreached"], *lists["no_reading"]]
-        rules: list[tuple[Kind, Sequence[Range], Sequence[Range], Callable[[int], Condition], int]] = [
-            ("outlier", lists["threshold"], missing, unflagged, delays.on_rounds),
-            ("unreached", lists["unreached"], [], lambda _: unlisted, delays.unreached_rounds),
-            (
-                "no_reading",
-                lists["no_reading"],
-                lists["unreached"],
-                lambda _: unlisted,
-                delays.unreached_rounds,
-            ),
+        """Rounds that are skipped count as unknown."""
+        assert decision.round >= self.rounds
+        self.rounds = decision.round + 1
+        step, delays, evidence = Step([], [], []), site.alarms, self._evidence(decision, site)
+        unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
+        readings = {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
+        rules: list[tuple[Kind, RunKind, int]] = [
+            ("outlier", "threshold", delays.on_rounds),
+            ("unreached", "unreached", delays.unreached_rounds),
+            ("no_reading", "no_reading", delays.unreached_rounds),
         ]
-        for kind, present, unknown, otherwise, on in rules:
+        for kind, run_kind, on in rules:
             before = self.timers.get(kind, [])
-            if not before and not present:
-                continue
             after = self.timers[kind] = _joined(
-                (
-                    start,
-                    stop,
-                    self._advance(kind, start, timer, said or otherwise(start), on, delays.off_rounds),
-                )
-                for start, stop, timer, said in overlay(before, _evidence(present, unknown))
+                (start, stop, _advance(timer, said or unlisted, decision, kind, start, on, delays.off_rounds))
+                for start, stop, timer, said in overlay(before, evidence[run_kind])
             )
             active = _members(after)
-            step.raised.update(
-                (alarm, where) for alarm, where in active.items() if alarm.raised == self.rounds
-            )
             step.cleared.extend(alarm for alarm in _members(before) if alarm not in active)
-        for run_kind, listed in lists.items():
-            step.ended.extend(self._follow(run_kind, listed))
-        self.rounds += 1
+            for alarm, sensors in active.items():
+                if outlier := readings.get(alarm.sensor):
+                    step.raised.extend(self._follow_outlier(alarm, outlier, decision, site))
+                elif alarm.raised == decision.round:
+                    severity = absence_severity(sum(stop - start for start, stop in sensors))
+                    step.raised.append(Rise(alarm, sensors, None, severity))
+        for alarm in step.cleared:
+            self.courses.pop(alarm.sensor, None)
+        for run_kind, said in evidence.items():
+            step.ended.extend(self._follow_runs(run_kind, said, unlisted, decision.round))
         return step
 
     def active(self) -> dict[AlarmId, list[Range]]:
         """Each active alarm, and the sensors that keep it so."""
         return _members(stretch for timers in self.timers.values() for stretch in timers)
 
+    def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
+        """The stretches that were in a list in the last round, and since which round."""
+        return [(a, b, first) for a, b, (first, last) in self.runs.get(kind, []) if last == self.rounds - 1]
+
     def open_runs(self, sensor: int) -> list[Run]:
         return [
-            Run(kind, start, stop, first, self.rounds - 1)
+            Run(kind, start, stop, *rounds)
             for kind, stretches in self.runs.items()
-            for start, stop, first in stretches
+            for start, stop, rounds in stretches
             if start <= sensor < stop
         ]
 
-    def _advance(
-        self, kind: Kind, sensor: int, timer: Timer | None, condition: Condition, on: int, off: int
-    ) -> Timer | None:
-        if condition is Condition.UNKNOWN:
-            return timer
-        alarm, rounds = timer or (None, 0)
-        if condition is Condition.ABSENT:
-            return Timer(alarm, rounds + 1) if alarm and rounds + 1 < off else None
-        if alarm is None and rounds + 1 < on:
-            return Timer(None, rounds + 1)
-        return Timer(alarm or AlarmId(kind, sensor if kind == "outlier" else GROUP, self.rounds), 0)
+    def _evidence(self, decision: Decision, site: Site) -> dict[RunKind, _Evidence]:
+        """For each list, the sensors that are in it, and those of which the round cannot tell."""
+        channels = decision.channels
+        unreached = [(0, site.sensors)] if decision.status == "refused" else decision.unreached
+        unjudged: list[int] = []
+        if too_few := {index for index, channel in enumerate(channels) if channel.too_few}:
+            followed: list[tuple[int, int, object]] = [
+                *self.timers.get("outlier", ()),
+                *self.runs.get("top", ()),
+            ]
+            followed += self.runs.get("threshold", ())
+            unjudged = [s for a, b, _ in followed for s in range(a, b) if site.channel_of[s] in too_few]
+        unknown = ranges(unjudged, [*unreached, *decision.no_reading])
+        # Outliers are never joined into ranges, as each has an alarm of its own.
+        return {
+            "threshold": _said([(o.sensor, o.sensor + 1) for c in channels for o in c.threshold], unknown),
+            "top": _said([(o.sensor, o.sensor + 1) for c in channels for o in c.top], unknown),
+            "unreached": _said(unreached, []),
+            "no_reading": _said(decision.no_reading, unreached),
+        }
 
-    def _follow(self, kind: RunKind, listed: Sequence[Range]) -> list[Run]:
+    def _follow_outlier(self, alarm: AlarmId, outlier: Outlier, decision: Decision, site: Site) -> list[Rise]:
+        threshold = site.channels[site.channel_of[alarm.sensor]].threshold_steps or 1
+        if before := self.courses.get(alarm.sensor):
+            delay = None if has_first_rules(decision) else site.alarms.on_rounds
+            course = before.after(outlier, decision.round, threshold, delay)
+        else:
+            course = Course.starting(outlier, decision.round)
+        self.courses[alarm.sensor] = course
+        if before and before.size == course.size:
+            return []
+        sensors = [(alarm.sensor, alarm.sensor + 1)]
+        return [Rise(alarm, sensors, outlier, outlier_severity(course.size, threshold), before is not None)]
+
+    def _follow_runs(self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int) -> list[Run]:
         ended, going = [], []
-        for start, stop, first, now in overlay(self.runs.get(kind, []), [(a, b, True) for a, b in listed]):
-            if now:
-                going.append((start, stop, self.rounds if first is None else first))
-            elif first is not None:
-                ended.append(Run(kind, start, stop, first, self.rounds - 1))
+        for start, stop, rounds, said in overlay(self.runs.get(kind, []), evidence):
+            if said is Condition.PRESENT:
+                going.append((start, stop, (rounds[0] if rounds else round, round)))
+            elif rounds and (said or unlisted) is Condition.UNKNOWN:
+                going.append((start, stop, rounds))
+            elif rounds:
+                ended.append(Run(kind, start, stop, *rounds))
         self.runs[kind] = _joined(going)
         return ended
+
+
+def has_first_rules(decision: Decision) -> bool:
+    """Under those, one absence restarted the delay, nothing escalated, and an alarm replaced the one before.
+
+    Stored actions name alarms by the round in which they rose, so the rounds of that time keep those rules.
+    """
+    return decision.version == 1
+
+
+def _advance(
+    timer: Timer | None, condition: Condition, decision: Decision, kind: Kind, sensor: int, on: int, off: int
+) -> Timer | None:
+    if condition is Condition.UNKNOWN:
+        return timer
+    alarm, count = timer or (None, 0)
+    if condition is Condition.ABSENT:
+        if alarm:
+            return Timer(alarm, count + 1) if count + 1 < off else None
+        return Timer(None, count - 1) if count > 1 and not has_first_rules(decision) else None
+    if alarm is None and count + ABSENCES_TO_FORGET < on * ABSENCES_TO_FORGET:
+        return Timer(None, count + ABSENCES_TO_FORGET)
+    return Timer(alarm or AlarmId(kind, sensor if kind == "outlier" else GROUP, decision.round), 0)
 
 
 def overlay(
@@ -208,17 +267,7 @@ def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, list[Ran
     return members
 
 
-def _evidence(present: Sequence[Range], unknown: Sequence[Range]) -> list[tuple[int, int, Condition]]:
+def _said(present: Sequence[Range], unknown: Sequence[Range]) -> _Evidence:
     evidence = [(start, stop, Condition.PRESENT) for start, stop in present]
     evidence += [(start, stop, Condition.UNKNOWN) for start, stop in unknown]
     return sorted(evidence, key=lambda stretch: stretch[0])
-
-
-def _lists(decision: Decision, sensors: int) -> dict[RunKind, Sequence[Range]]:
-    channels = decision.channels
-    return {
-        "threshold": sorted((o.sensor, o.sensor + 1) for channel in channels for o in channel.threshold),
-        "top": sorted((o.sensor, o.sensor + 1) for channel in channels for o in channel.top),
-        "unreached": [(0, sensors)] if decision.status == "refused" else decision.unreached,
-        "no_reading": decision.no_reading,
-    }

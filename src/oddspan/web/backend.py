@@ -42,8 +42,8 @@ class Backend(Protocol):
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
 
-    async def pending(self, limit: int) -> Sequence[Decision]:
-        """The oldest `limit` rounds that are decided but not saved."""
+    async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
+        """The oldest `limit` rounds from `first` on that are decided but not saved."""
 
     async def submit(self, note: bytes) -> None:
         """Appends a note, and returns once it is saved. The caller cancels this when it has waited enough.

@@ -5,15 +5,14 @@ disk is waited out. Meanwhile questions about alarms are refused, since an old l
 """
 
 import asyncio
-import sqlite3
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
-from itertools import accumulate
 from pathlib import Path
 from typing import Final, TypeVar
+
+import apsw
 
 from oddspan.station.store import StoreError
 from oddspan.station.trouble import Trouble, failed_write, lacks_room
@@ -28,14 +27,9 @@ PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
 STALL_S: Final = 15.0
 """Half a usual round. Less would let a busy disk move the lead; more delays the alarms of a stuck leader."""
-_BATCH: Final = 256
-_BATCH_BYTES: Final = 256 * 1024
-"""Stopping the station waits for a batch, and rounds with long lists are slow to take."""
 _BEHIND: Final = "its alarms are behind its log"
-_DAMAGE: Final = (Untrusted, sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
-"""The last two are how `sqlite3` reports a damaged schema, and a row with an absurd length."""
-_NO_ROOM: Final = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
-"""SQLite gives the same codes for a damaged header or a bad sector, which waiting never cures."""
+_DISK_FAULTS: Final = (apsw.FullError, apsw.IOError, apsw.CantOpenError, apsw.ReadOnlyError)
+"""On a disk that has room, they mean a bad sector or a bad file, which waiting never cures."""
 
 
 class Delay:
@@ -67,7 +61,7 @@ class Keeper:
         self._path = folder / "derived.sqlite"
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._ledger: Ledger | None = None
-        self._damage: Exception | None = None
+        self._damage: Untrusted | None = None
         self._trouble = Trouble(f"{self._path} is up to date again, and alarms are served")
         self._advanced = Signal()
         self.rounds = 0
@@ -97,13 +91,11 @@ class Keeper:
                 f"alarms are worked out for {self.rounds:,} of {rounds:,} rounds so far"
             ) from None
         try:
-            return await self._on_thread(lambda: question(self._open()))
-        except _DAMAGE as error:
+            return await self._use(question)
+        except Untrusted as error:
             self._damage = error
             self._pulse.changed.fire()
-            raise Unavailable(
-                f"the alarms could not be read ({error}), and are being worked out again"
-            ) from error
+            raise Unavailable(f"the alarms are being worked out again, as {error}") from error
 
     async def run(self) -> None:
         try:
@@ -116,8 +108,13 @@ class Keeper:
             self._thread.submit(self._close)
             self._thread.shutdown()
 
+    @property
+    def _wanted(self) -> bool:
+        """A station that has not caught up needs its saved alarms only to go on into its pending rounds."""
+        return self._pulse.serving or self._pulse.status.pending > 0
+
     async def _follow(self) -> None:
-        while not self._pulse.serving:
+        while not self._wanted:
             self._indexing.end()
             await self._pulse.changed.wait()
         self._indexing.begin(_BEHIND)
@@ -126,12 +123,8 @@ class Keeper:
             if self._damage:
                 raise self._damage
             rounds, notes = self._pulse.rounds, self._pulse.status.notes
-            if self._pulse.serving and (self.rounds < rounds or self.notes < notes):
-                self._indexing.begin(_BEHIND)
-                self.rounds, self.notes = await self._on_thread(partial(self._take, rounds, notes))
-                if (self.rounds, self.notes) == (rounds, notes):
-                    self._indexing.end()
-                self._advanced.fire()
+            if self._wanted and (self.rounds < rounds or self.notes < notes):
+                await self._advance(rounds, notes)
             else:
                 self._indexing.end()
                 if self._pulse.serving:
@@ -141,40 +134,50 @@ class Keeper:
     async def _start(self) -> None:
         """Opens the ledger, and makes sure that it was made from a beginning of this log."""
         self._path.parent.mkdir(parents=True, exist_ok=True)
-        self._ledger = await self._on_thread(lambda: Ledger(self._path, self._backend.site))
-        progress = self._ledger.progress
-        rounds, notes = progress.tracker.rounds, progress.notes
+        await self._on_thread(self._open)
+        rounds, notes = await self._use(_place)
         try:
             async with asyncio.timeout(PATIENCE_S):
                 while rounds > self._pulse.rounds or notes > self._pulse.status.notes:
                     await self._pulse.changed.wait()
         except TimeoutError:
+            if not self._pulse.serving:
+                raise Unavailable("this station has not caught up") from None
             raise Untrusted("it was made from a longer log") from None
-
-        def matches() -> bool:
-            if rounds and _some(self._backend.rounds(rounds - 1, 1))[0].digest != progress.round_digest:
-                return False
-            return not notes or _some(self._backend.notes(notes - 1, 1))[0].digest == progress.note_digest
-
-        if not await self._on_thread(matches):
+        if not await self._use(lambda ledger: ledger.follows(self._backend)):
             raise Untrusted("it was made from another log")
         self.rounds, self.notes, self._opened = rounds, notes, True
         self._advanced.fire()
 
+    async def _advance(self, rounds: int, notes: int) -> None:
+        def advance(ledger: Ledger) -> tuple[int, int]:
+            try:
+                ledger.advance(self._backend, rounds, notes)
+            except Exception:
+                # It may hold part of a round, and a question may be waiting on this thread.
+                self._close()
+                raise
+            return _place(ledger)
+
+        self._indexing.begin(_BEHIND)
+        self.rounds, self.notes = await self._use(advance)
+        if (self.rounds, self.notes) == (rounds, notes):
+            self._indexing.end()
+        self._advanced.fire()
+
     async def _recover(self, error: Exception) -> None:
+        error = self._damage or error
         self._opened = False
         self.rounds = self.notes = 0
         self._indexing.blame(f"{_BEHIND}: {str(error) or type(error).__name__}")
         await self._on_thread(self._close)
         self._damage = None
-        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
         if isinstance(error, StoreError | Unavailable):
             pass  # The fault is in the log, whose own keeper reports and repairs it.
-        elif isinstance(error, OSError) or (code in _NO_ROOM and lacks_room(self._path)):
+        elif isinstance(error, OSError) or (isinstance(error, _DISK_FAULTS) and lacks_room(self._path)):
             self._trouble.report(failed_write(self._path, error), "no alarms are served here meanwhile")
-        elif isinstance(error, _DAMAGE):
-            cause = f"{self._path}: {str(error) or 'it is damaged'}"
-            self._trouble.report(cause, "working out the alarms again from the log")
+        elif isinstance(error, (Untrusted, *_DISK_FAULTS)):
+            self._trouble.report(f"{self._path}: {error}", "working out the alarms again from the log")
             with suppress(OSError):
                 Ledger.delete(self._path)
                 if isinstance(error, Untrusted):
@@ -183,27 +186,20 @@ class Keeper:
             self._trouble.report(f"cannot keep {self._path}", "trying again", bug=error)
         await asyncio.sleep(RETRY_S)
 
-    def _take(self, rounds: int, notes: int) -> tuple[int, int]:
-        ledger, saved_rounds = self._open(), rounds
-        first_note = ledger.progress.notes
-        more = self._backend.notes(first_note, min(_BATCH, notes - first_note)) if notes > first_note else ()
-        if first_note + len(more) < notes:
-            rounds = _some(more)[-1].rounds_before
-        count = min(_BATCH, rounds - ledger.rounds)
-        entries = _some(self._backend.rounds(ledger.rounds, count)) if count > 0 else ()
-        sizes = accumulate(len(entry.body) for entry in entries)
-        try:
-            ledger.take(entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)], more, saved_rounds)
-        except Exception:
-            # Its memory is now ahead of its file, and a question may be waiting on this thread.
-            self._close()
-            raise
-        return ledger.rounds, ledger.progress.notes
+    async def _use(self, work: Callable[[Ledger], T]) -> T:
+        def use() -> T:
+            if self._ledger is None:
+                raise Unavailable("the alarms are not available at this station yet")
+            try:
+                return work(self._ledger)
+            except Untrusted:
+                self._close()
+                raise
 
-    def _open(self) -> Ledger:
-        if self._ledger is None:
-            raise Unavailable("the alarms are not available at this station yet")
-        return self._ledger
+        return await self._on_thread(use)
+
+    def _open(self) -> None:
+        self._ledger = Ledger(self._path, self._backend.site)
 
     def _close(self) -> None:
         if self._ledger:
@@ -214,8 +210,5 @@ class Keeper:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)
 
 
-def _some(links: Sequence[T]) -> Sequence[T]:
-    """A store that has just been set aside holds less than the station's status still says."""
-    if not links:
-        raise Unavailable("this station is copying its log again")
-    return links
+def _place(ledger: Ledger) -> tuple[int, int]:
+    return ledger.rounds, ledger.progress.notes

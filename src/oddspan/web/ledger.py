@@ -1,115 +1,74 @@
-"""Alarms and sensor histories on disk: a cache of what the log implies, which can always be rebuilt.
+"""Takes the log into the tables of alarms and histories: a cache, which can always be rebuilt.
 
 The log puts rounds and notes in one order, and they are taken in that order, so every station works out the
-same alarms and the same changes. Rounds alone raise and clear an episode; notes acknowledge and shelve it.
-
-Each commit also stores the `Progress`, so a start costs the same however long the log is. Everything is found
-by its key in a `Vault`, never by a search, because only a look-up can prove that nothing has been lost.
+same alarms and the same events. Rounds alone raise and clear an episode; notes acknowledge and shelve it.
+Each commit also stores the `Progress`, so a start takes only what came after it.
 """
 
-import heapq
-import zlib
-from collections import Counter, deque
-from collections.abc import Iterator, Sequence
+import time
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import accumulate
 from pathlib import Path
-from typing import Final, NamedTuple, TypeVar
+from typing import Final, Protocol, TypeVar
 
-from msgspec import Struct, field
+import apsw
+import msgspec
 
 from oddspan.errors import DecodeError
 from oddspan.site.load import Site
-from oddspan.station.alarms import AlarmId, Range, Run, Tracker
-from oddspan.station.alarms_notes import Act, Delivered, decode_note
+from oddspan.station.alarms import Rise, has_first_rules
+from oddspan.station.alarms_notes import Act, Delivered, Numbering, change_of, decode_note
 from oddspan.station.decision import Decision
 from oddspan.station.record import Entry, Note
-from oddspan.web.models import AlarmState, ChangeKind
-from oddspan.web.runs import file_run, finished_runs
-from oddspan.web.vault import Untrusted, Vault
+from oddspan.web import vault
+from oddspan.web.backend import Unavailable
+from oddspan.web.episodes import RUN_KINDS, SCHEMA, Episodes, Progress
+from oddspan.web.models import ChangeKind
+from oddspan.web.runs import blocks_tiling
+from oddspan.web.vault import Untrusted
 
 T = TypeVar("T")
 
-FIRST_DELIVERY_ROUNDS: Final = 2880
-"""A webhook that is added to an old log starts this many rounds back."""
+COMMIT_S: Final = 60.0
+"""A kill costs this much of the log taken again, and one in mid-commit costs a rebuild."""
+SPACING: Final = 1000
+"""Between the delivery numbers of two links, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 2
-_LISTED_STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned")
-_LISTS: Final = 64
-"""The listed alarms are stored in this many parts, so that a change rewrites few of them."""
-_PAGE_PLACES: Final = 1024
-_COMMIT_ROUNDS: Final = 16_384
-_COMMIT_VALUES: Final = 20_000
-_Change = tuple[ChangeKind, str, bool, int | None]
-"""What happened to which alarm, whether it was shelved, and the note that did it."""
-_List = dict[str, tuple[int, AlarmState]]
-"""By tag: the round in which its latest alarm rose, and that alarm's state but for any shelf."""
+_VERSION: Final = 3
+_BATCH: Final = 256
+_BATCH_BYTES: Final = 256 * 1024
+"""Stopping the station waits for a batch, and rounds with long lists are slow to take."""
 
 
-class Origin(Struct, frozen=True, array_like=True):
-    """What was known when an alarm was raised."""
+class Log(Protocol):
+    def rounds(self, first: int, limit: int) -> Sequence[Entry]: ...
 
-    id: AlarmId
-    sensors: list[Range]
-    reading: tuple[int, int, bool] | None
-    """Value, distance and certainty."""
+    def notes(self, first: int, limit: int) -> Sequence[Note]: ...
 
 
-class Deed(NamedTuple):
-    """An act, and the last round before it in the log."""
-
-    round: int
-    act: Act
-
-
-class Episode(NamedTuple):
-    origin: Origin
-    state: AlarmState
-    cleared: int | None
-    sensors: list[Range]
-    acknowledged: Deed | None
-    shelved: Deed | None
-
-
-class Happening(NamedTuple):
-    change: ChangeKind
-    origin: Origin
-    round: int
-    shelved: bool
-    deed: Deed | None
-
-
-class _Record(Struct, array_like=True):
-    """An episode as it is stored. `earlier` is the one before it with the same tag."""
-
-    origin: Origin
-    earlier: str | None
-    cleared: int | None = None
-    acknowledged: int | None = None
-
-
-class Progress(Struct):
-    tracker: Tracker = field(default_factory=Tracker)
-    round_digest: bytes = b""
-    notes: int = 0
-    note_digest: bytes = b""
-    delivered: int | None = None
-    last_change: int = -1
-    shelves: dict[str, tuple[int, int]] = field(default_factory=dict)
-    """By tag: the note that shelved it, and until which round."""
-
-
-class Ledger:
+class Ledger(Episodes):
     """Use it from one thread. After an exception, close it and open it again."""
 
     def __init__(self, path: Path, site: Site) -> None:
-        self._site = site
-        self._vault = vault = Vault(path, f"{_VERSION} {site.fingerprint!r} {site.alarms!r}")
+        db, progress = vault.connect(path), Progress(f"{_VERSION} {site.fingerprint!r} {site.alarms!r}")
         try:
-            self.progress = vault.get("progress", Progress) or Progress()
-            self._lists = [vault.get(f"listed {part}", _List) or {} for part in range(_LISTS)]
+            db.execute("BEGIN")
+            if not db.table_exists("main", "progress"):
+                db.execute(SCHEMA)
+                db.execute("INSERT INTO progress VALUES (?)", (msgspec.msgpack.encode(progress),))
+            stored = db.execute("SELECT body FROM progress").get
+            if msgspec.msgpack.decode(stored)["basis"] != progress.basis:
+                raise Untrusted("it was made for another site, other delays or another version")
         except BaseException:
-            vault.close()
+            db.close(force=True)
             raise
-        self._committed_rounds = self.rounds
+        super().__init__(db, site.sensors, msgspec.msgpack.decode(stored, type=Progress))
+        self._site = site
+        self._commit_s = 0.0
+        """When the next commit is due. The first is due at once, to show whether the disk takes it."""
+        self._whole = True
 
     @staticmethod
     def delete(path: Path) -> None:
@@ -117,131 +76,106 @@ class Ledger:
             Path(f"{path}{suffix}").unlink(missing_ok=True)
 
     def close(self) -> None:
-        self._vault.close()
+        # SQLite rolls a transaction back by itself after some errors, which leaves `progress` ahead of it.
+        if self._whole and self._db.in_transaction:
+            with suppress(apsw.Error, Untrusted):
+                self._commit()
+        self._db.close(force=True)
 
-    @property
-    def rounds(self) -> int:
-        return self.progress.tracker.rounds
+    def follows(self, log: Log) -> bool:
+        """Whether it was made from a beginning of this log, which must be at least as long."""
+        progress, rounds, notes = self.progress, self.rounds, self.progress.notes
+        if rounds and _some(log.rounds(rounds - 1, 1))[0].digest != progress.round_digest:
+            return False
+        return not notes or _some(log.notes(notes - 1, 1))[0].digest == progress.note_digest
 
-    def take(self, entries: Sequence[Entry], notes: Sequence[Note], saved_rounds: int) -> None:
-        """Takes the next links of the log. No note that is left out may come before one of the rounds.
+    def advance(self, log: Log, rounds: int, notes: int) -> None:
+        """Takes one batch, on the way to the moment at which the log had so many rounds and notes."""
+        first_note = self.progress.notes
+        more = log.notes(first_note, min(_BATCH, notes - first_note)) if notes > first_note else ()
+        if first_note + len(more) < notes:
+            rounds = _some(more)[-1].rounds_before
+        count = min(_BATCH, rounds - self.rounds)
+        entries = _some(log.rounds(self.rounds, count)) if count > 0 else ()
+        sizes = accumulate(len(entry.body) for entry in entries)
+        self.take(entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)], more)
 
-        Short of `saved_rounds` it commits seldom, as a rebuild would otherwise spend its time rewriting rows.
-        """
-        progress, vault = self.progress, self._vault
-        waiting = deque(notes)
+    def take(self, entries: Sequence[Entry], notes: Sequence[Note]) -> None:
+        """Takes the next links of the log. No note that is left out may come before one of the rounds."""
+        progress, waiting, self._whole = self.progress, deque(notes), False
         for entry in (*entries, None):
             while waiting and waiting[0].rounds_before <= self.rounds:
                 note = waiting.popleft()
                 if note.rounds_before < self.rounds:
                     raise Untrusted("it was made from a log with the same rounds but fewer notes")
+                progress.sequence = self.next_sequence
                 self._take_note(note)
                 progress.notes, progress.note_digest = note.number + 1, note.digest
             if entry:
+                progress.sequence = self.next_sequence
                 self._take_round(Decision.decode(entry.body, explained=False))
                 progress.round_digest = entry.digest
-        due = min(saved_rounds, self._committed_rounds + _COMMIT_ROUNDS)
-        if self.rounds >= due or vault.uncommitted >= _COMMIT_VALUES:
-            vault.put("progress", progress)
-            vault.commit()
-            self._committed_rounds = self.rounds
+        if time.monotonic() >= self._commit_s:
+            self._commit()
+        self._whole = True
 
-    def origin(self, alarm: str) -> Origin | None:
-        record = self._vault.get(f"alarm {alarm}", _Record)
-        return record.origin if record else None
+    @property
+    def next_sequence(self) -> int:
+        """No delivery of a link that is still to be taken will have a lower number."""
+        return self.progress.sequence + (SPACING if self.progress.numbered else 1)
 
-    def has_act(self, nonce: bytes) -> bool:
-        return self._vault.get(f"nonce {nonce.hex()}", int) is not None
-
-    def next_changes(self, after: int | None) -> tuple[int, list[Happening]] | None:
-        """The first link after that place in the log to change any alarm: its place, and what it did."""
-        # A round's place is never below its number, which spares a scan of the older changes.
-        first_round = self.rounds - FIRST_DELIVERY_ROUNDS if after is None else -1
-        first = max(first_round, 0) if after is None else after + 1
-        for page in range(first // _PAGE_PLACES, self.progress.last_change // _PAGE_PLACES + 1):
-            for sequence, round in self._vault.get(f"places {page}", list[tuple[int, int]]) or []:
-                if sequence >= first and round >= first_round:
-                    changes = self._known(f"changes {sequence}", list[_Change])
-                    return sequence, [
-                        Happening(change, self._record(alarm).origin, round, shelved, self._deed(note))
-                        for change, alarm, shelved, note in changes
-                    ]
-        return None
-
-    def counts(self) -> dict[str, int]:
-        counts = Counter(state for _, _, state in self._listed())
-        return {state: counts[state] for state in _LISTED_STATES}
-
-    def listed(self, state: AlarmState | None, offset: int, limit: int) -> list[Episode]:
-        ranks = {each: rank for rank, each in enumerate(_LISTED_STATES) if state in (None, each)}
-        order = [(ranks[each], -raised, tag) for tag, raised, each in self._listed() if each in ranks]
-        page = heapq.nsmallest(offset + limit, order)[offset:]
-        return self._episodes([self._record(self._known(f"latest {tag}", str)) for _, _, tag in page])
-
-    def alarms_of(self, sensor: int, limit: int) -> list[Episode]:
-        """The active alarms that it shares with others, then its own, the newest first."""
-        shared = [
-            self._record(str(alarm))
-            for alarm, ranges in self.progress.tracker.active().items()
-            if alarm.kind != "outlier" and any(start <= sensor < stop for start, stop in ranges)
-        ]
-        own: list[_Record] = []
-        name = self._vault.get(f"latest {AlarmId('outlier', sensor, 0).tag}", str)
-        while name and len(own) < limit:
-            own.append(self._record(name))
-            name = own[-1].earlier
-        return self._episodes(shared + own)
-
-    def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[Run], bool]:
-        """About `limit` runs that began before that round, the newest first, and whether more remain."""
-        runs = [run for run in self.progress.tracker.open_runs(sensor) if run.first < before]
-        runs += finished_runs(self._vault, sensor, self._site.sensors, before, limit)
-        runs.sort(key=lambda run: (-run.first, run.kind))
-        # The next page begins at a round, so this one must not end between two runs of the same round.
-        page = [run for run in runs if run.first >= runs[:limit][-1].first]
-        return page, len(page) < len(runs)
-
-    def _listed(self) -> Iterator[tuple[str, int, AlarmState]]:
-        for part in self._lists:
-            for tag, (raised, state) in part.items():
-                yield tag, raised, "shelved" if tag in self.progress.shelves else state
-
-    def _episodes(self, records: list[_Record]) -> list[Episode]:
-        active = self.progress.tracker.active()
-        episodes = []
-        for record in records:
-            alarm = record.origin.id
-            state: AlarmState = "closed"
-            shelf = self.progress.shelves.get(alarm.tag)
-            listing = self._lists[_part(alarm)].get(alarm.tag)
-            if listing and listing[0] == alarm.raised:
-                state = "shelved" if shelf else listing[1]
-            sensors = active.get(alarm, record.origin.sensors)
-            deeds = self._deed(record.acknowledged), self._deed(shelf[0] if shelf else None)
-            episodes.append(Episode(record.origin, state, record.cleared, sensors, *deeds))
-        return episodes
+    def _commit(self) -> None:
+        self._db.execute(
+            "UPDATE progress SET body = ?; COMMIT; BEGIN", (msgspec.msgpack.encode(self.progress),)
+        )
+        self._commit_s = time.monotonic() + COMMIT_S
 
     def _take_round(self, decision: Decision) -> None:
-        vault, shelves = self._vault, self.progress.shelves
+        round, shelves = decision.round, self.progress.shelves
         step = self.progress.tracker.take(decision, self._site)
-        changes: list[_Change] = []
-        for tag in sorted(tag for tag, (_, until) in shelves.items() if until <= decision.round):
-            del shelves[tag]
-            changes.append(("unshelved", self._known(f"latest {tag}", str), False, None))
-        for alarm in step.cleared:
-            record = self._record(str(alarm))
-            record.cleared = decision.round
-            self._store(record)
-            changes.append(self._change("cleared", alarm))
-        readings = {o.sensor: o[1:] for channel in decision.channels for o in channel.threshold}
-        for alarm, sensors in step.raised.items():
-            earlier = vault.get(f"latest {alarm.tag}", str)
-            vault.put(f"latest {alarm.tag}", str(alarm))
-            self._store(_Record(Origin(alarm, sensors, readings.get(alarm.sensor)), earlier))
-            changes.append(self._change("raised", alarm))
-        for run in step.ended:
-            file_run(vault, run)
-        self._announce(decision.round + self.progress.notes, decision.round, changes)
+        for tag in sorted(tag for tag, (_, until) in shelves.items() if until <= round):
+            self._move_shelf(tag, None)
+            self._record("unshelved", self._latest(tag), round)
+        for alarm in map(str, step.cleared):
+            self._db.execute("UPDATE alarms SET cleared = ? WHERE id = ?", (round, alarm))
+            self._record("cleared", alarm, round)
+        for rise in step.raised:
+            if rise.escalated:
+                self._escalate(rise, round)
+            else:
+                self._raise(rise, replacing=has_first_rules(decision))
+        self._db.executemany(
+            "INSERT INTO runs VALUES (?, ?, ?, ?)",
+            (
+                (block, run.first, RUN_KINDS.index(run.kind), run.last - run.first)
+                for run in step.ended
+                for block in blocks_tiling(run.start, run.stop)
+            ),
+        )
+
+    def _raise(self, rise: Rise, replacing: bool) -> None:
+        db, alarm, tag = self._db, str(rise.alarm), rise.alarm.tag
+        # A shelf is always listed, by its latest alarm. The one before stays only if it awaits an operator.
+        db.execute(
+            "UPDATE alarms SET replaced = ?1, shelf = iif(?1 OR acknowledged NOT NULL, NULL, shelf)"
+            " WHERE id = ?2",
+            (replacing, self._latest(tag)),
+        )
+        shelf, _ = self.progress.shelves.get(tag, (None, None))
+        db.execute(
+            "INSERT INTO alarms (id, tag, raised, severity, origin, shelf) VALUES (?, ?, ?, ?, ?, ?)",
+            (alarm, tag, rise.alarm.raised, rise.severity, msgspec.msgpack.encode(rise), shelf),
+        )
+        blocks = (block for start, stop in rise.sensors for block in blocks_tiling(start, stop))
+        db.executemany("INSERT INTO members VALUES (?, ?)", ((block, alarm) for block in blocks))
+        self._record("raised", alarm, rise.alarm.raised)
+
+    def _escalate(self, rise: Rise, round: int) -> None:
+        self._db.execute(
+            "UPDATE alarms SET severity = ?, escalation = ?, acknowledged = NULL WHERE id = ?",
+            (rise.severity, self._first_event(self.rounds), str(rise.alarm)),
+        )
+        self._record("raised", str(rise.alarm), round, escalation=msgspec.msgpack.encode(rise))
 
     def _take_note(self, note: Note) -> None:
         try:
@@ -250,66 +184,71 @@ class Ledger:
             return
         if isinstance(content, Delivered):
             self.progress.delivered = max(content.sequence, self.progress.delivered or 0)
-        elif not self.has_act(content.nonce):
+        elif isinstance(content, Numbering):
+            self._number_from(content.floor)
+        elif self.act(content.nonce) is None:
             self._take_act(note, content)
 
+    def _number_from(self, floor: int) -> None:
+        progress = self.progress
+        if not progress.numbered and progress.delivered is None:
+            # Nothing has been sent yet, so the events so far are lifted above any earlier log's too.
+            self._db.execute("UPDATE events SET sequence = ? + sequence * ?", (floor, SPACING))
+            progress.sequence = floor + progress.sequence * SPACING
+        progress.sequence, progress.numbered = max(progress.sequence, floor), True
+
     def _take_act(self, note: Note, act: Act) -> None:
-        round, shelves = note.rounds_before - 1, self.progress.shelves
-        self._vault.put(f"act {note.number}", Deed(round, act))
-        self._vault.put(f"nonce {act.nonce.hex()}", note.number)
-        changes = []
-        for name in act.alarms:
+        db, round = self._db, note.rounds_before - 1
+        row = note.number, act.nonce, note.body, round, act.operator, act.comment, act.rounds
+        db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        for alarm in act.alarms:
             # An alarm that was named under other delays may not exist under these.
-            if (record := self._vault.get(f"alarm {name}", _Record)) is None:
+            if (tag := db.execute("SELECT tag FROM alarms WHERE id = ?", (alarm,)).get) is None:
                 continue
-            alarm = record.origin.id
             if act.rounds is None:
-                record.acknowledged = note.number
-                self._store(record)
-                changes.append(self._change("acknowledged", alarm, note.number))
+                query = "UPDATE alarms SET acknowledged = coalesce(acknowledged, ?) WHERE id = ?"
+                db.execute(query, (note.number, alarm))
             elif act.rounds:
-                shelves[alarm.tag] = note.number, round + act.rounds
-                changes.append(self._change("shelved", alarm, note.number))
-            elif shelves.pop(alarm.tag, None):
-                changes.append(self._change("unshelved", alarm, note.number))
-        self._announce(note.rounds_before + note.number, round, changes)
+                self._move_shelf(tag, (note.number, round + act.rounds))
+                db.execute(
+                    "UPDATE alarms SET shelf = ? WHERE id IN (?, ?)", (note.number, alarm, self._latest(tag))
+                )
+            else:
+                self._move_shelf(tag, None)
+            self._record(change_of(act.rounds), alarm, round, note.number)
 
-    def _store(self, record: _Record) -> None:
-        """Only a tag's latest alarm is listed, and only until it has both cleared and been acknowledged."""
-        alarm = record.origin.id
-        self._vault.put(f"alarm {alarm}", record)
-        if self._known(f"latest {alarm.tag}", str) != str(alarm):
-            return
-        part = self._lists[_part(alarm)]
-        if record.cleared is None:
-            part[alarm.tag] = alarm.raised, "new" if record.acknowledged is None else "standing"
-        elif record.acknowledged is None:
-            part[alarm.tag] = alarm.raised, "returned"
-        else:
-            part.pop(alarm.tag, None)
-        self._vault.put(f"listed {_part(alarm)}", part)
+    def _move_shelf(self, tag: str, shelf: tuple[int, int] | None) -> None:
+        """Puts what the tag's shelf holds on another one, or on none."""
+        if old := self.progress.shelves.pop(tag, None):
+            query = "UPDATE alarms SET shelf = ? WHERE shelf = ? AND tag = ?"
+            self._db.execute(query, (shelf[0] if shelf else None, old[0], tag))
+        if shelf:
+            self.progress.shelves[tag] = shelf
 
-    def _announce(self, sequence: int, round: int, changes: list[_Change]) -> None:
-        if changes:
-            self._vault.put(f"changes {sequence}", changes)
-            places = self._vault.edit(f"places {sequence // _PAGE_PLACES}", list[tuple[int, int]], list)
-            places.append((sequence, round))
-            self.progress.last_change = sequence
+    def _latest(self, tag: str) -> str:
+        """The id of its newest alarm, or an empty one."""
+        return (
+            self._db.execute("SELECT id FROM alarms WHERE tag = ? ORDER BY raised DESC LIMIT 1", (tag,)).get
+            or ""
+        )
 
-    def _change(self, change: ChangeKind, alarm: AlarmId, note: int | None = None) -> _Change:
-        return change, str(alarm), alarm.tag in self.progress.shelves, note
-
-    def _deed(self, note: int | None) -> Deed | None:
-        return None if note is None else self._known(f"act {note}", Deed)
-
-    def _record(self, alarm: str) -> _Record:
-        return self._known(f"alarm {alarm}", _Record)
-
-    def _known(self, key: str, kind: type[T]) -> T:
-        value = self._vault.get(key, kind)
-        assert value is not None, key
-        return value
+    def _record(
+        self,
+        change: ChangeKind,
+        alarm: str,
+        round: int,
+        act: int | None = None,
+        escalation: bytes | None = None,
+    ) -> None:
+        self._db.execute(
+            "INSERT INTO events SELECT NULL, ?, ?, ?, id, shelf NOT NULL, severity, ?, ?"
+            " FROM alarms WHERE id = ?",
+            (self.progress.sequence, round, change, act, escalation, alarm),
+        )
 
 
-def _part(alarm: AlarmId) -> int:
-    return zlib.crc32(alarm.tag.encode()) % _LISTS
+def _some(links: Sequence[T]) -> Sequence[T]:
+    """A store that has just been set aside holds less than the station's status still says."""
+    if not links:
+        raise Unavailable("this station is copying its log again")
+    return links

@@ -10,8 +10,10 @@ from typing import Literal
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
 AlarmKind = Literal["outlier", "unreached", "no_reading"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
-ChangeKind = Literal["raised", "cleared", "acknowledged", "shelved", "unshelved"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
+ActionKind = Literal["acknowledged", "shelved", "unshelved"]
+ChangeKind = Literal["raised", "cleared", ActionKind]
+UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again"]
 Position = tuple[float, float, float]
 
 
@@ -29,6 +31,7 @@ class Status:
     `saving`: the cluster can save rounds now. `serving`: this station has caught up and answers for rounds.
     `reason` says why either is false, and `awaiting` names the stations that it needs to hear from.
     If both are true, `reason` may still say why no round is made.
+    `log` names the log. In another one, rounds and events are numbered afresh.
     `notes` counts the saved notes, and `pending` the rounds that are decided but not saved. By this
     station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
     `stalls` gives the cause for each part of this station that is stuck or damaged. `warning` repeats those
@@ -50,6 +53,7 @@ class Status:
     since_saved_s: float | None = None
     pace_s: float | None = None
     stalls: dict[Part, str] = field(default_factory=dict)
+    log: str | None = None
 
 
 @dataclass(frozen=True)
@@ -232,12 +236,22 @@ class Tally:
 class Action:
     """What an operator did, at the site's time. A shelving lasts until round `until_round`."""
 
+    change: ActionKind
     round: int
     time: str
     operator: str
     comment: str
     until_round: int | None = None
     until: str | None = None
+
+
+@dataclass(frozen=True)
+class Escalation:
+    """An alarm was raised again, because its reading had become much worse."""
+
+    round: int
+    time: str
+    reading: Outlier
 
 
 @dataclass(frozen=True)
@@ -250,6 +264,10 @@ class Alarm:
     An `outlier` alarm has a `place`, a `channel`, and the reading that raised it. The other kinds stand for
     all the sensors that went missing together. `sensors` holds those still missing, or, once the alarm has
     cleared, those that raised it.
+
+    `severity` counts from 1, and `escalated` tells when it last rose. `acknowledged` is the first
+    acknowledgement since then, and `shelved` is the shelving that holds the alarm now. `actions` has the last
+    20 actions on it, the oldest first.
     """
 
     id: str
@@ -263,8 +281,11 @@ class Alarm:
     place: Place | None
     channel: str | None
     reading: Outlier | None
+    severity: int
+    escalated: Escalation | None
     acknowledged: Action | None
     shelved: Action | None
+    actions: list[Action]
 
 
 @dataclass(frozen=True)
@@ -282,32 +303,55 @@ class AlarmList:
 
 @dataclass(frozen=True)
 class Change:
-    """One change of an alarm. `shelved` says that the alarm was shelved when it happened."""
+    """One change of an alarm. `shelved` and `severity` are the alarm's, just after it.
 
-    change: ChangeKind
+    `escalated`: the alarm was `raised` before, and `reading` is the new one. Otherwise `reading` and
+    `sensors` are those that first raised it. The changes `not_saving`, with its `reason`, and `saving_again`
+    are about a station, and have the kind `saving`.
+    """
+
+    change: Literal[ChangeKind, UnsavedKind]
     alarm: str
-    kind: AlarmKind
+    kind: Literal[AlarmKind, "saving"]
     round: int
     time: str
     shelved: bool
+    severity: int
+    escalated: bool
     sensors: SensorSet
     channel: str | None
     reading: Outlier | None
     action: Action | None
+    reason: str | None
+
+
+@dataclass(frozen=True)
+class Event(Change):
+    """A saved change. `number` counts them from 1. An action has its `operator` and `comment`."""
+
+    number: int
+    operator: str | None
+    comment: str | None
 
 
 @dataclass(frozen=True)
 class Delivery:
-    """The body of a webhook's request. `sequence` rises, with gaps, and a repeat has the same content."""
+    """The body of a webhook's request. `log` names the log, within which an alarm's id is unique.
+
+    If it is `saved`, `sequence` rises, with gaps, and a repeat has the same content. If not, `sequence` is
+    below that of every saved delivery that the receiver has yet to get.
+    """
 
     site: str
+    log: str | None
     sequence: int
+    saved: bool
     changes: list[Change]
 
 
 @dataclass(frozen=True)
 class Run:
-    """Consecutive rounds, both ends included, in which a sensor was in one list."""
+    """A sensor was in one list in both these rounds, and no round between them showed otherwise."""
 
     kind: Literal["threshold", "top", "unreached", "no_reading"]
     first_round: int

@@ -1,17 +1,22 @@
 """Alarms, what operators do with them, and one sensor's past."""
 
 import asyncio
+import hashlib
 import math
 import secrets
+from bisect import bisect_left
+from contextlib import suppress
+from datetime import UTC, datetime
 from typing import Annotated, Any, Final, Literal
 
-from fastapi import APIRouter, HTTPException, Query, Response
-from pydantic import BaseModel, ConfigDict, Field
+from fastapi import APIRouter, Header, HTTPException, Query, Response
+from pydantic import BaseModel, ConfigDict, Field, field_validator
 
 from oddspan.station.alarms_notes import Act, encode_note
 from oddspan.web.backend import Unavailable
 from oddspan.web.ledger import Ledger
-from oddspan.web.models import AlarmList, AlarmState, Problem, SensorHistory
+from oddspan.web.models import AlarmList, AlarmState, Change, Event, Problem, SensorHistory
+from oddspan.web.routes_rounds import MAX_PAGE
 from oddspan.web.service import Service, Station, answer
 
 router = APIRouter(prefix="/api")
@@ -23,6 +28,11 @@ _SENSOR_ALARMS: Final = 50
 _UNKNOWN: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "No such name"}}
 Number = Annotated[int, Query(ge=0, le=2**62)]
 Limit = Annotated[int, Query(ge=1, le=1000)]
+Key = Annotated[
+    str | None,
+    Header(min_length=1, max_length=255, description="Requests with one key are saved once, at any stations"),
+]
+_NONCE_BYTES: Final = 16
 
 
 class Acknowledgement(BaseModel):
@@ -31,6 +41,13 @@ class Acknowledgement(BaseModel):
     alarms: list[Annotated[str, Field(max_length=60)]] = Field(min_length=1, max_length=1000)
     operator: str = Field("", max_length=100)
     comment: str = Field("", max_length=2000)
+
+    @field_validator("operator")
+    @classmethod
+    def _named(cls, operator: str) -> str:
+        if not any(char.isprintable() and not char.isspace() for char in operator):
+            raise ValueError("a name must not be blank")
+        return operator
 
 
 class Shelving(Acknowledgement):
@@ -49,29 +66,59 @@ async def alarms(
 
 
 @router.post("/alarms/acknowledge", response_model=AlarmList, responses=_UNKNOWN)
-async def acknowledge(station: Station, request: Acknowledgement) -> Response:
+async def acknowledge(station: Station, request: Acknowledgement, idempotency_key: Key = None) -> Response:
     """Acknowledges alarms, and answers once that is saved."""
-    return await _act(station, request, None)
+    return await _act(station, request, None, idempotency_key)
 
 
 @router.post("/alarms/shelve", response_model=AlarmList, responses=_UNKNOWN)
-async def shelve(station: Station, request: Shelving) -> Response:
+async def shelve(station: Station, request: Shelving, idempotency_key: Key = None) -> Response:
     """Shelves alarms, and answers once that is saved."""
-    return await _act(station, request, math.ceil(request.seconds / station.backend.site.round_seconds))
+    rounds = math.ceil(request.seconds / station.backend.site.round_seconds)
+    return await _act(station, request, rounds, idempotency_key)
+
+
+@router.get("/events", response_model=list[Event], responses=_UNKNOWN)
+async def events(
+    station: Station,
+    after: Annotated[int, Query(ge=-1, le=2**62, description="The last event that the client has")] = 0,
+    limit: Annotated[int, Query(ge=0, description="At most 1,000 are given")] = 100,
+    before: Annotated[int | None, Query(ge=0, description="Gives the last events before this one")] = None,
+    since: datetime | None = None,
+    until: Annotated[datetime | None, Query(description="Not included")] = None,
+    sensor: str | None = None,
+    alarm: str | None = None,
+) -> Response:
+    """Every change of every alarm, in order. Only an empty page means that there are no more."""
+
+    def first_round(moment: datetime, rounds: int) -> int:
+        moment = moment if moment.tzinfo else moment.replace(tzinfo=UTC)
+        return bisect_left(range(rounds), moment, key=lambda n: datetime.fromisoformat(station.views.time(n)))
+
+    def page(ledger: Ledger) -> Response:
+        start = first_round(since, ledger.rounds) if since else 0
+        stop = first_round(until, ledger.rounds) if until else ledger.rounds
+        number = None if sensor is None else _sensor_number(station, sensor)
+        found = ledger.events(after, min(limit, MAX_PAGE), before, range(start, stop), number, alarm)
+        return answer([station.views.event(each) for each in found])
+
+    return await station.ask(page)
+
+
+@router.get("/pending/alarms", response_model=list[Change])
+async def pending_alarms(station: Station) -> Response:
+    """While rounds cannot be saved, the last 1,000 alarms that this station's pending rounds raise."""
+    station.pulse.refresh()
+    return answer((await station.unsaved.raised())[-MAX_PAGE:])
 
 
 @router.get("/sensor", response_model=SensorHistory, responses=_UNKNOWN)
 async def sensor(station: Station, name: str, before: Number = 2**62, limit: Limit = 100) -> Response:
     """When one sensor was flagged or absent, and its alarms."""
-    site, views = station.backend.site, station.views
+    views = station.views
 
     def history(ledger: Ledger) -> Response:
-        try:
-            number = site.number(name)
-        except KeyError:
-            number = site.sensors
-        if number >= site.sensors:
-            raise HTTPException(404, f"no sensor is named {name!r}")
+        number = _sensor_number(station, name)
         runs, more = ledger.runs_of(number, before, limit)
         return answer(
             SensorHistory(
@@ -95,23 +142,39 @@ async def _list(station: Service, state: AlarmState | None, offset: int, limit: 
     return await station.ask(listing)
 
 
-async def _act(station: Service, request: Acknowledgement, rounds: int | None) -> Response:
-    named = tuple(dict.fromkeys(request.alarms))
-    unknown = await station.ask(lambda ledger: [alarm for alarm in named if not ledger.origin(alarm)])
+async def _act(station: Service, request: Acknowledgement, rounds: int | None, key: str | None) -> Response:
+    nonce = hashlib.sha256(key.encode()).digest()[:_NONCE_BYTES] if key else secrets.token_bytes(_NONCE_BYTES)
+    act = Act(nonce, tuple(dict.fromkeys(request.alarms)), request.operator, request.comment, rounds)
+    saved = await station.ask(lambda ledger: ledger.act(nonce)) or await _save(station, act)
+    if saved != encode_note(act):
+        raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
+    return await _list(station, None, 0, LISTED)
+
+
+async def _save(station: Service, act: Act) -> bytes:
+    """Returns the first note that was saved with the act's nonce."""
+    unknown = await station.ask(lambda ledger: [alarm for alarm in act.alarms if not ledger.has_alarm(alarm)])
     if unknown:
         raise HTTPException(404, f"no alarm has the id {unknown[0]!r}")
     if not station.pulse.status.saving:
         raise Unavailable("nothing was saved, because the cluster is not saving")
-    act = Act(secrets.token_bytes(12), named, request.operator, request.comment, rounds)
     try:
         async with asyncio.timeout(SAVE_TIMEOUT_S):
             await station.backend.submit(encode_note(act))
             # The station's status may trail its answer, and the operator must see the action in the list.
-            while not await station.ask(lambda ledger: ledger.has_act(act.nonce)):
+            while not (saved := await station.ask(lambda ledger: ledger.act(act.nonce))):
                 await station.pulse.next_round_or_tick()
     except TimeoutError:
-        raise Unavailable("this was not saved in time; it may still be, and is safe to send again") from None
-    return await _list(station, None, 0, LISTED)
+        raise Unavailable("this was not saved in time; it may still be") from None
+    return saved
+
+
+def _sensor_number(station: Service, name: str) -> int:
+    site = station.backend.site
+    with suppress(KeyError):
+        if (number := site.number(name)) < site.sensors:
+            return number
+    raise HTTPException(404, f"no sensor is named {name!r}")
 
 
 def _last_round(ledger: Ledger) -> int | None:

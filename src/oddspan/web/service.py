@@ -16,6 +16,7 @@ from oddspan.web.ledger import Ledger
 from oddspan.web.pulse import Pulse
 from oddspan.web.stalls import Stalls
 from oddspan.web.times import Times
+from oddspan.web.unsaved import UnsavedAlarms
 from oddspan.web.views import Views
 from oddspan.web.webhook import Webhook
 
@@ -36,9 +37,10 @@ class Service:
         self.round_views = Feed(backend, self.pulse, self.views.round_view)
         self.tallies = Feed(backend, self.pulse, self.views.tally)
         self.keeper = Keeper(backend, self.pulse, options.folder)
+        self.unsaved = UnsavedAlarms(backend, self.pulse, self.keeper, self.views)
         self.webhook = None
         if options.webhook:
-            self.webhook = Webhook(options.webhook, backend, self.pulse, self.keeper, self.views)
+            self.webhook = Webhook(options, backend, self.pulse, self.keeper, self.unsaved, self.views)
         self.stalls = Stalls(backend, self.pulse, self.keeper, self.webhook)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
 

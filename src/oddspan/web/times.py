@@ -26,6 +26,10 @@ class Times:
         last = self._pulse.rounds - 1
         if 0 <= round <= last:
             return self.of_record(round, self._stored_ms(round))
+        return self.expected(round, last)
+
+    def expected(self, round: int, last: int) -> str:
+        """As it was foreseen when `last` was the last saved round, which makes it the same for ever."""
         before = Sighting.of(last, self._stored_ms(last)) if last >= 0 else None
         return self.of_record(round, self._calendar.infer(round, before))
 

@@ -2,6 +2,7 @@
 
 import heapq
 from collections.abc import Callable, Mapping, Sequence
+from datetime import UTC, datetime
 from fractions import Fraction
 from functools import cached_property, lru_cache
 from itertools import islice
@@ -12,12 +13,14 @@ import numpy as np
 
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.site.load import Site
-from oddspan.station.alarms import Run, Tracker
+from oddspan.station.alarms import Rise, Run, Tracker
+from oddspan.station.alarms_notes import change_of
+from oddspan.station.alarms_severity import absence_severity
 from oddspan.station.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.station.health import BUSIEST, NAMED_SINGLE_PARENTS, HostHealth, SensorLoad, median_radio_uc
 from oddspan.station.record import Entry
 from oddspan.web import models
-from oddspan.web.ledger import Deed, Episode, Happening, Origin
+from oddspan.web.episodes import Deed, Episode, Happening
 from oddspan.web.times import Times
 
 YEAR_S: Final = 365 * 86_400
@@ -48,10 +51,12 @@ class Views:
         return msgspec.json.encode(self._record(Decision.decode(entry.body, explained=False)) | chain)
 
     def pending(self, decision: Decision) -> bytes:
-        record = self._record(decision)
+        return msgspec.json.encode(self._record(decision) | {"time": self.pending_time(decision)})
+
+    def pending_time(self, decision: Decision) -> str:
         if decision.time_ms is None:
-            record["time"] = self.time(decision.round)
-        return msgspec.json.encode(record)
+            return self.time(decision.round)
+        return self._times.of_record(decision.round, decision.time_ms)
 
     def tally(self, entry: Entry) -> bytes:
         decision = Decision.decode(entry.body, explained=False)
@@ -76,7 +81,7 @@ class Views:
         return msgspec.json.encode(view)
 
     def alarm(self, episode: Episode) -> models.Alarm:
-        alarm = episode.origin.id
+        alarm = episode.origin.alarm
         channel, reading = self._reading(episode.origin)
         return models.Alarm(
             id=str(alarm),
@@ -90,24 +95,58 @@ class Views:
             place=self.places([alarm.sensor])[0] if reading else None,
             channel=channel,
             reading=reading,
-            acknowledged=self._action(episode.acknowledged),
-            shelved=self._action(episode.shelved),
+            severity=episode.severity,
+            escalated=self._escalation(episode.escalation),
+            acknowledged=self._action(episode.acknowledged) if episode.acknowledged else None,
+            shelved=self._action(episode.shelved) if episode.shelved else None,
+            actions=[self._action(deed) for deed in episode.deeds],
         )
 
     def change(self, happening: Happening) -> models.Change:
-        origin = happening.origin
+        origin = happening.rise
         channel, reading = self._reading(origin)
         return models.Change(
             change=happening.change,
-            alarm=str(origin.id),
-            kind=origin.id.kind,
+            alarm=str(origin.alarm),
+            kind=origin.alarm.kind,
             round=happening.round,
             time=self.time(happening.round),
             shelved=happening.shelved,
+            severity=happening.severity,
+            escalated=origin.escalated,
             sensors=self._set(origin.sensors, ALARM_RANGES),
             channel=channel,
             reading=reading,
-            action=self._action(happening.deed),
+            action=self._action(happening.deed) if happening.deed else None,
+            reason=None,
+        )
+
+    def event(self, happening: Happening) -> models.Event:
+        deed = happening.deed
+        return models.Event(
+            **vars(self.change(happening)),
+            number=happening.number,
+            operator=deed.operator if deed else None,
+            comment=deed.comment if deed else None,
+        )
+
+    def notice(self, change: models.UnsavedKind, status: models.Status, name: str) -> models.Change:
+        """That a station cannot save, or can again. Its time is the true one, as it may have no round."""
+        reason = f"station {status.name} cannot save rounds: {status.reason}"
+        return models.Change(
+            change=change,
+            alarm=name,
+            kind="saving",
+            round=0 if status.last_saved is None else status.last_saved + 1,
+            time=f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}",
+            shelved=False,
+            severity=absence_severity(self._site.sensors),
+            escalated=False,
+            sensors=self._set([], 0),
+            channel=None,
+            reading=None,
+            action=None,
+            reason=None if status.saving else reason,
         )
 
     def run(self, run: Run) -> models.Run:
@@ -118,7 +157,7 @@ class Views:
             kept = sorted(heapq.nsmallest(VIEW_RANGES, stretches, key=lambda stretch: stretch[2]))
             return [models.Absence(start, stop, first, self.time(first)) for start, stop, first in kept]
 
-        unreached, no_reading = tracker.runs.get("unreached", []), tracker.runs.get("no_reading", [])
+        unreached, no_reading = tracker.listed("unreached"), tracker.listed("no_reading")
         whole = max(len(unreached), len(no_reading)) <= VIEW_RANGES
         round = tracker.rounds - 1 if tracker.rounds else None
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
@@ -264,20 +303,23 @@ class Views:
         ]
         return models.ChannelView(verdict.too_few, len(verdict.threshold), len(flagged), flags, buckets)
 
-    def _reading(self, origin: Origin) -> tuple[str, models.Outlier] | tuple[None, None]:
+    def _reading(self, origin: Rise) -> tuple[str, models.Outlier] | tuple[None, None]:
         if origin.reading is None:
             return None, None
-        sensor, (value, distance, certain) = origin.id.sensor, origin.reading
+        sensor, value, distance, certain = origin.reading
         index = int(self._site.channel_of[sensor])
         units = self._units(index, value), self._units(index, distance)
         return self.channel_name(sensor), models.Outlier(self._site.names[sensor], *units, certain)
 
-    def _action(self, deed: Deed | None) -> models.Action | None:
-        if deed is None:
+    def _escalation(self, event: Happening | None) -> models.Escalation | None:
+        if event is None or (reading := self._reading(event.rise)[1]) is None:
             return None
-        round, act = deed
-        until = (round + act.rounds, self.time(round + act.rounds)) if act.rounds else (None, None)
-        return models.Action(round, self.time(round), act.operator, act.comment, *until)
+        return models.Escalation(event.round, self.time(event.round), reading)
+
+    def _action(self, deed: Deed) -> models.Action:
+        round, operator, comment, rounds = deed
+        until = (round + rounds, self._times.expected(round + rounds, round)) if rounds else (None, None)
+        return models.Action(change_of(rounds), round, self.time(round), operator, comment, *until)
 
     def _load(self, load: SensorLoad) -> models.Load:
         life_years = self._site.battery.capacity_uc / load.total_uc * self._site.round_seconds / YEAR_S

@@ -1,0 +1,43 @@
+"""A webhook's receiver."""
+
+import json
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+
+@contextmanager
+def receiving():
+    """It records every request, and answers with its `status`."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            status = server.status
+            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            (server.accepted if status == 204 else server.refused).append(body)
+            self.send_response(status)
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.status, server.accepted, server.refused = 204, [], []
+        server.url = f"http://127.0.0.1:{server.server_port}/"
+        threading.Thread(target=server.serve_forever, args=(0.02,)).start()
+        yield server
+        server.shutdown()
+
+
+def handled(deliveries, last=-1):
+    """What is left for a receiver that ignores a number which is not above the last one."""
+    for delivery in list(deliveries):
+        if delivery["sequence"] > last:
+            last = delivery["sequence"]
+            yield delivery
+
+
+def changes(deliveries):
+    return [
+        (c["change"], c["alarm"], c["round"], c["shelved"]) for each in deliveries for c in each["changes"]
+    ]
