@@ -263,7 +263,7 @@ def test_awkward_names_and_comments_stay_text_and_fit_a_phone(tmp_path, visit):
         expect(page.locator("#site-name")).to_have_text(MARKUP)
         send_note(page, f"Acknowledge {MARKUP}", f"</q>{MARKUP}", operator=MARKUP)
         expect(alarms(page, "standing").locator(".remark")).to_have_text(
-            f"Acknowledged by {MARKUP}: </q>{MARKUP}"
+            f"2027-03-02 08:31:00 UTC Acknowledged by {MARKUP}: </q>{MARKUP}"
         )
         for tab in "Alarms", "Flagged":
             page.get_by_role("tab", name=tab).click()

@@ -120,7 +120,7 @@ def test_acknowledge_all_leaves_out_an_alarm_that_rose_while_the_dialog_was_open
     expect(alarms(page, "new")).to_have_count(3)
     page.fill("#note-operator", "night shift")
     page.click("#note-send")
-    expect(alarms(page, "standing").locator(".remark")).to_have_text(["Acknowledged by night shift"] * 2)
+    expect(alarms(page, "standing").locator(".remark")).to_contain_text(["Acknowledged by night shift"] * 2)
     expect(alarms(page, "new").locator(".name")).to_have_text(["S12"])
     assert len(cluster.notes) == 1
 

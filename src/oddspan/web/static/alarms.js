@@ -1,9 +1,10 @@
 // The alarm list: new apart from standing, with what an operator can do to each.
 
 import { roundLink, sensorLink } from "./address.js";
-import { h, note, pages, symbol } from "./dom.js";
-import { along, count, duration, measure, moment, plural, reading, secondsBetween } from "./format.js";
+import { h, note, pages, section, symbol } from "./dom.js";
+import { along, count, duration, moment, plural, secondsBetween } from "./format.js";
 import { shared } from "./roster.js";
+import { ABSENCES, alarmTitle, channelOf, outlierWords, remarks, severityTag } from "./wording.js";
 
 // For each state: its heading, what that means, and what can be done.
 const GROUPS = {
@@ -13,42 +14,34 @@ const GROUPS = {
   shelved: ["Shelved", "set aside for a time", ["unshelve"]],
 };
 const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve" };
-const ABSENCES = { unreached: "unreached", no_reading: "with no reading" };
 const MOST_NAMES = 3;
 
-export function alarmTitle({ kind, place, sensors }) {
-  if (kind === "outlier") return place.name;
-  return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} ${ABSENCES[kind]}`;
-}
+const sensorTitle = (alarm, place) => [
+  sensorLink(alarmTitle(alarm), alarm.id ?? `unsaved ${alarm.alarm}`),
+  h("span", { class: "note" }, ` ${alarm.channel}`, place && ` at ${along(place)}`),
+];
 
-/** Who did what to an alarm, and what they wrote. */
-export function remarks({ acknowledged, shelved }) {
-  const remark = (done, { operator, comment }) =>
-    h(
-      "div",
-      { class: "remark" },
-      `${done} by `,
-      h("bdi", null, operator),
-      comment && [": ", h("q", null, comment)],
-    );
-  return [
-    acknowledged && remark("Acknowledged", acknowledged),
-    shelved && remark(`Shelved until ${moment(shelved.until)}`, shelved),
-  ];
+function ago(round, time, newest, key) {
+  const age = secondsBetween(time, newest?.time ?? time);
+  const link = roundLink(round, age > 0 ? `${duration(age)} ago` : "just now", key);
+  return Object.assign(link, { className: "when", title: `Round ${round}, ${moment(time)}` });
 }
 
 function aboutOutlier(alarm, { site, newest }) {
-  const channel = site.channels.find(({ name }) => name === alarm.channel);
-  const flags = alarm.cleared === null ? newest?.channels[channel.name]?.flags : null;
-  const now = flags?.find(({ number }) => number === alarm.place.number);
-  const { value, distance } = now ?? alarm.reading;
-  const times = channel.threshold > 0 ? ` (${(distance / channel.threshold).toFixed(1)} × d)` : "";
+  const { id, escalated } = alarm;
+  const words = (outlier) => outlierWords(outlier, channelOf(site, alarm));
+  const flags = alarm.cleared === null ? newest?.channels[alarm.channel]?.flags : null;
+  const now = flags?.find(({ number, threshold }) => threshold && number === alarm.place.number);
   return [
-    [
-      sensorLink(alarm.place.name, alarm.id),
-      h("span", { class: "note" }, ` ${channel.name} at ${along(alarm.place)}`),
+    sensorTitle(alarm, alarm.place),
+    now && `Now ${words(now)}`,
+    alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
+    escalated && [
+      h("strong", null, "Raised again"),
+      ` at ${words(escalated.reading)} · `,
+      ago(escalated.round, escalated.time, newest, id),
     ],
-    `${now ? "Now" : "Raised at"} ${measure(value, channel)}, distance ${reading(distance, channel)}${times}`,
+    [`Raised at ${words(alarm.reading)} · `, ago(alarm.raised_round, alarm.raised, newest, id)],
   ];
 }
 
@@ -73,16 +66,23 @@ function aboutAbsence(alarm, { newest }) {
   const more = sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`;
   return [
     h("strong", null, title),
-    [names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]), more, waiting],
+    [
+      names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]),
+      more,
+      " · ",
+      ago(alarm.raised_round, alarm.raised, newest, id),
+      waiting,
+    ],
   ];
 }
 
+const lines = (alarm, title, facts) => [
+  h("div", null, title, " ", severityTag(alarm)),
+  facts.map((fact) => fact && h("div", { class: "note" }, fact)),
+];
+
 function item(alarm, context) {
-  const [title, facts] = (alarm.kind === "outlier" ? aboutOutlier : aboutAbsence)(alarm, context);
-  const age = secondsBetween(alarm.raised, context.newest?.time ?? alarm.raised);
-  const raised = roundLink(alarm.raised_round, age > 0 ? `${duration(age)} ago` : "just now", alarm.id);
-  raised.className = "when";
-  raised.title = `Raised in round ${alarm.raised_round}, ${moment(alarm.raised)}`;
+  const [title, ...facts] = (alarm.kind === "outlier" ? aboutOutlier : aboutAbsence)(alarm, context);
   const button = (verb) =>
     h(
       "button",
@@ -97,7 +97,7 @@ function item(alarm, context) {
     "li",
     { class: alarm.place && alarm.place.name === context.selected && "selected" },
     symbol(alarm.state),
-    h("div", null, h("div", null, title), h("div", { class: "note" }, facts, " · ", raised), remarks(alarm)),
+    h("div", null, lines(alarm, title, facts), remarks(alarm)),
     h("div", { class: "actions" }, GROUPS[alarm.state][2].map(button)),
   );
 }
@@ -105,7 +105,9 @@ function item(alarm, context) {
 function group(state, context) {
   const [title, meaning, verbs] = GROUPS[state];
   const total = context.alarms.counts[state] ?? 0;
-  const listed = context.alarms.alarms.filter((alarm) => alarm.state === state);
+  const listed = ((state === "shelved" && context.shelves) || context.alarms).alarms.filter(
+    (alarm) => alarm.state === state,
+  );
   if (total === 0 && state !== "new") return null;
   const [shown, turner] = pages(`${state} alarms`, listed, context.changed);
   const which = listed.length === total ? "all" : "the newest";
@@ -132,11 +134,46 @@ function group(state, context) {
   );
 }
 
-/** `context` has the `site`, the `alarms`, the `newest` round's view, the `selected` name, `act` and `changed`. */
+function unsavedGroup({ site, roster, unsaved, changed }) {
+  const line = (change) => {
+    const { kind, reading, escalated, shelved, round, time } = change;
+    const title =
+      kind === "outlier"
+        ? sensorTitle(change, roster.within(change.sensors)[0])
+        : h("strong", null, alarmTitle(change));
+    const at = reading ? ` at ${outlierWords(reading, channelOf(site, change))}` : "";
+    const raised = `${escalated ? "Raised again" : "Raised"}${shelved ? " while shelved" : ""}${at}`;
+    return h(
+      "li",
+      null,
+      symbol(shelved ? "shelved" : "new"),
+      h("div", null, lines(change, title, [raised, `Pending round ${round}, ${moment(time)}`])),
+    );
+  };
+  const [shown, turner] = pages("unsaved alarms", unsaved.toReversed(), changed);
+  const meaning = "from pending rounds; they can be acknowledged once those are saved";
+  return section(
+    `Unsaved ${count(unsaved.length)}`,
+    meaning,
+    turner,
+    h("ul", { class: "unsaved" }, shown.map(line)),
+  );
+}
+
+/** How many alarms that only pending rounds raise are neither shelved nor among the new ones already. */
+export function unsavedNews(alarms, unsaved) {
+  const known = new Set(alarms?.alarms.filter(({ state }) => state === "new").map(({ id }) => id));
+  return new Set(
+    unsaved.filter(({ alarm, shelved }) => !shelved && !known.has(alarm)).map(({ alarm }) => alarm),
+  ).size;
+}
+
 export function alarmList(context) {
-  if (!context.alarms) return note("The alarms have not been loaded yet.");
   return [
     context.held && note("These are the alarms of now, not of the round shown."),
-    Object.keys(GROUPS).map((state) => group(state, context)),
+    context.unsaved.length > 0 && unsavedGroup(context),
+    context.alarms
+      ? Object.keys(GROUPS).map((state) => group(state, context))
+      : note("The alarms have not been loaded yet."),
   ];
 }

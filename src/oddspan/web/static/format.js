@@ -27,6 +27,10 @@ export const percent = (share) => `${(share * 100).toFixed(1)}%`;
 
 export const moment = (iso) => `${new Date(iso).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
+export const day = (iso) => moment(iso).slice(0, 10);
+
+export const clock = (iso) => moment(iso).slice(11, 19);
+
 export function duration(seconds) {
   if (seconds < 90) return `${Math.round(seconds)} s`;
   if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;

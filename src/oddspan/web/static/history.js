@@ -1,9 +1,9 @@
 // One sensor's flags, absences and alarms over time.
 
-import { roundLink } from "./address.js";
-import { remarks } from "./alarms.js";
+import { link, roundLink } from "./address.js";
 import { byId, fill, h, note, row, symbol, table } from "./dom.js";
 import { count, duration, moment, secondsBetween } from "./format.js";
+import { remarks, severityTag } from "./wording.js";
 
 const KINDS = {
   threshold: "Outlier",
@@ -75,12 +75,24 @@ function episode(alarm) {
   const when = (round, time) => [roundLink(round, `round ${round}`, alarm.id), ` (${moment(time)})`];
   const raised = when(alarm.raised_round, alarm.raised);
   const cleared = alarm.cleared !== null && [", cleared in ", when(alarm.cleared_round, alarm.cleared)];
+  const again = alarm.escalated && [", again in ", when(alarm.escalated.round, alarm.escalated.time)];
   const company = alarm.sensors.count > 1 && ` (one of ${count(alarm.sensors.count)} sensors)`;
   return h(
     "li",
     null,
     symbol(alarm.state),
-    h("div", null, `${ALARMS[alarm.kind]} raised in `, raised, cleared, company, remarks(alarm)),
+    h(
+      "div",
+      null,
+      `${ALARMS[alarm.kind]} raised in `,
+      raised,
+      again,
+      cleared,
+      company,
+      " ",
+      severityTag(alarm),
+      remarks(alarm),
+    ),
   );
 }
 
@@ -96,7 +108,18 @@ export function showHistory(history, roundSeconds, changed) {
   };
   const headings = [["Was"], ["Rounds"], ["From"], ["For", "right"]];
   const rows = history.runs.map((run) => runRow(run, roundSeconds));
+  const log = link({ tab: "log", about: history.place.name, from: null, to: null });
   const pages = [
+    h(
+      "a",
+      {
+        href: log,
+        class: "note",
+        "data-key": "log",
+        onclick: () => byId("tabs").scrollIntoView({ block: "center" }),
+      },
+      "Its events in the log",
+    ),
     page.before !== null && turn("Newest", null),
     history.next !== null && turn("Older", history.next),
   ];

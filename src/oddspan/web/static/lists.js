@@ -2,9 +2,10 @@
 
 import { absentList } from "./absent.js";
 import { amend, sensorLink } from "./address.js";
-import { alarmList } from "./alarms.js";
+import { alarmList, unsavedNews } from "./alarms.js";
 import { byId, fill, h, note, pages, row, section, symbol, table } from "./dom.js";
 import { along, count, measure, moment, nearest, plural, reading } from "./format.js";
+import { logList, showLogFilter } from "./log.js";
 import { MARK_NAMES } from "./scene.js";
 
 const MOST_PENDING_NAMES = 20;
@@ -74,7 +75,7 @@ function pendingList({ pending, status }) {
     );
   };
   return [
-    note("Decided but not saved: these may still change, and raise no alarm yet."),
+    note("Decided but not saved: these may still change. Their alarms are listed as unsaved."),
     status?.pending > pending.length &&
       note(`These are the oldest ${count(pending.length)} of ${count(status.pending)}.`),
     pending.toReversed().map(line),
@@ -86,7 +87,8 @@ const ofRound = (list) => (context) => (context.scene ? list(context) : note("Th
 const TABS = [
   {
     title: "Alarms",
-    size: ({ alarms }) => alarms && (alarms.counts.new ?? 0) + (alarms.counts.standing ?? 0),
+    size: ({ alarms, unsaved }) =>
+      alarms && alarms.counts.new + alarms.counts.standing + unsavedNews(alarms, unsaved),
     content: alarmList,
     ofNow: true,
   },
@@ -101,6 +103,7 @@ const TABS = [
     size: ({ scene }) => scene && scene.view.unreached.count + scene.view.no_reading.count,
     content: ofRound(absentList),
   },
+  { title: "Log", size: () => null, content: logList },
   {
     title: "Pending",
     size: ({ status }) => status?.pending,
@@ -113,7 +116,7 @@ const nameOf = (tab) => tab.title.toLowerCase();
 
 export function showLists(context) {
   const tabs = TABS.filter((tab) => tab.when?.(context) ?? !tab.when);
-  const chosen = tabs.find((tab) => nameOf(tab) === context.tab) ?? tabs[0];
+  const chosen = tabs.find((tab) => nameOf(tab) === context.chosen.tab) ?? tabs[0];
   const button = (tab) => {
     const size = tab.size(context);
     const attributes = {
@@ -132,6 +135,7 @@ export function showLists(context) {
     );
   };
   fill(byId("tabs"), tabs.map(button));
+  showLogFilter(context.chosen, chosen.content === logList);
   byId("list").setAttribute("aria-label", chosen.title);
   fill(byId("list"), chosen.content(context));
 }

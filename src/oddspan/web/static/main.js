@@ -4,6 +4,7 @@
 import "./token.js";
 
 import { address, amend, go } from "./address.js";
+import { unsavedNews } from "./alarms.js";
 import { showBanners } from "./banners.js";
 import { showControls, watchControls } from "./controls.js";
 import { byId, fill, legend } from "./dom.js";
@@ -14,6 +15,7 @@ import { staleness } from "./freshness.js";
 import { showHealth } from "./health.js";
 import { historyPath, showHistory } from "./history.js";
 import { showLists, watchTabs } from "./lists.js";
+import { watchLogFilter } from "./log.js";
 import { Notes } from "./notes.js";
 import { Resource } from "./resource.js";
 import { Roster } from "./roster.js";
@@ -110,16 +112,32 @@ function renderSensor(site, name, version) {
   return place;
 }
 
-function renderSite(site, { round, sensor, tab }, stale) {
+function wantAlarms(version) {
+  const alarms = want("the alarms", `/api/alarms?limit=${MOST_ALARMS}`, version).value;
+  // A flood must not push a shelf out of reach, as it silences its sensor until someone ends it.
+  const crowded = alarms?.alarms.length === MOST_ALARMS && alarms.counts.shelved > 0;
+  const shelves =
+    crowded && want("the shelves", `/api/alarms?state=shelved&limit=${MOST_ALARMS}`, version).value;
+  return { alarms, shelves };
+}
+
+function wantUnsaved(status) {
+  if (!status || status.saving || status.pending === 0) return { pending: null, unsaved: [] };
+  const version = `${status.name} ${status.last_saved} ${status.pending}`;
+  return {
+    pending: want("pending rounds", `/api/pending?limit=${MOST_PENDING}`, version).value,
+    unsaved: want("unsaved alarms", "/api/pending/alarms", version).value ?? [],
+  };
+}
+
+function renderSite(site, chosen, stale) {
+  const { round, sensor } = chosen;
   const { status } = stations;
   // A hidden tab has no stream, so versions come from the status as well.
   const saved = Math.max(status?.last_saved ?? -1, stream.newest?.round ?? -1);
   const version = `${saved} ${status?.notes} ${notes.saved}`;
-  const alarms = want("the alarms", `/api/alarms?limit=${MOST_ALARMS}`, version).value;
-  const stuck = status?.pending > 0 && !status.saving;
-  const pending = stuck
-    ? want("pending rounds", `/api/pending?limit=${MOST_PENDING}`, status.pending).value
-    : null;
+  const { alarms, shelves } = wantAlarms(version);
+  const { pending, unsaved } = wantUnsaved(status);
   const { view, before, missing } = chosenRounds(round);
   const marked = round === null ? alarms : null;
   // While a round loads, the last one stays on the page under its own number.
@@ -134,10 +152,14 @@ function renderSite(site, { round, sensor, tab }, stale) {
   elevation.show(scene?.marks, renderSensor(site, selected, version));
   byId("elevation-note").textContent = scene?.omissions.join("; ") ?? "";
   const held = round !== null;
-  showSummary(site, scene, alarms, { held, stale });
-  const absences = () => want("the absences", "/api/absences", saved);
-  const { newest } = stream;
-  showLists({ site, scene, newest, alarms, absences, pending, status, selected, tab, held, act, changed });
+  showSummary(site, scene, alarms, { held, stale, unsaved: unsavedNews(alarms, unsaved) });
+  showLists({
+    ...{ site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
+    ...{ chosen, selected, held, act, changed },
+    // These are asked for only while their tab is open.
+    absences: () => want("the absences", "/api/absences", saved),
+    events: (path) => want("the log", path, version),
+  });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
   showHealth(want("mesh health", "/api/health", saved).value, site);
   return { scene, missing, pending };
@@ -160,6 +182,7 @@ function render() {
 watchControls(() => stream.newest?.round);
 watchFind((letters) => roster.search(letters));
 watchTabs();
+watchLogFilter();
 addEventListener("hashchange", changed);
 addEventListener("pointerdown", ({ button, target }) => {
   pressing = button === 0 && target.closest("main a, main button") !== null;

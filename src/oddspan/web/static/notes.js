@@ -3,16 +3,17 @@
 // A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
 // banner follows it to its end.
 
-import { alarmTitle } from "./alarms.js";
 import { banner, byId, fill, h, refocus } from "./dom.js";
 import { plural, sentence } from "./format.js";
 import { Refusal } from "./stations.js";
+import { alarmTitle } from "./wording.js";
 
 const OPERATOR_KEY = "oddspan operator";
 const VERBS = {
   acknowledge: {
     word: "Acknowledge",
-    effect: "An acknowledged alarm stands until its cause clears. Everyone sees your name and comment.",
+    effect:
+      "An acknowledged alarm stands until its cause clears, or gets much worse. Everyone sees your name and comment.",
     path: "/api/alarms/acknowledge",
   },
   shelve: {

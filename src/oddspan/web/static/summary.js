@@ -1,15 +1,16 @@
 // The round and the stations at a glance.
 
 import { byId, figure, fill, h, symbol } from "./dom.js";
-import { count, coverage, moment, plural } from "./format.js";
+import { clock, count, coverage, day, plural } from "./format.js";
 import { isExact, outlierCount } from "./scene.js";
 
-function alarmFigure(alarms, held) {
+function alarmFigure(alarms, fresh, unsaved, held) {
   const label = held ? "New alarms now, not in this round" : "New alarms";
-  if (!alarms) return figure(label, "–", "Not loaded");
-  const { new: fresh = 0, standing = 0, returned = 0, shelved = 0 } = alarms.counts;
+  if (!alarms && unsaved === 0) return figure(label, "–", "Not loaded");
+  const { standing, returned, shelved } = alarms?.counts ?? {};
   const others = [
-    `${count(standing)} standing`,
+    unsaved && `${count(unsaved)} unsaved`,
+    alarms && `${count(standing)} standing`,
     returned && `${count(returned)} returned`,
     shelved && `${count(shelved)} shelved`,
   ];
@@ -60,20 +61,22 @@ function roundFigures(site, scene, stale) {
       ? figure(label, "Unknown", [`Round ${round} had: `, value], "warning")
       : figure(label, value, detail, warning ? "warning" : "");
   const decided = status === "refused" ? "" : ` · decided in ${decided_after_s.toFixed(1)} s`;
-  const [date, clock] = [moment(time).slice(0, 10), moment(time).slice(11)];
   return [
     show("Outliers", outliers(site, scene)),
     show("Verdict", verdict(site, scene)),
     show("Coverage", covered(site, scene)),
-    figure(`Round ${round}`, clock, date + decided),
+    figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided),
   ];
 }
 
-export function showSummary(site, scene, alarms, { held, stale }) {
-  fill(byId("summary"), alarmFigure(alarms, held), scene && roundFigures(site, scene, stale && !held));
-  const news = [stale && "stale", alarms?.counts.new > 0 && `${count(alarms.counts.new)} new`].filter(
-    Boolean,
+export function showSummary(site, scene, alarms, { held, stale, unsaved }) {
+  const fresh = (alarms?.counts.new ?? 0) + unsaved;
+  fill(
+    byId("summary"),
+    alarmFigure(alarms, fresh, unsaved, held),
+    scene && roundFigures(site, scene, stale && !held),
   );
+  const news = [stale && "stale", fresh > 0 && `${count(fresh)} new`].filter(Boolean);
   document.title = `${news.length > 0 ? `(${news.join(", ")}) ` : ""}${site.name} · oddspan`;
 }
 

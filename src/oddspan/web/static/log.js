@@ -1,0 +1,88 @@
+// The log: every change of every alarm, with who, when and why, the newest first. The address holds its filter.
+
+import { amend, roundLink, sensorLink } from "./address.js";
+import { byId, h, note, row, section, table } from "./dom.js";
+import { clock, day } from "./format.js";
+import { actionWords, alarmTitle, channelOf, outlierWords, severityTag } from "./wording.js";
+
+const PAGE_EVENTS = 100;
+const NEWEST = Number.MAX_SAFE_INTEGER;
+const FIELDS = ["from", "to", "about"];
+
+/** For the filter in force, where each page that the operator has turned to ends. */
+let turned = { filter: null, ends: [] };
+
+function logPath({ from, to, about }) {
+  const filter = JSON.stringify([from, to, about]);
+  if (turned.filter !== filter) turned = { filter, ends: [] };
+  // One more than a page tells whether there is another.
+  const query = new URLSearchParams({ limit: PAGE_EVENTS + 1, before: turned.ends.at(-1) ?? NEWEST });
+  if (from) query.set("since", `${from}T00:00:00Z`);
+  if (to) query.set("until", `${to}T23:59:59.999999Z`);
+  if (about) query.set("sensor", about);
+  return `/api/events?${query}`;
+}
+
+function happened(event, site) {
+  if (event.action) return actionWords(event.action);
+  if (event.change === "cleared") return "Cleared";
+  if (event.change === "unshelved") return "Its shelf ran out";
+  return [
+    event.escalated ? "Raised again" : "Raised",
+    event.shelved && " while shelved",
+    event.reading && ` at ${outlierWords(event.reading, channelOf(site, event))}`,
+    " ",
+    severityTag(event),
+  ];
+}
+
+export function logList({ site, chosen, events, changed }) {
+  const { value, missing } = events(logPath(chosen));
+  if (missing) return note(`No sensor is called ${chosen.about}.`);
+  if (!value) return note("Loading.");
+  const shown = value.toReversed().slice(0, PAGE_EVENTS);
+  const turn = (words, ends) => {
+    const onclick = () => {
+      turned.ends = ends;
+      byId("list").scrollTop = 0;
+      changed();
+    };
+    return h("button", { "data-key": words, "data-ends": ends.join(), onclick }, words);
+  };
+  const line = (event) =>
+    row([
+      roundLink(event.round, clock(event.time), event.number),
+      event.kind === "outlier" ? sensorLink(alarmTitle(event), event.number) : alarmTitle(event),
+      happened(event, site),
+    ]);
+  const headings = [
+    ["UTC", "time"],
+    ["Alarm", "subject"],
+    ["What happened", "words"],
+  ];
+  return [
+    shown.length === 0 && note("No events."),
+    [...Map.groupBy(shown, ({ time }) => day(time))].map(([date, its]) =>
+      section(date, "", table(headings, its.map(line))),
+    ),
+    h(
+      "div",
+      { class: "actions" },
+      turned.ends.length > 0 && turn("Newer", turned.ends.slice(0, -1)),
+      value.length > PAGE_EVENTS && turn("Older", [...turned.ends, shown.at(-1).number]),
+    ),
+  ];
+}
+
+export function showLogFilter(chosen, open) {
+  byId("log-filter").hidden = !open;
+  for (const name of FIELDS) {
+    if (document.activeElement !== byId(`log-${name}`)) byId(`log-${name}`).value = chosen[name] ?? "";
+  }
+}
+
+export function watchLogFilter() {
+  byId("log-filter").addEventListener("change", ({ target }) =>
+    amend({ [target.name]: target.value.trim() || null }),
+  );
+}

@@ -1,0 +1,44 @@
+// An alarm or one of its events in words, as the alarm list, the log and a sensor's history all put it.
+
+import { h } from "./dom.js";
+import { measure, moment, plural, reading } from "./format.js";
+
+export const ABSENCES = { unreached: "unreached", no_reading: "with no reading" };
+
+export function alarmTitle({ kind, sensors }) {
+  if (kind === "outlier") return sensors.names[0];
+  return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} ${ABSENCES[kind]}`;
+}
+
+export function severityTag({ kind, severity }) {
+  const scale =
+    kind === "outlier"
+      ? "1 at the threshold, and 1 more for each doubling"
+      : "1 more for each tenfold of sensors";
+  return h("span", { class: "severity", title: scale }, `Severity ${severity}`);
+}
+
+export const channelOf = (site, { channel }) => site.channels.find(({ name }) => name === channel);
+
+export function outlierWords({ value, distance }, channel) {
+  const times = channel.threshold > 0 ? ` (${(distance / channel.threshold).toFixed(1)} × d)` : "";
+  return `${measure(value, channel)}, distance ${reading(distance, channel)}${times}`;
+}
+
+const ACTIONS = { acknowledged: "Acknowledged", shelved: "Shelved", unshelved: "Unshelved" };
+
+/** Who did what, and what they wrote. A program may act without a name. */
+export const actionWords = ({ change, until, operator, comment }) => [
+  ACTIONS[change],
+  until !== null && ` until ${moment(until)}`,
+  operator !== "" && [" by ", h("bdi", null, operator)],
+  comment !== "" && [": ", h("q", null, comment)],
+];
+
+/** The actions on an alarm, the oldest first. The shelf that holds it may have been put on an earlier one. */
+export function remarks({ actions, shelved }) {
+  const listed = actions.some((action) => JSON.stringify(action) === JSON.stringify(shelved));
+  return [...(shelved && !listed ? [shelved] : []), ...actions].map((action) =>
+    h("div", { class: "remark" }, h("time", null, moment(action.time)), " ", actionWords(action)),
+  );
+}
