@@ -1,4 +1,4 @@
-# The dashboard: drawing 60,000 sensors, and leaving a station
+# The dashboard: drawing 60,000 sensors, leaving a station, and not reassuring wrongly
 
 Measured in Chromium 156 without a GPU, on a 32-core Xeon with a load average of 14 to 29.
 
@@ -63,3 +63,25 @@ each:
 One case was missed at first. Starting the demo again under an open tab makes a new log with lower round numbers, and
 a page that only accepts higher ones would keep showing the old log's round. It now compares its newest round's
 digest whenever it reconnects, and reloads if that differs or if a saving station stays behind it.
+
+## When the newest round is no longer the present
+
+With every host dead, the first version went on showing "Complete, 100%". It had a banner for a late round, but that
+rested on the station's `since_saved_s`, and a restarted station took the rounds on its disk for ones just saved. Its
+fallback, the round's own time against the browser's clock, fails as well: a fast cluster's times lie in the future,
+and replayed readings' in the past.
+
+The page now times the wait itself, a station gives no age for rounds that it only found, and the leader's `reason`
+counts at once. A banner alone was not enough, since the large figures under it still read as good news. They now say
+"Unknown". On a real cluster at 20 times real time, the cause was shown within 1.5 s of killing the host. It was there
+again after all three stations were restarted, and on a page opened afterwards.
+
+Thin coverage is judged for each channel. By the whole site, a channel of 100 sensors among 6,000 could lose 89 and
+leave coverage at 98.5%. The limit of 5% is a judgement: five times what a mesh on real links should lack.
+
+## Cancel during a save
+
+A request that has left cannot be recalled, so Cancel could only mislead. Locking the dialog was the simpler cure, but
+a try can take 30 s, and the alarms behind a modal dialog are out of reach meanwhile. The button becomes "Close", and a
+banner follows the action to its end. A retry keeps its `Idempotency-Key` only while its words are the same: a station
+refuses other words under a key that it has saved.

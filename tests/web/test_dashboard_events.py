@@ -59,7 +59,7 @@ def test_a_shelf_stays_listed_after_its_alarm_has_cleared_and_can_be_ended(clust
     page = visit(cluster.urls[0])
     expect(alarms(page, "shelved")).to_contain_text(re.compile("S3.*Cleared.*Shelved until 2027-03-09"))
     cluster.save(outliers=[3], times=ALARM_ROUNDS)
-    expect(alarms(page, "shelved").filter(has_text="Now")).to_contain_text("by day shift: Painting")
+    expect(alarms(page, "shelved").filter(has_text="Latest")).to_contain_text("by day shift: Painting")
     page.get_by_role("button", name="Unshelve S3").first.click()
     page.fill("#note-operator", "night shift")
     page.click("#note-send")
@@ -86,6 +86,8 @@ def test_a_standing_alarm_that_gets_much_worse_is_new_again_with_its_severity(cl
         )
     )
     expect(page.locator("#history")).to_contain_text("again in round 5")
+    cluster.save(outliers=BAD | {9: (1000, 50)}, times=ALARM_ROUNDS)
+    expect(alarms(page, "new").locator(".name")).to_have_text(["S3", "S9"])
 
 
 def test_alarms_of_unsaved_rounds_are_counted_and_shown_apart_until_they_are_saved(cluster, visit):

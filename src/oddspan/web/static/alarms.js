@@ -16,6 +16,8 @@ const GROUPS = {
 const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve" };
 const MOST_NAMES = 3;
 
+const worstFirst = (alarms) => alarms.toSorted((a, b) => b.severity - a.severity);
+
 const sensorTitle = (alarm, place) => [
   sensorLink(alarmTitle(alarm), alarm.id ?? `unsaved ${alarm.alarm}`),
   h("span", { class: "note" }, ` ${alarm.channel}`, place && ` at ${along(place)}`),
@@ -34,7 +36,7 @@ function aboutOutlier(alarm, { site, newest }) {
   const now = flags?.find(({ number, threshold }) => threshold && number === alarm.place.number);
   return [
     sensorTitle(alarm, alarm.place),
-    now && `Now ${words(now)}`,
+    now && `Latest ${words(now)}`,
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
     escalated && [
       h("strong", null, "Raised again"),
@@ -109,7 +111,7 @@ function group(state, context) {
     (alarm) => alarm.state === state,
   );
   if (total === 0 && state !== "new") return null;
-  const [shown, turner] = pages(`${state} alarms`, listed, context.changed);
+  const [shown, turner] = pages(`${state} alarms`, worstFirst(listed), context.changed);
   const which = listed.length === total ? "all" : "the newest";
   const all = { "data-key": `all ${state}`, onclick: () => context.act("acknowledge", listed) };
   return h(
@@ -150,7 +152,7 @@ function unsavedGroup({ site, roster, unsaved, changed }) {
       h("div", null, lines(change, title, [raised, `Pending round ${round}, ${moment(time)}`])),
     );
   };
-  const [shown, turner] = pages("unsaved alarms", unsaved.toReversed(), changed);
+  const [shown, turner] = pages("unsaved alarms", worstFirst(unsaved.toReversed()), changed);
   const meaning = "from pending rounds; they can be acknowledged once those are saved";
   return section(
     `Unsaved ${count(unsaved.length)}`,

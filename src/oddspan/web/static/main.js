@@ -150,7 +150,12 @@ function renderSite(site, chosen, stale) {
   // A suggestion depends on what this page has seen, so a link to a held round must name it.
   if (!sensor && selected && scene.view.round === round) amend({ sensor: selected });
   elevation.show(scene?.marks, renderSensor(site, selected, version));
-  byId("elevation-note").textContent = scene?.omissions.join("; ") ?? "";
+  byId("elevation-note").textContent = [
+    ...(scene?.omissions ?? []),
+    unsaved.length > 0 && "unsaved alarms are not marked",
+  ]
+    .filter(Boolean)
+    .join("; ");
   const held = round !== null;
   showSummary(site, scene, alarms, { held, stale, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
