@@ -38,6 +38,12 @@ def served(*args, **options):
         yield cluster
 
 
+def one_station(tmp_path):
+    """A fixture's body."""
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        yield cluster
+
+
 def amend_status(backend, **fields):
     backend.status = lambda: replace(type(backend).status(backend), **fields)
 

@@ -23,14 +23,7 @@ from tests.web.dashboard import (
     served,
 )
 
-browser = pytest.fixture(dashboard.launch, scope="module")
-visit = pytest.fixture(dashboard.pages)
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with served(dashboard.small_site(tmp_path), tmp_path) as cluster:
-        yield cluster
+cluster = pytest.fixture(dashboard.one_station)
 
 
 def test_rounds_appear_as_they_are_saved_with_their_status_and_coverage(cluster, visit):

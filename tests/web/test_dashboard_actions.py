@@ -10,9 +10,6 @@ from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_station, send_note,
 
 ACTIONS = re.compile("/api/alarms/(acknowledge|shelve)")
 
-browser = pytest.fixture(dashboard.launch, scope="module")
-visit = pytest.fixture(dashboard.pages)
-
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -8,9 +8,6 @@ from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, amend_status, exp
 
 NO_HOSTS = "no running host reaches this station; without any, time stands still"
 
-browser = pytest.fixture(dashboard.launch, scope="module")
-visit = pytest.fixture(dashboard.pages)
-
 
 @pytest.fixture
 def cluster(tmp_path):

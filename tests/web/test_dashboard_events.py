@@ -13,14 +13,8 @@ from tests.web.helpers import get, http
 CLEAR_ROUNDS = 10
 MILD, BAD = {3: (1000, 50)}, {3: (5000, 900)}
 
-browser = pytest.fixture(dashboard.launch, scope="module")
-visit = pytest.fixture(dashboard.pages)
 
-
-@pytest.fixture
-def cluster(tmp_path):
-    with served(dashboard.small_site(tmp_path), tmp_path) as cluster:
-        yield cluster
+cluster = pytest.fixture(dashboard.one_station)
 
 
 def act(cluster, verb, operator, comment, **more):

@@ -14,9 +14,6 @@ from tests.web.helpers import self_signed
 
 TOKEN = "a+long/enough=token"
 
-browser = pytest.fixture(dashboard.launch, scope="module")
-visit = pytest.fixture(dashboard.pages)
-
 
 @pytest.fixture
 def cluster(tmp_path):

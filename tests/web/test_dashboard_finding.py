@@ -8,14 +8,7 @@ from playwright.sync_api import expect
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, expect_round, figure, painted, served
 
-browser = pytest.fixture(dashboard.launch, scope="module")
-visit = pytest.fixture(dashboard.pages)
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with served(dashboard.small_site(tmp_path), tmp_path) as cluster:
-        yield cluster
+cluster = pytest.fixture(dashboard.one_station)
 
 
 def expect_sensor(page, name):

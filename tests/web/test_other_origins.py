@@ -10,8 +10,6 @@ from tests.web import dashboard
 from tests.web.fake import served
 from tests.web.helpers import get
 
-browser = pytest.fixture(dashboard.launch, scope="module")
-
 BODY = '{"alarms": ["outlier-3-2"], "comment": "="}'
 FETCH = """async ([url, body, options]) => {
   try { return (await fetch(url, { method: "POST", body, ...options })).status; } catch { return "blocked"; }
