@@ -51,6 +51,48 @@ shuts out readers, so it is held only for that read, and the station hands over 
 The test in which only the full disk holds the last rounds found another fault. The waiting station said
 "catching up" and named nobody, because it counted a peer that was level with it as a source.
 
+## What zeroing sectors found
+
+A user zeroed one 4 KiB sector of a leaf page, and the station answered 503 for ever while its status said that all
+was well. Zeroed cells read as rows with the key 0. A scan trips over them, but a seek by key may not, so the repair
+succeeded, the check after it succeeded, and the next scan failed again. The flipped bits below had never asked
+whether a station recovers, only whether it serves damage.
+
+So every sector of a store with all its kinds of page was spoilt in turn, under three running stations:
+
+| 78 sectors that zeros changed | before | after |
+|---|---|---|
+| never served again | 13 | 0 |
+| a note was saved twice, as its index had lost it | 2 | 0 |
+| `verify` still found damage, in `pending` or `damaged` | 3 | 0 |
+| the file was given up before its pending rounds were saved | 34 | 9 |
+
+The last 9 are in the schema, the state, the list of free pages or `pending` itself. With noise in place of zeros, 2 of
+116 were never served again before, and none after. Noise in a page's free space can stay: `verify` names it, and nothing reads it.
+
+| option | verdict |
+|---|---|
+| Treat the key 0 as a broken file | Cures zeros only. Noise gave the same endless repair |
+| Run SQLite's `integrity_check` on `rounds` when a row is damaged | 0.07 s for 200,000 cached rounds, so over 1 s for three years, and far more from disk. The thread that would wait sends the beats |
+| **Repeat the very read that failed, after the repair** | No guess about what SQLite does with a bad page. If it fails at a link that was just replaced, the file is broken |
+| Copy the sound rows to a new file, and mend the holes | Never a loss of data, but a second way to make a store. Not built |
+
+The other tables are small and have no chain of digests, so `integrity_check` does run on them, at each start.
+
+A repair used to share its transaction with the saving, so one that SQLite refused cost the file at once, even
+with a station away. It now has its own. And a file is kept while every other is known to be damaged too, as the copy
+could not be finished.
+
+## Giving way
+
+A leader with that damage, and no `derived.sqlite`, sent no webhook at all, and nothing moved the lead. Fitness is now
+part of a station's rank. It comes after the number of gateways, since a late alarm can still be sent and a missed
+round is gone. It is a rank and not a veto, so a fault that all stations share leaves a leader in place.
+
+Only a leader tries the webhook, so a follower cannot know whether it would do better. If its failures counted for
+ever, one outage of the receiver would mark all three, and a later fault in one station's route would move nothing.
+They lapse after 5 minutes. The price is a change of leader now and then while a receiver is down.
+
 ## What flipping bits found
 
 The first version passed every test that damaged rows by SQL. Damaging the file's bytes found two more kinds:

@@ -45,7 +45,7 @@ def judge(truth, history, faults, speed):
     episodes, rounds = alarms.episodes(history, truth)
     found = [
         *rules.verdicts(history, truth),
-        *rules.one_log(history, truth.round_seconds),
+        *rules.one_log(history, truth.round_seconds, faults, speed),
         *rules.order(history),
         *rules.caught_up(history, faults),
         *rules.answers(history),

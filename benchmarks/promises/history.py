@@ -7,6 +7,10 @@ from collections import defaultdict
 from datetime import datetime
 from itertools import pairwise
 
+LEAST_GAP_S = 2
+SETTLING_ROUNDS = 5
+"""A paused host finishes its round and makes up one more, so a gap in time comes within this many."""
+
 
 class History:
     def __init__(self, events):
@@ -54,7 +58,13 @@ def verdicts(history, truth):
             yield promise, f"{'round' if 'digest' in round else 'pending round'} {round['round']} {text}"
 
 
-def one_log(history, round_seconds):
+def one_log(history, round_seconds, faults, speed):
+    # In real time rounds bear true times, and time stands still while no host runs.
+    uneven = [
+        range(history.newest_before(fault["start"]), history.newest_before(fault["end"]) + SETTLING_ROUNDS)
+        for fault in faults
+        if speed == 1 and fault.get("hosts")
+    ]
     for station, number, content in sorted({served[1:] for served in history.served}):
         if history.bodies[content] != history.rounds[number]:
             yield "unchanged", f"station {station} served round {number} with other content than it first had"
@@ -66,7 +76,9 @@ def one_log(history, round_seconds):
         if round["previous"] != before["digest"] or round["digest"] == before["digest"]:
             yield "chain", f"round {number} does not follow from the digest of the one before"
         step = datetime.fromisoformat(round["time"]) - datetime.fromisoformat(before["time"])
-        if abs(step.total_seconds() - round_seconds) > 0.002:
+        off_s = abs(step.total_seconds() - round_seconds)
+        gap = off_s >= LEAST_GAP_S and step.total_seconds() > 0 and any(number in span for span in uneven)
+        if off_s > 0.002 and not gap:
             yield "chain", f"the time of round {number} is {step} after the one before"
 
 

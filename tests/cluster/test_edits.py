@@ -1,6 +1,7 @@
 """A site that is edited between two starts on the same data."""
 
 import hashlib
+import shutil
 
 import msgspec
 import numpy as np
@@ -13,7 +14,7 @@ from oddspan.cluster.zeros import FILE, fingerprint_with_zeros, record_zeros, re
 from oddspan.errors import UserError
 from oddspan.sim import installer
 from oddspan.site.load import load_site
-from tests.cluster.processes import assert_exact, assert_refused, oddspan, until
+from tests.cluster.processes import assert_exact, assert_refused, oddspan
 from tests.sites import random_readings, random_site, write_site
 
 
@@ -60,19 +61,21 @@ def chain(folder, order, gateways=1, cut=0):
     return write_site(folder, random_readings(len(order), 900), links, gateways=gateways)
 
 
-def test_after_links_are_replaced_every_sensor_is_reached_again(tmp_path, processes):
-    site, data = chain(tmp_path / "site", range(8)), tmp_path / "data"
-    launcher, cluster = processes.up(site, data, "--no-spare", "--speed", 150)
+def test_after_links_are_replaced_the_mesh_starts_from_the_new_survey(tmp_path, processes):
+    site, data = random_site(tmp_path / "site", "disc", 60, rounds=900, seed=1), tmp_path / "data"
+    launcher, cluster = processes.up(site, data, "--no-spare", "--speed", 60)
     processes.rounds(cluster["a"]["url"], at_least=3)
     launcher.terminate()
     launcher.wait(60)
 
-    site = chain(tmp_path / "site", [7, 2, 5, 0, 3, 6, 1, 4])
-    _, cluster = processes.up(site, data, "--no-spare", "--speed", 150)
+    shutil.copy(random_site(tmp_path / "other", "disc", 60, seed=2).folder / "links.csv", site.folder)
+    _, cluster = processes.up(site, data, "--no-spare", "--speed", 60)
     url = cluster["a"]["url"]
     restarted_at = len(processes.rounds(url))
-    until(lambda: any(each["covered"] == 8 for each in processes.rounds(url)[restarted_at + 1 :]))
-    assert_exact(site, processes.rounds(url))
+    rounds = processes.rounds(url, at_least=restarted_at + 6)
+    # On the old routes, a quarter of the sensors are back by then.
+    assert max(each["covered"] for each in rounds[restarted_at + 1 : restarted_at + 6]) > 45
+    assert_exact(site, rounds)
 
 
 def host_of(site, data, index=0, hosts=1):

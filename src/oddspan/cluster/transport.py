@@ -48,7 +48,7 @@ REDIAL_S: Final = (0.05, 0.5)
 HOSTS_PER_S: Final = 250
 """How many hosts may dial a station, or report to it with no news, in a second."""
 
-_VERSION: Final = b"oddspan 2 "
+_VERSION: Final = b"oddspan 3 "
 _HEARTBEAT: Final = bytes(4)
 _encode: Final = msgspec.msgpack.Encoder().encode
 
