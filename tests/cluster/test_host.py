@@ -102,6 +102,21 @@ def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_proces
     assert sum(health.sensors for health in desk.desk.health.values()) == 120
 
 
+def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, cluster):
+    events = [(5, 1, "sensor_off", 3), (6, 10, "sensor_on", 3)]
+    site = random_site(tmp_path / "site", "star", 20, rounds=30, events=events, loss=0)
+    cluster = structs.replace(with_hosts(cluster, 1), lockstep=True)
+
+    async def main():
+        async with desk_of(cluster, site) as desk, asyncio.timeout(120):
+            await serve(cluster, site, 0)
+            return desk.desk.health[0]
+
+    health, meters = asyncio.run(main()), Part.load(cluster.folder(host_name(0)))
+    *others_uc, rebooted_uc = sorted(meters.total_uc / meters.rounds)
+    assert health.worst.total_uc < 1.1 * others_uc[-1] < rebooted_uc / 5
+
+
 def test_hosts_that_cannot_keep_up_with_the_speed_lose_nothing_and_stop_with_the_readings(tmp_path, cluster):
     site = random_site(tmp_path / "site", sensors=120, gateways=2, rounds=8, loss=0)
     cluster = with_hosts(cluster, 3, speed=10_000)

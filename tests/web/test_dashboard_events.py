@@ -103,6 +103,14 @@ def test_alarms_of_unsaved_rounds_are_counted_and_shown_apart_until_they_are_sav
     expect(page).to_have_title("(1 new) Test site · oddspan")
 
 
+def test_a_refused_round_does_not_make_an_old_outlier_look_young(cluster, visit):
+    cluster.save(outliers=[3], times=100)
+    cluster.save(status="refused")
+    cluster.save(outliers=[3], times=5)
+    rows = visit(cluster.urls[0]).locator("#history tbody tr").filter(has_text="Outlier")
+    expect(rows).to_have_text(["Outlier0–1052027-03-02 08:30:00 UTC53 min"])
+
+
 def test_the_log_tells_who_did_what_when_and_why_as_it_happens(cluster, visit):
     cluster.save(outliers=MILD, times=ALARM_ROUNDS)
     page = visit(cluster.urls[0], width=360, height=740)
