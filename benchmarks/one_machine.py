@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
-from oddspan.client import Results
+from oddspan.results import Results
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated

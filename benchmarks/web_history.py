@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from oddspan.station.decision import ChannelVerdict, Outlier, ranges, refused
+from oddspan.station.decision import ChannelVerdict, Outlier, ranges, refused, time_of
 from oddspan.station.record import Identity, Tip
 from oddspan.station.replica import State
 from oddspan.station.store import Reader, Store, Write
@@ -104,6 +104,7 @@ async def measure(site, folder, label):
     log.tip = reader.head()[1].saved
     backend = FakeBackend(log)
     backend.rounds, backend.notes = reader.rounds, reader.notes
+    backend.time_ms = lambda round: time_of(reader.rounds(round, 1)[0].body)
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     server = asyncio.create_task(serve(backend, WebOptions(folder, port=port)))

@@ -1,20 +1,21 @@
 """Exact k-th-nearest-neighbour outliers across a battery-powered sensor mesh."""
 
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
-    from oddspan.client import ArrayVerdict, Results, follow, run, verdict
-    from oddspan.web.models import Round
+    from oddspan.client import ArrayVerdict, follow, verdict
+    from oddspan.results import Results, run
+    from oddspan.web.models import Alarm, Event, Round
 
-__all__ = ["ArrayVerdict", "Results", "Round", "UserError", "follow", "run", "verdict"]
+__all__ = ["Alarm", "ArrayVerdict", "Event", "Results", "Round", "UserError", "follow", "run", "verdict"]
 
 
 def __getattr__(name: str) -> object:
     # Every process imports this package, and most never need the client.
     if name in __all__:
-        from oddspan import client
-
-        return getattr(client, name)
+        modules = map(import_module, ("oddspan.web.models", "oddspan.client", "oddspan.results"))
+        return next(getattr(module, name) for module in modules if hasattr(module, name))
     raise AttributeError(f"module 'oddspan' has no attribute {name!r}")

@@ -1,37 +1,38 @@
-"""The Python interface: run a site, follow a cluster, and compute the centralized verdict of an array."""
+"""The Python interface to a running cluster, and the centralized verdict of an array."""
 
 import logging
 import math
-import os
-import subprocess
+import operator
 import sys
 import time
 from collections.abc import Generator, Iterator, Sequence
-from dataclasses import dataclass
+from contextlib import contextmanager
 from fractions import Fraction
 from itertools import cycle
-from pathlib import Path
-from typing import TYPE_CHECKING, Final, Literal, NamedTuple
+from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 
 import httpx
 import msgspec
 
 from oddspan.errors import UserError
-from oddspan.web.models import Problem, Round, Status
+from oddspan.web.models import AlarmList, Problem, Round, Status
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 SILENCE_S: Final = 5.0
 """A station sends a keep-alive every 2 s, so one that says nothing for this long is gone."""
 _PAGE_TIMEOUT_S: Final = 60.0
 _RETRY_S: Final = 0.5
+_PAGE: Final = 1000
+_ANOTHER_LOG: Final = "it holds another log, which `after` = -1 follows from its start"
 
 
 class Entry(NamedTuple):
-    """A place in the array, its value in whole steps of the resolution, and its distance."""
+    """A place in the array, its value as it was judged, and its distance."""
 
     row: int
     value: float
@@ -50,89 +51,82 @@ def verdict(
     *,
     threshold: float | None = None,
     top: int | None = None,
-    resolution: float = 1,
+    resolution: float | None = None,
 ) -> ArrayVerdict:
-    """What the mesh would report if these were one channel's covered readings. NaN is no reading."""
+    """The outliers among one channel's readings. NaN, infinite and masked values are no readings.
+
+    With a `resolution` they are first rounded to whole steps, which gives what the mesh would report.
+    """
     import numpy as np
 
     from oddspan.detect import exact
-    from oddspan.detect.query import ChannelQuery
     from oddspan.site.model import to_steps
 
-    readings = np.asarray(values, np.float64)
+    try:
+        readings = np.ma.asarray(values, np.float64).filled(np.nan)
+        k, top = operator.index(k), None if top is None else operator.index(top)
+    except (TypeError, ValueError) as error:
+        raise UserError(f"the values must be numbers, and k and top whole ones: {error}") from None
     if readings.ndim != 1:
         raise UserError(f"the values must have one dimension, not {readings.ndim}")
     if k < 1 or (top is not None and top < 1):
         raise UserError("k and top must be at least 1")
-    if not 0 < resolution < math.inf or not (threshold is None or 0 <= threshold < math.inf):
+    if not (resolution is None or 0 < resolution < math.inf) or not 0 <= (threshold or 0) < math.inf:
         raise UserError("the resolution must be above 0, and the threshold at least 0")
-    step = Fraction(str(resolution))
-    query = ChannelQuery(k, None if threshold is None else math.ceil(Fraction(str(threshold)) / step), top)
-    found = exact.verdict(to_steps(readings, 0, np.asarray(resolution, np.float64)), query)
+    step = Fraction(str(resolution or 1))
+    if resolution:
+        readings = to_steps(readings, 0, np.asarray(float(step)))
+        threshold = None if threshold is None else math.ceil(Fraction(str(threshold)) / step)
+    rows = np.flatnonzero(np.isfinite(readings))
+    if len(rows) <= k:
+        return ArrayVerdict(True, [], [])
+    readings = readings[rows]
+    gaps = exact.kth_gaps(readings, k, math.inf)
 
-    def entries(outliers: list[exact.Outlier]) -> list[Entry]:
-        return [
-            Entry(each.sensor, float(each.value * step), float(each.distance * step)) for each in outliers
-        ]
+    def in_units(steps: float) -> float:
+        return float(Fraction(steps) * step if resolution else steps)
 
-    return ArrayVerdict(found.too_few, entries(found.threshold), entries(found.top))
+    def entries(places: exact.Ints) -> list[Entry]:
+        return [Entry(int(rows[at]), in_units(readings[at]), in_units(gaps[at])) for at in places]
 
-
-@dataclass(frozen=True)
-class Results:
-    """The files of a finished run."""
-
-    folder: Path
-
-    def rounds(self) -> Iterator[Round]:
-        return map(decode_round, stored_rounds(self.folder))
-
-
-def run(
-    site: str | os.PathLike[str],
-    out: str | os.PathLike[str],
-    *,
-    rounds: int | None = None,
-    seed: int | None = None,
-    hosts: int | None = None,
-    protocol: Literal["detector", "classic", "packed", "raw"] | None = None,
-    warmup: int | None = None,
-    trace: bool = False,
-) -> Results:
-    """Does what `oddspan run` does, quietly."""
-    options = {"rounds": rounds, "seed": seed, "hosts": hosts, "protocol": protocol, "warmup": warmup}
-    command = [sys.executable, "-m", "oddspan", "run", str(Path(site).absolute()), f"--out={os.fspath(out)}"]
-    command += [f"--{name}={value}" for name, value in options.items() if value is not None]
-    done = subprocess.run(command + ["--trace"] * trace, capture_output=True, text=True, errors="replace")
-    if done.returncode:
-        raise (UserError if done.returncode == 2 else RuntimeError)(done.stderr.strip())
-    return Results(Path(out))
+    return ArrayVerdict(False, *map(entries, exact.ranked(gaps, rows, threshold, top)))
 
 
 def follow(
-    urls: str | Sequence[str], *, after: int | None = -1, token: str | None = None
+    urls: str | Sequence[str], *, after: int | None = -1, digest: str | None = None, token: str | None = None
 ) -> Generator[Round, None, None]:
     """Each round after `after`, once and in order, for ever, moving between stations as they fail.
 
-    With `after=None` it begins at the newest saved round.
+    With `after=None` it begins at the newest saved round. `digest` is that of round `after`, and lets it tell
+    a new log that has already grown past that round.
     """
     urls = [_checked(url) for url in ([urls] if isinstance(urls, str) else urls)]
     if not urls:
         raise UserError("name at least one station")
-    digest = None
     troubles: dict[str, str] = {}
+    short_since_s: dict[str, float] = {}
     with _client(token, SILENCE_S) as client:
         for url in cycle(urls):
+            since_s = short_since_s.pop(url, time.monotonic())
             try:
+                status = _status(client, url)
                 if after is None:
-                    after = _newest(client, url) - 1
+                    after = (status.last_saved or 0) - 1
+                if after >= (saved := _saved(status)):
+                    lack = f"has saved only {saved:,} rounds, and not round {after}"
+                    # A station that is saving trails the others for a moment at most.
+                    if status.saving and time.monotonic() - since_s > SILENCE_S:
+                        raise UserError(f"{url} {lack}: {_ANOTHER_LOG}")
+                    short_since_s[url] = since_s if status.saving else time.monotonic()
+                    raise httpx.HTTPError(f"it {lack}")
                 with client.stream("GET", f"{url}/api/stream", params={"after": after}) as response:
                     _require_success(response, url)
                     troubles.pop(url, None)
+                    short_since_s.clear()
                     for body in _events(response, patient=len(urls) == 1):
-                        round = decode_round(body)
+                        round = decode(body, Round)
                         if round.round != after + 1 or digest not in (None, round.previous):
-                            raise UserError(f"{url} does not continue round {after}: it holds another log")
+                            raise UserError(f"{url} does not continue round {after}: {_ANOTHER_LOG}")
                         after, digest = round.round, round.digest
                         yield round
             except httpx.HTTPError as error:
@@ -143,38 +137,63 @@ def follow(
                 time.sleep(_RETRY_S)
 
 
-def saved_rounds(url: str, after: int | None = None, token: str | None = None) -> Iterator[bytes]:
-    """The JSON of each round that one station has saved."""
-    url, after = _checked(url), -1 if after is None else after
-    with _client(token, _PAGE_TIMEOUT_S) as client:
-        while True:
-            try:
-                response = client.get(f"{url}/api/rounds", params={"after": after, "limit": 1000})
-                _require_success(response, url)
-                page = msgspec.json.decode(response.content, type=list[msgspec.Raw])
-            except (httpx.HTTPError, msgspec.DecodeError) as error:
-                raise UserError(f"cannot read rounds from {url}: {error}") from None
-            if not page:
-                return
-            yield from map(bytes, page)
-            after += len(page)
+class StationSource:
+    """What one station has saved, each item as JSON. A refused page is retried for `patience_s`."""
+
+    def __init__(self, url: str, token: str | None = None, patience_s: float = 0) -> None:
+        self._url = _checked(url)
+        self._token = token
+        self._patience_s = patience_s
+
+    def saved(self) -> int:
+        with self._reading() as client:
+            return _saved(_status(client, self._url))
+
+    def rounds(self, wanted: range) -> Iterator[bytes]:
+        return self._pages("rounds", wanted.start - 1, len(wanted))
+
+    def events(self) -> Iterator[bytes]:
+        return self._pages("events", 0, sys.maxsize)
+
+    def alarms(self) -> Iterator[bytes]:
+        """Alarms that change between two pages may be missed or repeated."""
+        offset = 0
+        with self._reading() as client:
+            while page := self._page(client, "alarms", AlarmList, offset=offset, limit=_PAGE).alarms:
+                yield from map(msgspec.json.encode, page)
+                offset += len(page)
+
+    def _pages(self, path: str, after: int, count: int) -> Iterator[bytes]:
+        with self._reading() as client:
+            while count and (
+                page := self._page(client, path, list[msgspec.Raw], after=after, limit=min(count, _PAGE))
+            ):
+                yield from map(bytes, page)
+                after, count = after + len(page), count - len(page)
+
+    def _page(self, client: httpx.Client, path: str, kind: type[T], **query: int) -> T:
+        until_s = time.monotonic() + self._patience_s
+        while (response := client.get(f"{self._url}/api/{path}", params=query)).is_server_error:
+            if time.monotonic() >= until_s:
+                break
+            time.sleep(_RETRY_S)
+        _require_success(response, self._url)
+        return msgspec.json.decode(response.content, type=kind)
+
+    @contextmanager
+    def _reading(self) -> Iterator[httpx.Client]:
+        try:
+            with _client(self._token, _PAGE_TIMEOUT_S) as client:
+                yield client
+        except (httpx.HTTPError, msgspec.DecodeError) as error:
+            raise UserError(f"cannot read from {self._url}: {error}") from None
 
 
-def stored_rounds(folder: Path) -> Iterator[bytes]:
-    """The JSON of each round in a run's folder."""
-    path = folder / "rounds.jsonl"
+def decode(body: bytes, kind: type[T]) -> T:
     try:
-        with path.open("rb") as lines:
-            yield from filter(None, map(bytes.strip, lines))
-    except OSError as error:
-        raise UserError(f"cannot read {path}: {error.strerror}") from None
-
-
-def decode_round(body: bytes) -> Round:
-    try:
-        return msgspec.json.decode(body, type=Round)
+        return msgspec.json.decode(body, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise UserError(f"not a round: {error}") from None
+        raise UserError(f"not a valid {kind.__name__.lower()}: {error}") from None
 
 
 def _checked(url: str) -> str:
@@ -207,7 +226,7 @@ def _require_success(response: httpx.Response, url: str) -> None:
     raise UserError(f"{url}: {detail}")
 
 
-def _newest(client: httpx.Client, url: str) -> int:
+def _status(client: httpx.Client, url: str) -> Status:
     response = client.get(f"{url}/api/status")
     _require_success(response, url)
     try:
@@ -216,7 +235,11 @@ def _newest(client: httpx.Client, url: str) -> int:
         raise UserError(f"{url} is not a station") from None
     if not status.serving:
         raise httpx.HTTPError("this station has not caught up")
-    return status.last_saved or 0
+    return status
+
+
+def _saved(status: Status) -> int:
+    return 0 if status.last_saved is None else status.last_saved + 1
 
 
 def _events(response: httpx.Response, patient: bool) -> Iterator[bytes]:

@@ -9,7 +9,7 @@ import pytest
 from tests.cluster.processes import assert_exact, assert_refused, children_of, gone, oddspan, until
 from tests.sites import random_site
 
-FILES = ["meters.csv", "radio.csv", "rounds.jsonl"]
+FILES = ["alarms.jsonl", "events.jsonl", "meters.csv", "radio.csv", "rounds.jsonl"]
 
 
 def test_runs_side_by_side_on_one_and_three_hosts_write_the_same_exact_files(tmp_path, processes):

@@ -4,7 +4,9 @@ import csv
 import json
 import subprocess
 import sys
-from itertools import islice
+from datetime import UTC, date, datetime
+from itertools import count, islice
+from types import SimpleNamespace
 
 import numpy as np
 import polars as pl
@@ -20,6 +22,7 @@ from oddspan.web import export
 from tests.sites import random_site
 from tests.web.fake import Log, served
 from tests.web.helpers import get, small_site
+from tests.web.test_alarms import post
 
 NAMES = ["=1+1", "\x1b[2J[bold]x", 'a;=2,"b"\u2028é', " @SUM(A1)"]
 
@@ -69,6 +72,30 @@ def test_follow_refuses_a_station_with_another_log(cluster):
     cluster.stop(0)
     with pytest.raises(UserError, match="another log"):
         next(rounds)
+
+
+def test_follow_says_so_when_a_new_log_lacks_its_round_or_has_another_in_its_place(cluster, monkeypatch):
+    monkeypatch.setattr(client, "SILENCE_S", 2.5)
+    with pytest.raises(UserError, match="only 3 rounds, and not round 120: it holds another log"):
+        next(oddspan.follow(cluster.urls, after=120))
+    with pytest.raises(UserError, match="another log"):
+        next(oddspan.follow(cluster.urls, after=1, digest="0" * 64))
+    assert next(oddspan.follow(cluster.urls, after=1, digest=cluster.entries[1].digest.hex())).round == 2
+
+
+def test_follow_waits_for_a_station_that_is_cut_off_behind_its_round(cluster, monkeypatch):
+    backend, asked = cluster.backends[0], count()
+    backend.frozen = cluster.tip
+    cluster.save(times=3)
+    # Each look at the clock finds a minute gone, and the station is back after ten.
+    clock = SimpleNamespace(monotonic=lambda: 60 * next(asked), sleep=lambda _: rejoin())
+
+    def rejoin():
+        if next(asked) > 10:
+            backend.frozen = None
+
+    monkeypatch.setattr(client, "time", clock)
+    assert next(oddspan.follow(cluster.urls[0], after=4)).round == 5
 
 
 def test_follow_names_what_waiting_cannot_mend(tmp_path):
@@ -149,10 +176,76 @@ def test_the_verdict_of_an_array_matches_scikit_learn():
         oddspan.verdict([[1, 2]], 1)
 
 
+def test_the_verdict_does_not_round_without_a_resolution():
+    assert oddspan.verdict([0.11, 0.12, 0.13, 0.12, 0.45], k=2, threshold=0.2).threshold == [
+        (4, 0.45, 0.45 - 0.12)
+    ]
+    values = np.random.default_rng(0).standard_cauchy(200) * 1e13
+    gaps = np.sort(np.abs(values[:, None] - values), axis=1)[:, 150]
+    assert sorted(oddspan.verdict(values, 150, top=200).top) == list(
+        zip(range(200), values, gaps, strict=True)
+    )
+
+
+@pytest.mark.parametrize("resolution", [None, np.float32(0.5)])
+def test_the_verdict_leaves_out_masked_values_and_takes_numpy_numbers(resolution):
+    values = np.ma.masked_equal([1, 2, -9999, 3, 9], -9999)
+    found = oddspan.verdict(
+        values, np.int64(2), threshold=np.float32(7), top=np.uint8(1), resolution=resolution
+    )
+    assert found == (False, [(4, 9, 7)], [(4, 9, 7)])
+    with pytest.raises(UserError, match="whole"):
+        oddspan.verdict(values, 2.5)
+
+
+def test_export_selects_by_date_and_has_events(cluster, tmp_path):
+    def exported(*options):
+        oddspan_command("export", cluster.urls[0], "--out", tmp_path / "out.csv", *options)
+        return pl.read_csv(tmp_path / "out.csv")
+
+    cluster.save(outliers=[0], times=1860)  # Round 1860 is at midnight.
+    post(cluster.urls[0], "acknowledge", "outlier-0-3", operator="=Zoë", comment="seen")
+    assert exported("--table=rounds", "--from=2027-03-03")["round"].to_list() == [1860, 1861, 1862]
+    assert exported("--table=rounds", "--to=2027-03-02", "--first=1858")["round"].to_list() == [1858, 1859]
+    hour = "--from=2027-03-02T09:30:10+01:00", "--to=2027-03-02 08:31"
+    assert exported("--table=rounds", *hour)["round"].to_list() == [1, 2]
+    columns = "number", "change", "sensor", "value", "operator", "comment"
+    events = [(1, "raised", "'=1+1", 402.6, "", ""), (2, "acknowledged", "'=1+1", 402.6, "'=Zoë", "seen")]
+    assert exported("--table=events")[columns].rows() == events
+    assert exported("--table=events", "--from=2027-03-03")[columns].rows() == events[1:]
+    with pytest.raises(UserError, match="'03/03/2027' is not a date"):
+        exported("--from=03/03/2027")
+
+
+def test_export_refuses_a_round_number_that_cannot_be(cluster, tmp_path):
+    command = ["export", cluster.urls[0], f"--out={tmp_path}/out.csv"]
+    refusal = CliRunner().invoke(app, [*command, f"--last={10**30}"], catch_exceptions=False)
+    assert (refusal.exit_code, "Invalid value" in refusal.output) == (2, True)
+    oddspan_command(*command, "--table=rounds", f"--last={2**62}")
+    assert len(pl.read_csv(tmp_path / "out.csv")) == 3
+
+
+def test_a_stations_alarms_events_and_rounds_come_as_objects_and_as_frames(cluster):
+    cluster.save(outliers=[0])
+    results = oddspan.Results(cluster.urls[0])
+    assert [(alarm.id, alarm.state) for alarm in results.alarms()] == [("outlier-0-3", "new")]
+    assert [(event.change, event.reading.value) for event in results.events()] == [("raised", 402.6)]
+    assert [each.round for each in results.rounds(range(1, 99, 2))] == [1, 3]
+    assert results.select(end=date(2027, 3, 2)) == range(4)
+    assert results.frame("alarms")["sensor", "time"].rows() == [
+        ("=1+1", datetime(2027, 3, 2, 8, 31, 30, 0, UTC))
+    ]
+    assert [len(results.frame(table, range(1, 2))) for table in export.COLUMNS] == [6, 1, 3, 0, 0]
+
+
 def test_run_plays_a_site_and_names_a_bad_one(tmp_path):
     site = random_site(tmp_path / "site", sensors=30, rounds=3, loss=0)
-    rounds = list(oddspan.run(site.folder, tmp_path / "out", rounds=2).rounds())
-    expected = oddspan.verdict(site.readings(np.arange(30))(1), 3, top=5).top
+    rounds = list(oddspan.run(str(site.folder), f"{tmp_path}/out").rounds())
+    expected = oddspan.verdict(site.readings(np.arange(30))(2), 3, top=5).top
+    results = oddspan.Results(f"{tmp_path}/out")
+    raised = [event.alarm for event in results.events()]
+    assert f"outlier-{expected[0].row}-2" in raised
+    assert sorted(raised) == sorted(alarm.id for alarm in results.alarms())
     assert [top.sensor for top in rounds[-1].channels["strain"].top] == [f"S{top.row}" for top in expected]
     with pytest.raises(UserError, match="nowhere"):
         oddspan.run(tmp_path / "nowhere", tmp_path / "out")
@@ -161,4 +254,4 @@ def test_run_plays_a_site_and_names_a_bad_one(tmp_path):
 def test_importing_the_package_loads_no_library():
     code = "import sys, oddspan; print({'httpx', 'numpy', 'fastapi', 'polars'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"
-    assert all(getattr(oddspan, name) is getattr(client, name) for name in oddspan.__all__)
+    assert [getattr(oddspan, name).__name__ for name in oddspan.__all__] == oddspan.__all__

@@ -1,9 +1,10 @@
 """Commands that read a cluster's rounds: `watch` and `export`."""
 
 import sys
+from collections.abc import Iterable
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
@@ -13,14 +14,18 @@ from oddspan.errors import UserError
 if TYPE_CHECKING:
     from oddspan.web.models import Round
 
+T = TypeVar("T")
 Token = Annotated[str | None, typer.Option(envvar="ODDSPAN_TOKEN", help="The stations' token.")]
 _NAMED = 5
+_LAST_ROUND = 2**62
 
 
 class TableName(StrEnum):
     flags = "flags"
     rounds = "rounds"
     missing = "missing"
+    events = "events"
+    alarms = "alarms"
 
 
 class Format(StrEnum):
@@ -58,53 +63,58 @@ def watch(
 
 
 def export(
-    source: Annotated[str, typer.Argument(help="A station's URL, or the folder that `run` wrote.")],
+    source: Annotated[
+        str, typer.Argument(help="A station's URL or folder, a backup, or the folder that `run` wrote.")
+    ],
     out: Annotated[Path, typer.Option(help="The file to write: .csv, .jsonl or .parquet.")],
     table: Annotated[
         TableName | None,
-        typer.Option(
-            help="A row for each flag, round or missing sensor. Default: flags; whole rounds in .jsonl."
-        ),
+        typer.Option(help="What each row is. Default: flags; whole rounds in .jsonl."),
     ] = None,
     format: Annotated[Format | None, typer.Option(help="Overrules the file's ending.")] = None,
-    first: Annotated[int, typer.Option(min=0, help="The first round.")] = 0,
-    last: Annotated[int | None, typer.Option(min=0, help="The last round.")] = None,
+    first: Annotated[int, typer.Option(min=0, max=_LAST_ROUND, help="The first round.")] = 0,
+    last: Annotated[int | None, typer.Option(min=0, max=_LAST_ROUND, help="The last round.")] = None,
+    start: Annotated[
+        str | None, typer.Option("--from", metavar="DATE", help="The first day or time, in ISO 8601 and UTC.")
+    ] = None,
+    end: Annotated[str | None, typer.Option("--to", metavar="DATE", help="The last day or time.")] = None,
+    site: Annotated[Path | None, typer.Option(help="The site's folder, for a backup or a store.")] = None,
     token: Token = None,
 ) -> None:
-    """Write saved rounds as CSV, JSON Lines or Parquet."""
-    from itertools import islice
-
+    """Write saved rounds or alarm events as CSV, JSON Lines or Parquet."""
     import msgspec
     from rich.console import Console
     from rich.progress import track
 
-    from oddspan import client
+    from oddspan.results import Results
     from oddspan.web import export as files
+    from oddspan.web.sources import RUN_FILES
 
     kind = format or out.suffix.lower().removeprefix(".")
     if kind not in list(Format):
         raise UserError(f"{out} must end in .csv, .jsonl or .parquet, or have a --format")
     if last is not None and last < first:
         raise UserError(f"--last {last} comes before --first {first}")
-    if "://" in source:
-        bodies = client.saved_rounds(source, first - 1, token)
-    elif out.resolve() == Path(source, "rounds.jsonl").resolve():
-        raise UserError(f"{out} is the file that would be read; choose another name")
-    else:
-        bodies = islice(client.stored_rounds(Path(source)), first, None)
-    total = None if last is None else last - first + 1
-    console = Console(stderr=True)
-    shown = track(islice(bodies, total), "Exporting", total, console=console, disable=not console.is_terminal)
-    rounds = map(client.decode_round, shown)
+    if out.resolve() in (Path(source, name).resolve() for name in RUN_FILES.values()):
+        raise UserError(f"{out} is a file that the run wrote; choose another name")
+    results = Results(source, token=token, site=site)
+    wanted = results.select(first, last, start, end)
     name: files.Table = table.value if table else "flags"
-    columns, rows = files.COLUMNS[name], files.rows(rounds, name)
+    columns, console = files.COLUMNS[name], Console(stderr=True)
+
+    def shown(items: Iterable[T]) -> Iterable[T]:
+        total = len(wanted) if name == "rounds" else None
+        return track(items, "Exporting", total, console=console, disable=not console.is_terminal)
 
     def write(path: Path) -> None:
-        if kind == Format.jsonl:
-            records = (dict(zip(columns, row, strict=True)) for row in rows) if table else rounds
+        if kind != Format.jsonl:
+            writer = files.write_csv if kind == Format.csv else files.write_parquet
+            writer(path, columns, shown(results.rows(name, wanted)))
+        elif table:
+            records = (dict(zip(columns, row, strict=True)) for row in shown(results.rows(name, wanted)))
             files.write_lines(path, map(msgspec.json.encode, records))
         else:
-            (files.write_csv if kind == Format.csv else files.write_parquet)(path, columns, rows)
+            files.write_lines(path, map(msgspec.json.encode, shown(results.rounds(wanted))))
 
     files.write_whole(out, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)

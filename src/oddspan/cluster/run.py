@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec import structs
 
-from oddspan.client import saved_rounds
+from oddspan.client import StationSource
 from oddspan.cluster.children import require_alive
 from oddspan.cluster.config import Cluster, role_of
 from oddspan.cluster.files import exclusive
@@ -19,9 +19,9 @@ from oddspan.errors import UserError
 from oddspan.mesh.route import Protocol
 from oddspan.sim.outputs import Part, merge, radio_rows, write_outputs
 from oddspan.site.model import Site
-from oddspan.site.write import written_whole
 from oddspan.station.decision import Decision
 from oddspan.station.store import Reader
+from oddspan.web.sources import write_run
 
 START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
 """For readings without times. Fixed, so that a repeated run repeats its files byte for byte."""
@@ -66,9 +66,7 @@ def run_site(
         try:
             with launched(folder, site, cluster, START_TIME) as running:
                 parts = _await_end(running, rounds, progress)
-                url = running.cluster.stations[0].local_url
-                with written_whole(out / "rounds.jsonl") as path, path.open("wb") as file:
-                    file.writelines(line + b"\n" for line in saved_rounds(url))
+                write_run(StationSource(running.cluster.stations[0].local_url, patience_s=STALLED_S), out)
             summary = _write_figures(site, running.cluster, merge(parts), out)
         except KeyboardInterrupt:
             shutil.rmtree(folder)

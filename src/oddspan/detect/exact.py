@@ -1,7 +1,7 @@
 """The centralized verdict: what the mesh's verdicts must equal."""
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -9,6 +9,8 @@ from numpy.typing import ArrayLike, NDArray
 from oddspan.detect.query import ChannelQuery
 
 Ints = NDArray[np.int64]
+Gaps = NDArray[Any]
+"""Whole steps in the mesh, and real numbers for readings that were never rounded."""
 
 FAR = 2**40
 """Further than any two readings can be apart."""
@@ -29,19 +31,19 @@ class Verdict(NamedTuple):
     top: list[Outlier]
 
 
-def kth_gap(places: Ints, total: int, k: int, gap: Callable[[Ints], Ints]) -> Ints:
+def kth_gap(places: Ints, total: int, k: int, gap: Callable[[Ints], Gaps], far: float = FAR) -> Gaps:
     """For some places in a sorted list of `total` readings, the k-th smallest gap to another reading.
 
     `gap(others)` measures from each place to one other, and must grow outwards on both sides. The k nearest
     are then a window around the place, and bisection finds how many of them lie to its left.
     """
 
-    def reach(others: Ints) -> Ints:
+    def reach(others: Ints) -> Gaps:
         inside = (others >= 0) & (others < total)
-        return np.where(others == places, 0, np.where(inside, gap(others.clip(0, total - 1)), FAR))
+        return np.where(others == places, 0, np.where(inside, gap(others.clip(0, total - 1)), far))
 
     fewest, most = np.zeros_like(places), np.full_like(places, k)
-    best = np.full_like(places, FAR)
+    best = np.full(places.shape, far)
     for _ in range((k + 1).bit_length()):
         taken = ((fewest + most) // 2).clip(0, k)
         left, right = reach(places - taken), reach(places + k - taken)
@@ -52,11 +54,16 @@ def kth_gap(places: Ints, total: int, k: int, gap: Callable[[Ints], Ints]) -> In
 
 def distances(steps: ArrayLike, k: int) -> Ints:
     """Each reading's gap to its k-th nearest other reading. There must be more than k, and no NaN."""
-    values = np.asarray(steps).astype(np.int64)
+    return kth_gaps(np.asarray(steps).astype(np.int64), k, FAR)
+
+
+def kth_gaps(values: Gaps, k: int, far: float) -> Gaps:
     order = np.argsort(values, kind="stable")
     ordered = values[order]
     result = np.empty_like(values)
-    result[order] = kth_gap(np.arange(len(values)), len(values), k, lambda to: abs(ordered[to] - ordered))
+    result[order] = kth_gap(
+        np.arange(len(values)), len(values), k, lambda to: abs(ordered[to] - ordered), far
+    )
     return result
 
 
@@ -69,10 +76,14 @@ def verdict(steps: ArrayLike, query: ChannelQuery, sensors: ArrayLike | None = N
     if len(values) <= query.k:
         return Verdict(True, [], [])
     distance = distances(values, query.k)
-    order = np.lexsort((numbers, -distance))
 
     def listed(rows: NDArray[np.intp]) -> list[Outlier]:
         return [Outlier(int(numbers[row]), int(values[row]), int(distance[row])) for row in rows]
 
-    beyond = order[:0] if query.threshold is None else order[distance[order] >= query.threshold]
-    return Verdict(False, listed(beyond), listed(order[: query.top or 0]))
+    return Verdict(False, *map(listed, ranked(distance, numbers, query.threshold, query.top)))
+
+
+def ranked(distance: Gaps, numbers: Ints, threshold: float | None, top: int | None) -> tuple[Ints, Ints]:
+    """The places of the threshold list and of the top list. Equal distances go by `numbers`."""
+    order = np.lexsort((numbers, -distance))
+    return order[:0] if threshold is None else order[distance[order] >= threshold], order[: top or 0]

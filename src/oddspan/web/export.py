@@ -1,4 +1,4 @@
-"""Rounds as tables and files."""
+"""Rounds, events and alarms as tables and files."""
 
 import csv
 import os
@@ -6,15 +6,20 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from pathlib import Path
-from typing import Final, Literal
+from typing import TYPE_CHECKING, Final, Literal
 
 from oddspan.errors import UserError
-from oddspan.web.models import Round
+from oddspan.web.models import Alarm, Change, Event, Round
 
-Table = Literal["flags", "rounds", "missing"]
+if TYPE_CHECKING:
+    import polars as pl
+
+Table = Literal["flags", "rounds", "missing", "events", "alarms"]
 Row = tuple[str | int | float | None, ...]
 
 _ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
+_SUBJECT: Final[dict[str, type]] = {"kind": str, "severity": int, "sensors": int, "sensor": str}
+_SUBJECT.update(channel=str, value=float, distance=float)
 COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "flags": _ROUND
     | {"channel": str, "query": str, "rank": int, "sensor": str}
@@ -23,6 +28,10 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     | {"reason": str, "decided_after_s": float, "covered": int, "unreached": int, "no_reading": int}
     | {"outliers": int, "digest": str},
     "missing": _ROUND | {"sensor": str, "why": str},
+    "events": {"number": int, "round": int, "time": str, "change": str, "alarm": str}
+    | _SUBJECT
+    | {"escalated": bool, "shelved": bool, "operator": str, "comment": str},
+    "alarms": {"alarm": str, "round": int, "time": str, "state": str, "cleared_round": int} | _SUBJECT,
 }
 _PART_ROWS: Final = 200_000
 
@@ -43,6 +52,28 @@ def rows(rounds: Iterable[Round], table: Table) -> Iterator[Row]:
                     yield (*head, name, "threshold", rank, odd.sensor, odd.value, odd.distance, odd.certain)
                 for rank, top in enumerate(channel.top, 1):
                     yield (*head, name, "top", rank, top.sensor, top.value, top.distance, None)
+
+
+def event_row(event: Event) -> Row:
+    head = event.number, event.round, event.time, event.change, event.alarm
+    return *head, *_subject(event), event.escalated, event.shelved, event.operator, event.comment
+
+
+def alarm_row(alarm: Alarm) -> Row:
+    return alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round, *_subject(alarm)
+
+
+def _subject(of: Alarm | Change) -> Row:
+    sensor = of.sensors.names[0] if of.sensors.count == 1 else None
+    reading = (of.reading.value, of.reading.distance) if of.reading else (None, None)
+    return of.kind, of.severity, of.sensors.count, sensor, of.channel, *reading
+
+
+def frame(columns: dict[str, type], table: list[Row]) -> "pl.DataFrame":
+    import polars as pl
+
+    text = pl.DataFrame(table, schema=columns, orient="row")
+    return text.with_columns(pl.col("time").str.to_datetime("%+", time_zone="UTC"))
 
 
 def write_whole(path: Path, write: Callable[[Path], None]) -> None:
@@ -77,8 +108,7 @@ def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) ->
     parts: list[Path] = []
     while (batch := list(islice(remaining, _PART_ROWS))) or not parts:
         parts.append(path.with_name(f"part-{len(parts)}"))
-        frame = pl.DataFrame(batch, schema=columns, orient="row")
-        frame.with_columns(pl.col("time").str.to_datetime("%+", time_zone="UTC")).write_parquet(parts[-1])
+        frame(columns, batch).write_parquet(parts[-1])
     pl.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
 
 

@@ -4,12 +4,14 @@ import asyncio
 import re
 import socket
 import ssl
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Final
 from urllib.parse import urlsplit
 
+import h11
 import uvicorn
+from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from oddspan.errors import UserError
 from oddspan.web.app import create_app
@@ -17,8 +19,49 @@ from oddspan.web.backend import Backend, WebOptions
 from oddspan.web.guard import is_loopback
 
 MIN_TOKEN: Final = 16
+REQUEST_S: Final = 30.0
+"""A client has this long to send a whole request."""
+UNREAD_S: Final = 300.0
+"""A client that takes nothing of an answer for this long is gone. If it follows a stream, it can resume."""
 _BACKLOG: Final = 4096
 """When a station dies, all its clients arrive at the next one together."""
+
+
+class _Connection(H11Protocol):
+    """Uvicorn itself waits for ever, unless a connection is idle after an answer."""
+
+    _timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self._limit(REQUEST_S, self._drop_if_asking)
+
+    def on_response_complete(self) -> None:
+        if not self.flow.write_paused:
+            self._limit(REQUEST_S, self._drop_if_asking)
+        super().on_response_complete()
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self._limit(UNREAD_S, self.transport.abort)
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self._limit(REQUEST_S, self._drop_if_asking)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._timer:
+            self._timer.cancel()
+        super().connection_lost(exc)
+
+    def _limit(self, seconds: float, then: Callable[[], None]) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self.loop.call_later(seconds, then)
+
+    def _drop_if_asking(self) -> None:
+        if self.conn.their_state in (h11.IDLE, h11.SEND_BODY):
+            self.transport.abort()
 
 
 class _Server(uvicorn.Server):
@@ -38,6 +81,7 @@ async def serve(backend: Backend, options: WebOptions, listener: socket.socket |
             ssl_certfile=options.certificate,
             ssl_keyfile=options.key,
             backlog=_BACKLOG,
+            http=_Connection,
             ws="none",
             lifespan="on",
             log_config=None,

@@ -32,7 +32,7 @@ class Service:
         self.backend = backend
         self.options = options
         self.pulse = Pulse(backend)
-        self.views = Views(backend.site, Times(backend, self.pulse))
+        self.views = Views(backend.site, Times(backend, lambda: self.pulse.rounds))
         self.rounds = Feed(backend, self.pulse, self.views.round)
         self.round_views = Feed(backend, self.pulse, self.views.round_view)
         self.tallies = Feed(backend, self.pulse, self.views.tally)

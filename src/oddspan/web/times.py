@@ -1,29 +1,40 @@
 """The time of any round, as text."""
 
+from collections.abc import Callable
 from datetime import datetime, timedelta
 from functools import cached_property, lru_cache
-from typing import Final
+from typing import Final, Protocol
 
+from oddspan.site.model import Site
 from oddspan.station.calendar import Calendar, Sighting
-from oddspan.web.backend import Backend
-from oddspan.web.pulse import Pulse
 
 _UNIX: Final = datetime(1970, 1, 1)
 _CACHED_ROUNDS: Final = 65_536
 
 
+class DatedLog(Protocol):
+    """A `Backend`, or a stopped station's store."""
+
+    @property
+    def site(self) -> Site: ...
+
+    def start_time(self) -> datetime: ...
+
+    def time_ms(self, round: int) -> int | None: ...
+
+
 class Times:
     """For worker threads, as it may read the store."""
 
-    def __init__(self, backend: Backend, pulse: Pulse) -> None:
+    def __init__(self, backend: DatedLog, saved_rounds: Callable[[], int]) -> None:
         self._backend = backend
-        self._pulse = pulse
+        self._saved_rounds = saved_rounds
         self._calendar = Calendar.of(backend.site)
         self._stored_ms = lru_cache(_CACHED_ROUNDS)(backend.time_ms)
 
     def of_round(self, round: int) -> str:
         """One that is not saved yet is expected to follow the last without a gap."""
-        last = self._pulse.rounds - 1
+        last = self._saved_rounds() - 1
         if 0 <= round <= last:
             return self.of_record(round, self._stored_ms(round))
         return self.expected(round, last)

@@ -1,0 +1,151 @@
+"""The Python interface to what has been saved: by a run, at a station, in its store or in a backup."""
+
+import os
+import subprocess
+import sys
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from contextlib import suppress
+from datetime import UTC, date, datetime, time
+from itertools import islice, takewhile
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal
+
+from oddspan.client import StationSource, decode
+from oddspan.cluster.config import load_cluster
+from oddspan.errors import UserError
+from oddspan.site.load import load_site
+from oddspan.station import store
+from oddspan.web import export
+from oddspan.web.models import Alarm, Event, Round
+from oddspan.web.sources import RUN_FILES, RunSource, Source
+from oddspan.web.stored import StoreSource
+
+if TYPE_CHECKING:
+    import polars as pl
+
+Where = str | os.PathLike[str]
+When = str | date
+
+
+class Results:
+    """`source` is the folder of a run, a station's URL, a station's folder or a backup.
+
+    The last two need the `site`'s folder, unless a cluster file lies beside them, as it does after `up`.
+    Where a method takes `rounds`, that is a range of round numbers, such as `select` gives.
+    """
+
+    def __init__(self, source: Where, *, token: str | None = None, site: Where | None = None) -> None:
+        self.folder = Path(source)
+        self._source = _open(source, token, site)
+
+    def select(
+        self, first: int = 0, last: int | None = None, start: When | None = None, end: When | None = None
+    ) -> range:
+        """The saved rounds within all the limits, which are included. A date stands for its whole day."""
+        earliest = _moment(start, time.min) if start else None
+        latest = _moment(end, time.max) if end else None
+        if earliest and latest and latest < earliest:
+            raise UserError(f"the end, {end}, comes before the start, {start}")
+        rounds = range(self._source.saved())[max(first, 0) : None if last is None else max(last + 1, 0)]
+
+        def time_of(number: int) -> datetime:
+            (round,) = self.rounds(range(number, number + 1))
+            return datetime.fromisoformat(round.time)
+
+        rounds = rounds[bisect_left(rounds, earliest, key=time_of) :] if earliest else rounds
+        return rounds[: bisect_right(rounds, latest, key=time_of)] if latest else rounds
+
+    def rounds(self, rounds: range | None = None) -> Iterator[Round]:
+        rounds = self._within(rounds)
+        found = (decode(body, Round) for body in self._source.rounds(range(rounds.start, rounds.stop)))
+        return islice(found, 0, None, rounds.step)
+
+    def events(self, rounds: range | None = None) -> Iterator[Event]:
+        """Every change of every alarm, in order."""
+        rounds = self._within(rounds)
+        events = (decode(body, Event) for body in self._source.events())
+        return (each for each in takewhile(lambda e: e.round < rounds.stop, events) if each.round in rounds)
+
+    def alarms(self, rounds: range | None = None) -> Iterator[Alarm]:
+        """The alarms that are active, shelved or unacknowledged, and that rose in those rounds."""
+        alarms = (decode(body, Alarm) for body in self._source.alarms())
+        return (each for each in alarms if rounds is None or each.raised_round in rounds)
+
+    def frame(self, table: export.Table = "flags", rounds: range | None = None) -> "pl.DataFrame":
+        """One of the tables of `oddspan export`."""
+        rows = list(self.rows(table, rounds))
+        return export.frame(export.COLUMNS[table], rows)
+
+    def rows(self, table: export.Table, rounds: range | None = None) -> Iterator[export.Row]:
+        if table not in export.COLUMNS:
+            raise UserError(f"the tables are {', '.join(export.COLUMNS)}; there is no {table!r}")
+        if table == "events":
+            return map(export.event_row, self.events(rounds))
+        if table == "alarms":
+            return map(export.alarm_row, self.alarms(rounds))
+        return export.rows(self.rounds(rounds), table)
+
+    def _within(self, rounds: range | None) -> range:
+        if rounds is None:
+            return self.select()
+        if rounds.start < 0 or rounds.step < 0:
+            raise UserError(f"rounds count upwards from 0, and {rounds} does not")
+        return range(self._source.saved())[rounds.start : max(rounds.stop, 0) : rounds.step]
+
+
+def run(
+    site: Where,
+    out: Where,
+    *,
+    rounds: int | None = None,
+    seed: int | None = None,
+    hosts: int | None = None,
+    protocol: Literal["detector", "classic", "packed", "raw"] | None = None,
+    warmup: int | None = None,
+    trace: bool = False,
+) -> Results:
+    """Does what `oddspan run` does, quietly."""
+    options = {"rounds": rounds, "seed": seed, "hosts": hosts, "protocol": protocol, "warmup": warmup}
+    command = [sys.executable, "-m", "oddspan", "run", str(Path(site).absolute()), f"--out={os.fspath(out)}"]
+    command += [f"--{name}={value}" for name, value in options.items() if value is not None]
+    done = subprocess.run(command + ["--trace"] * trace, capture_output=True, text=True, errors="replace")
+    if done.returncode:
+        raise (UserError if done.returncode == 2 else RuntimeError)(done.stderr.strip())
+    return Results(Path(out))
+
+
+def _open(source: Where, token: str | None, site: Where | None) -> Source:
+    if isinstance(source, str) and "://" in source:
+        return StationSource(source, token)
+    folder = Path(source)
+    if (folder / RUN_FILES["rounds"]).exists():
+        return RunSource(folder)
+    if not (folder / store.FILE).exists():
+        raise UserError(
+            f"{folder} has neither a run's {RUN_FILES['rounds']} nor a station's or backup's {store.FILE}"
+        )
+    if site is None:
+        cluster_file = folder.absolute().parent / "cluster.toml"
+        if not cluster_file.exists():
+            raise UserError(f"{folder} holds its sensors by number: name the site's folder too, with --site")
+        site = load_cluster(cluster_file).site
+    return StoreSource(folder, load_site(site))
+
+
+def _moment(when: When, time_of_day: time) -> datetime:
+    if isinstance(when, str):
+        try:
+            when = _parsed(when)
+        except ValueError:
+            raise UserError(
+                f"{when!r} is not a date or time, such as 2027-03-02 or 2027-03-02T08:30Z"
+            ) from None
+    moment = when if isinstance(when, datetime) else datetime.combine(when, time_of_day)
+    return moment if moment.tzinfo else moment.replace(tzinfo=UTC)
+
+
+def _parsed(text: str) -> date:
+    with suppress(ValueError):
+        return date.fromisoformat(text)
+    return datetime.fromisoformat(text)

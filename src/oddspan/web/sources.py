@@ -1,0 +1,64 @@
+"""Where saved rounds, events and alarms are read from. Each item is the JSON that a station would serve."""
+
+from collections.abc import Iterator
+from itertools import islice
+from pathlib import Path
+from typing import Final, Protocol
+
+from oddspan.errors import UserError
+from oddspan.site.write import written_whole
+from oddspan.web.export import write_lines
+
+RUN_FILES: Final = {"rounds": "rounds.jsonl", "events": "events.jsonl", "alarms": "alarms.jsonl"}
+
+
+class Source(Protocol):
+    """Every method raises UserError if it cannot read."""
+
+    def saved(self) -> int:
+        """How many rounds."""
+
+    def rounds(self, wanted: range) -> Iterator[bytes]: ...
+
+    def events(self) -> Iterator[bytes]: ...
+
+    def alarms(self) -> Iterator[bytes]:
+        """Those that are listed after the last round."""
+
+
+class RunSource:
+    """The folder that `run` wrote."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    def saved(self) -> int:
+        return sum(1 for _ in self._lines("rounds"))
+
+    def rounds(self, wanted: range) -> Iterator[bytes]:
+        return islice(self._lines("rounds"), wanted.start, wanted.stop)
+
+    def events(self) -> Iterator[bytes]:
+        return self._lines("events")
+
+    def alarms(self) -> Iterator[bytes]:
+        return self._lines("alarms")
+
+    def _lines(self, what: str) -> Iterator[bytes]:
+        path = self._folder / RUN_FILES[what]
+        try:
+            with path.open("rb") as lines:
+                yield from filter(None, map(bytes.strip, lines))
+        except OSError as error:
+            raise UserError(f"cannot read {path}: {error.strerror}") from None
+
+
+def write_run(source: Source, folder: Path) -> None:
+    items = {
+        "rounds": source.rounds(range(source.saved())),
+        "events": source.events(),
+        "alarms": source.alarms(),
+    }
+    for what, lines in items.items():
+        with written_whole(folder / RUN_FILES[what]) as path:
+            write_lines(path, lines)

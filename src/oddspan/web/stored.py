@@ -1,0 +1,84 @@
+"""A station's store or a backup as a `Source`, with no station running. Its files are only read."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from datetime import datetime
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Final
+
+import msgspec
+
+from oddspan.errors import UserError
+from oddspan.site.model import Site
+from oddspan.station.decision import time_of
+from oddspan.station.store import Reader, StoreError
+from oddspan.web.ledger import Ledger
+from oddspan.web.times import Times
+from oddspan.web.views import Views
+
+_PAGE: Final = 1000
+
+
+class StoreSource:
+    """The log holds sensors by number, so `site` must be the one that it was made for."""
+
+    def __init__(self, folder: Path, site: Site) -> None:
+        self.site = site
+        self._reader = Reader(folder)
+        with self._reading():
+            identity, state = self._reader.head()
+        if identity is None:
+            raise UserError(f"{folder} holds no log: its station has not yet had a copy from another")
+        if fault := identity.mismatch(site.fingerprint, identity.stations):
+            raise UserError(f"{folder} {fault}")
+        self._identity, self._tip = identity, state.saved
+        self._views = Views(site, Times(self, self.saved))
+
+    def saved(self) -> int:
+        return self._tip.rounds
+
+    def rounds(self, wanted: range) -> Iterator[bytes]:
+        with self._reading():
+            for first in wanted[::_PAGE]:
+                yield from map(self._views.round, self._reader.rounds(first, min(_PAGE, wanted.stop - first)))
+
+    def events(self) -> Iterator[bytes]:
+        with self._ledger() as ledger:
+            after = 0
+            while page := ledger.events(after, _PAGE):
+                yield from (msgspec.json.encode(self._views.event(each)) for each in page)
+                after = page[-1].number
+
+    def alarms(self) -> Iterator[bytes]:
+        with self._ledger() as ledger:
+            yield from (
+                msgspec.json.encode(self._views.alarm(e)) for e in ledger.listed(None, 0, sys.maxsize)
+            )
+
+    def start_time(self) -> datetime:
+        return self._identity.start_time
+
+    def time_ms(self, round: int) -> int | None:
+        return time_of(self._reader.rounds(round, 1)[0].body)
+
+    @contextmanager
+    def _ledger(self) -> Iterator[Ledger]:
+        """Worked out afresh: a backup has no derived file, and a station's own is not for others to open."""
+        tip = self._tip
+        with (
+            self._reading(),
+            TemporaryDirectory() as scratch,
+            closing(Ledger(Path(scratch, "derived.sqlite"), self.site)) as ledger,
+        ):
+            while (ledger.rounds, ledger.progress.notes) != (tip.rounds, tip.notes):
+                ledger.advance(self._reader, tip.rounds, tip.notes)
+            yield ledger
+
+    @contextmanager
+    def _reading(self) -> Iterator[None]:
+        try:
+            yield
+        except StoreError as error:
+            raise UserError(f"cannot read {self._reader.path}: {error}") from None

@@ -1,0 +1,53 @@
+"""A client that falls silent does not keep its connection for ever."""
+
+import socket
+from contextlib import suppress
+
+import pytest
+
+from oddspan.web import server
+from tests.web.fake import served
+from tests.web.helpers import bridge, eventually, http, small_site, stream
+
+HEAD = b" HTTP/1.1\r\nHost: localhost\r\n"
+
+
+@pytest.fixture(autouse=True)
+def impatient(monkeypatch):
+    monkeypatch.setattr(server, "REQUEST_S", 1)
+    monkeypatch.setattr(server, "UNREAD_S", 0.2)
+
+
+@pytest.mark.parametrize(
+    "sent",
+    [
+        b"",
+        b"GET /api/status" + HEAD,
+        b"POST /api/alarms/shelve" + HEAD + b"Content-Type: application/json\r\nContent-Length: 9\r\n\r\n{",
+        b"GET /api/status" + HEAD + b"\r\nGET /api",
+    ],
+    ids=["nothing", "half a head", "half a body", "half a second request"],
+)
+def test_a_request_that_is_never_finished_is_dropped_while_a_quiet_stream_lives_on(tmp_path, caplog, sent):
+    with served(small_site(tmp_path), tmp_path) as cluster, stream(cluster.urls[0]) as events:
+        address = "127.0.0.1", cluster.options[0].port
+        with socket.create_connection(address, timeout=60) as client, suppress(ConnectionResetError):
+            client.sendall(sent)
+            while client.recv(65_536):
+                pass
+        cluster.save()
+        assert next(events)[0] == 0
+    assert caplog.messages == []
+
+
+def test_a_stream_that_nobody_reads_is_dropped(tmp_path):
+    def streams():
+        return http.get(f"{cluster.urls[0]}/metrics").text.split("\noddspan_stream_clients ")[1].split()[0]
+
+    with served(bridge(tmp_path, 1), tmp_path) as cluster, socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        client.connect(("127.0.0.1", cluster.options[0].port))
+        client.sendall(b"GET /api/stream" + HEAD + b"\r\n")
+        eventually(lambda: streams() == "1.0")
+        cluster.save(status="refused", times=300)
+        eventually(lambda: streams() == "0.0")
