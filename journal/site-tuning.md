@@ -3,7 +3,7 @@
 ## The problem
 
 `oddspan tune` has unlabelled readings, and must tell a few damaged members from healthy gauges at the edge of
-a population. Both rules below rank the sensors by their greatest distance in 60 sampled rounds, with k = 10.
+a population. The first two rules rank the sensors by their greatest distance in 60 sampled rounds, with k = 10.
 
 - **Jump:** cut at the last place, in the top 1%, where one rank's distance is twice the next.
 - **Fence:** cut at five times the distance that lies 1% of the way down.
@@ -26,3 +26,27 @@ fence fails it names one gauge from the far tail of a lognormal population, whic
 ten seeds showed no difference on strain; it took the next thirty.
 
 Neither rule sees damage to more than about 1% of a channel. The table of counts is printed for that reason.
+
+## From outliers to alarms
+
+Users act on alarms, and the fence on 60 scattered rounds could raise false ones all day: it missed the worst
+hour, or took a healthy vibration gauge for damage. `tune` now plays consecutive rounds through the stations'
+`Tracker`, which the command hands in, as `site` may not import `station`.
+
+The first guess was that playing the whole day would be enough. It was not. On 24 seeds of `steady`, the
+distance that a healthy vibration gauge held for three rounds reached 7.9 times the edge, and the least of the
+cracks only 4.6. What tells them apart is that a crack stays out. The lower quartile of a sensor's distance, once
+it had reached half its height, was at most 3.5 edges for any healthy gauge, and over 4 for 143 of 144 cracks. So
+that is the fence. A second one at 10 edges keeps a gauge that comes and goes from lifting the threshold above it.
+
+On 30 fresh seeds, with the cracks left out for the healthy days:
+
+| | 60 rounds, greatest distance | every round, heights |
+|---|---|---|
+| healthy day, vibration: seeds with false alarms | 2 (42 and 2 alarms) | 0 |
+| the day after, at the same threshold | 1 (39 alarms) | 0 |
+| healthy days, strain: seeds with false alarms | 0 | 0 |
+| cracked day: all six cracks alarm | 29 | 30 |
+| mean suggestion, strain and vibration | 57 µε, 9.9 mg | 60 µε, 12.7 mg |
+
+The price is the higher thresholds, and time: a day of 6,000 sensors takes about 15 s, where the sample took 5.

@@ -5,19 +5,20 @@ import pytest
 
 from oddspan.cli import sites
 from oddspan.site.load import load_site
-from oddspan.site.tune import tune
+from oddspan.site.tune import least_rise, sample_rounds, tune
+from oddspan.station.rehearsal import alarmed_sensors
 from tests.sites import random_site
 
 
 def tuned(folder, readings, **query):
     channels = {"strain": {"k": 4, "threshold": 33, **query}}
     site = random_site(folder, "star", readings.shape[1], readings=readings, channels=channels)
-    return tune(site, list(range(len(readings))))[0]
+    return tune(site, list(range(len(readings))), alarmed_sensors)[0]
 
 
-def healthy(seed):
+def healthy(seed, rounds=6):
     rng = np.random.default_rng(seed)
-    return np.rint(rng.triangular(-300, 0, 300, 400) + rng.normal(0, 3, (6, 400)))
+    return np.rint(rng.triangular(-300, 0, 300, 400) + rng.normal(0, 3, (rounds, 400)))
 
 
 def test_the_table_counts_what_brute_force_counts(tmp_path):
@@ -35,26 +36,77 @@ def test_the_suggestion_flags_the_odd_sensors_even_beside_a_wild_one(tmp_path, s
     readings = healthy(seed)
     readings[:, 7], readings[3:, 50], readings[:, 90] = 10**6, 1500, -1100
     suggestion = tuned(tmp_path, readings).suggestion
-    assert suggestion.flagged == [7, 50, 90]
-    assert suggestion.others_steps < suggestion.threshold_steps < 700
+    assert (suggestion.caught, suggestion.false_alarms) == ([7, 50, 90], 0)
+    assert suggestion.threshold_steps < 700
 
 
 def test_on_healthy_readings_the_suggestion_flags_nothing(tmp_path):
     result = tuned(tmp_path, healthy(5))
     suggestion = result.suggestion
-    assert suggestion.flagged == []
+    assert (result.odd, suggestion.false_alarms) == ([], 0)
     assert result.outliers[suggestion.k][result.thresholds_steps.index(suggestion.threshold_steps)] == 0
+    assert result.trials[0].false_alarms > 0
 
 
+def test_a_healthy_gauge_that_strays_in_a_busy_spell_gets_no_false_alarm(tmp_path):
+    readings = healthy(0, rounds=600)
+    readings[:, 7] = 280
+    readings[203:208, 7] = 500
+    readings[404:409, 7] = 500
+    site = random_site(
+        tmp_path, "star", 400, readings=readings, channels={"strain": {"k": 10, "threshold": 200}}
+    )
+    (result,) = tune(site, sample_rounds(site, 20_160), alarmed_sensors)
+    assert result.odd == [] and result.suggestion.threshold_steps > 250
+    assert [trial.false_alarms for trial in result.trials if trial.threshold_steps == 200] == [2]
+
+
+def test_alarms_follow_the_stations_rules(tmp_path):
+    readings = healthy(0, rounds=60)
+    readings[10, 3] = 10**4  # once is no alarm
+    readings[np.arange(60) % 3 > 0, 5] = -(10**4)
+    readings[20:25, 9], readings[25:45, 9], readings[45:, 9] = 10**5, np.nan, 10**5
+    result = tuned(tmp_path, readings)
+    assert (result.suggestion.caught, result.suggestion.false_alarms) == ([9, 5], 0)
+    assert result.suggestion.threshold_steps < 300
+
+
+@pytest.mark.parametrize("k", [1, 3])
+def test_the_change_that_is_caught_is_what_brute_force_finds(k):
+    others = np.sort(np.random.default_rng(k).integers(0, 150, 30)).astype(float)
+    for value in range(-10, 160):
+        rise = next(n for n in range(200) if np.sort(np.abs(others - value - n))[k - 1] >= 6)
+        assert least_rise(value, others, k, 6) == rise
+
+
+def test_a_sample_is_stretches_of_rounds_that_reach_the_end(tmp_path):
+    sites.new(tmp_path, sensors=100, rounds=1000, generated=True)
+    site = load_site(tmp_path)
+    assert sample_rounds(site, 5000) == list(range(1000))
+    assert sample_rounds(site, 120) == [*range(440, 500), *range(940, 1000)]
+
+
+def test_hourly_records_are_tuned_in_their_own_time(site_with, clean, capsys):
+    rows = (f"{3600 * n},600.5,601.5,602.5,{603.5 + 300 * (n >= 40)}\n" for n in range(200))
+    site = site_with(
+        sensors_csv=clean["sensors.csv"].replace("vibration", "strain").replace("12.5", ""),
+        readings_csv="time,H1,Süd 2,007,V4\n" + "".join(rows),
+    )
+    sites.tune(site.folder)
+    said = capsys.readouterr().out
+    assert "200, or 200.0 hours" in said and "It flags V4, and no other" in said
+
+
+@pytest.mark.parametrize("rounds", [1, 3])
 @pytest.mark.parametrize(
     "readings", [[[5.0] * 30], [[1.0, 9.0]], [[1.0, np.nan]], [[-(2.0**31), 0, 2.0**31 - 1]]]
 )
-def test_degenerate_channels_get_a_suggestion_if_they_have_two_readings(tmp_path, readings):
-    suggestion = tuned(tmp_path, np.array(readings)).suggestion
+def test_degenerate_channels_get_a_suggestion_if_they_have_two_readings(tmp_path, readings, rounds):
+    result = tuned(tmp_path, np.array(readings * rounds))
     if np.isnan(readings).any():
-        assert suggestion is None
+        assert result is None
     else:
-        assert suggestion.threshold_steps > suggestion.others_steps
+        assert result.suggestion.false_alarms == 0
 
 
 def test_the_command_names_the_cracked_hangers_and_a_threshold_to_paste(tmp_path, capsys):

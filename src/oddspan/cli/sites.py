@@ -11,6 +11,7 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 
 if TYPE_CHECKING:
+    from oddspan.site.settings import Channel
     from oddspan.site.tune import Tuning
 
 SiteFolder = Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder.", show_default=False)]
@@ -54,17 +55,23 @@ def check(folder: SiteFolder) -> None:
     from rich.console import Console
 
     from oddspan.site.load import load_site
+    from oddspan.site.reach import reach_of
+    from oddspan.site.roster import some
 
     with Console(stderr=True).status("Reading the site"):
-        site = load_site(folder)
-        notices = site.check()
-    rounds = "endless" if site.endless else f"{site.rounds:,}"
+        site = load_site(folder, need_readings=False)
+        notices, reach = site.check(), reach_of(site)
+    rounds = "endless" if site.endless else f"{site.rounds:,}" if site.rounds else "no readings yet"
     print(site.name)
     print(f"  sensors: {site.sensors:,}; gateways: {site.gateways:,}; events: {len(site.events):,}")
     print(f"  rounds: {rounds}, of {site.round_seconds} s")
     if site.start is not None:
         last = site.time_of(site.rounds - 1)
         print(f"  times: {site.start:%F %T} to {last:%F %T} UTC, a round every {site.interval_s:,.10g} s")
+    among = f" (of the first {len(reach.hops):,} sensors)" * (len(reach.hops) < site.sensors)
+    if len(hops := reach.hops[np.isfinite(reach.hops)]):
+        print(f"  hops to a gateway{among}: at most {hops.max():.0f}, on average {hops.mean():.1f}")
+        print(f"  sensors with only one path{among}: {some(site.names, reach.one_path)}")
     counts = np.bincount(site.channel_of, minlength=len(site.channels))
     for channel, count in zip(site.channels, counts, strict=True):
         query = [f"{count:,} sensor" + "s" * int(count != 1), f"k = {channel.k}"]
@@ -80,50 +87,84 @@ def check(folder: SiteFolder) -> None:
 
 def tune(
     folder: SiteFolder,
-    rounds: Annotated[int, typer.Option(min=1, help="How many rounds to sample, spread over the site.")] = 60,
+    rounds: Annotated[
+        int, typer.Option(min=1, help="The most rounds to play, spread over the site.")
+    ] = 20_160,
 ) -> None:
-    """Show how many outliers each k and threshold would give, and suggest values."""
+    """Show the false alarms that each threshold would raise, and the changes that it would catch."""
     from rich.console import Console
 
     from oddspan.site import tune as tuning
     from oddspan.site.load import load_site
+    from oddspan.station.rehearsal import alarmed_sensors
 
     with Console(stderr=True).status("Measuring distances"):
         site = load_site(folder)
         notices = site.check()
         sample = tuning.sample_rounds(site, rounds)
-        results = tuning.tune(site, sample)
+        results = tuning.tune(site, sample, alarmed_sensors)
     for notice in notices:
         print(f"Note: {notice}")
-    print(f"Mean outliers a round; rounds sampled: {len(sample):,}. A * marks the query in site.toml.")
-    for result in results:
-        print("", *_tuning_lines(result, site.names), sep="\n")
+    days = len(sample) * site.interval_s / tuning.DAY_S
+    print(f"Rounds played: {len(sample):,}, or {days * 24:,.1f} hours. A * marks the query in site.toml.")
+    if days < 1:
+        print("That is less than a day, so the suggestions may be too low for its warmest or busiest hours.")
+    for channel, result in zip(site.channels, results, strict=True):
+        print(f"\n{channel.name} ({channel.unit})" if channel.unit else f"\n{channel.name}")
+        if result is None:
+            print("  No round that was played has two readings.")
+        else:
+            print(*_outlier_lines(result), "", *_alarm_lines(result, site.names, days), sep="\n")
 
 
-def _tuning_lines(result: "Tuning", names: Sequence[str]) -> Iterator[str]:
-    channel, suggestion = result.channel, result.suggestion
-    yield f"{channel.name} ({channel.unit})" if channel.unit else channel.name
-    if suggestion is None:
-        yield "  No sampled round has two readings."
-        return
-    heads = [f"{channel.in_units(steps)} " for steps in result.thresholds_steps]
-    width = max(9, *map(len, heads)) + 1
-    yield "  threshold" + "".join(head.rjust(width) for head in heads).rstrip()
+def _mark(channel: "Channel", k: int, threshold_steps: int) -> str:
+    return "*" if (k, threshold_steps) == (channel.k, channel.threshold_steps) else " "
+
+
+def _aligned(rows: list[list[str]]) -> Iterator[str]:
+    widths = [max(map(len, column)) + 2 for column in zip(*rows, strict=True)]
+    for row in rows:
+        yield "".join(map(str.rjust, row, widths)).rstrip()
+
+
+def _outlier_lines(result: "Tuning") -> Iterator[str]:
+    channel, thresholds = result.channel, result.thresholds_steps
+    rows = [["outliers a round at", *(f"{channel.in_units(steps)} " for steps in thresholds)]]
     for k, counts in result.outliers.items():
-        marks = [
-            "*" if (k, steps) == (channel.k, channel.threshold_steps) else " "
-            for steps in result.thresholds_steps
+        cells = (
+            f"{count:,.1f}{_mark(channel, k, steps)}" for count, steps in zip(counts, thresholds, strict=True)
+        )
+        rows.append([f"k = {k}", *cells])
+    return _aligned(rows)
+
+
+def _alarm_lines(result: "Tuning", names: Sequence[str], days: float) -> Iterator[str]:
+    channel, suggestion = result.channel, result.suggestion
+    rows = [["k", "threshold ", "false alarms a day", "catches a rise of", "a fall of", "odd sensors caught"]]
+    rows += [
+        [
+            str(trial.k),
+            channel.in_units(trial.threshold_steps) + _mark(channel, trial.k, trial.threshold_steps),
+            "a flood" if trial.false_alarms is None else f"{trial.false_alarms / days:,.{1 + (days > 10)}f}",
+            channel.in_units(trial.rise_steps),
+            channel.in_units(trial.fall_steps),
+            f"{len(trial.caught)} of {len(result.odd)}",
         ]
-        cells = [f"{count:,.1f}{mark}".rjust(width) for count, mark in zip(counts, marks, strict=True)]
-        yield f"  k = {k:<5}" + "".join(cells).rstrip()
+        for trial in result.trials
+    ]
+    yield from _aligned(rows)
     yield f"  Suggested: k = {suggestion.k}, threshold = {channel.in_units(suggestion.threshold_steps)}"
-    others = channel.in_units(suggestion.others_steps)
-    if flagged := suggestion.flagged:
-        more = f" and {len(flagged) - 6} more" if len(flagged) > 6 else ""
-        yield f"  It flags {', '.join(names[sensor] for sensor in flagged[:6])}{more}."
-        yield f"  No other sensor's distance passed {others}."
+    if suggestion.caught:
+        yield f"  It flags {_listed(suggestion.caught, names)}, and no other sensor."
     else:
-        yield f"  It flags nothing: no sensor stands apart, and no distance passed {others}."
+        yield "  It raises no alarm."
+    if missed := [sensor for sensor in result.odd if sensor not in suggestion.caught]:
+        yield f"  Odd, but without an alarm in these rounds: {_listed(missed, names)}."
+
+
+def _listed(sensors: list[int], names: Sequence[str]) -> str:
+    more = f" and {len(sensors) - 6} more" if len(sensors) > 6 else ""
+    return ", ".join(names[sensor] for sensor in sensors[:6]) + more
 
 
 def import_toa5(

@@ -14,8 +14,11 @@ TABLES: Final = ("sensors.csv", "gateways.csv", "links.csv", "readings.csv", "re
 FILES: Final = ("site.toml", "events.csv", *TABLES)
 
 
-def load_site(folder: str | os.PathLike[str]) -> Site:
-    """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`."""
+def load_site(folder: str | os.PathLike[str], need_readings: bool = True) -> Site:
+    """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`.
+
+    A site that lacks readings can be checked, and has no rounds.
+    """
     folder = Path(folder)
     files = find_files(folder)
     if "site.toml" not in files:
@@ -37,7 +40,7 @@ def load_site(folder: str | os.PathLike[str]) -> Site:
             raise UserError(f"{folder} has no {name}")
     if "readings.csv" in files and "readings.parquet" in files:
         raise UserError(f"{folder} has both readings.csv and readings.parquet; keep one")
-    if "readings.csv" not in files and "readings.parquet" not in files:
+    if need_readings and "readings.csv" not in files and "readings.parquet" not in files:
         raise UserError(f"{folder} has no readings.csv or readings.parquet")
     return TableSite(folder, settings, files)
 

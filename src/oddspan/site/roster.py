@@ -29,9 +29,8 @@ def _loosely(name: str) -> str:
 def some(names: Sequence[str], chosen: NDArray[np.bool_]) -> str:
     """How many are chosen, and the first few."""
     numbers = np.flatnonzero(chosen)
-    return (
-        f"{len(numbers):,} ({', '.join(names[number] for number in numbers[:3])}{', …' * (len(numbers) > 3)})"
-    )
+    first = ", ".join(names[number] for number in numbers[:3]) + ", …" * (len(numbers) > 3)
+    return f"{len(numbers):,} ({first})" if first else "0"
 
 
 class Index:

@@ -1,7 +1,7 @@
 """A site whose roster, links and readings are tables in its folder."""
 
 from datetime import datetime
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import IO, Any
 
@@ -15,7 +15,7 @@ from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.roster import Index, read_roster, some
 from oddspan.site.settings import SiteSettings
 from oddspan.site.sources import CsvSource, Source
-from oddspan.site.spool import Spool, SpoolWriter
+from oddspan.site.spool import Contents, Spool, SpoolWriter
 
 
 class TableSite(Site):
@@ -28,7 +28,7 @@ class TableSite(Site):
         self.gateways = len(self.names) - self.sensors
         self._nodes = Index(self.names, "node", "sensors.csv or gateways.csv")
         self._owners: dict[tuple[int, bool], NDArray[np.int64]] = {}
-        self._readings_path = files.get("readings.csv") or files["readings.parquet"]
+        self._readings_path = files.get("readings.csv") or files.get("readings.parquet")
 
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
         tables = [
@@ -55,19 +55,24 @@ class TableSite(Site):
 
     @cached_property
     def _spool(self) -> Spool:
+        assert self._readings_path is not None
         tables = [self._files["sensors.csv"], self._readings_path]
         steps = [(channel.name, channel.resolution) for channel in self.channels]
         settings = self.round_slots, self._settings.readings, steps
-        return Spool(cached(tables, settings, self._write_spool), self.sensors)
+        return Spool(cached(tables, settings, partial(self._write_spool, self._readings_path)), self.sensors)
 
-    def _write_spool(self, file: IO[bytes]) -> None:
+    @property
+    def _contents(self) -> Contents:
+        return self._spool.contents if self._readings_path else Contents(0, [])
+
+    def _write_spool(self, path: Path, file: IO[bytes]) -> None:
         sensors = Index(self.names[: self.sensors], "sensor", "sensors.csv")
         if "readings.csv" in self._files:
-            source: Source = CsvSource(self._readings_path, sensors, self._settings.readings.decimal_mark)
+            source: Source = CsvSource(path, sensors, self._settings.readings.decimal_mark)
         else:
             from oddspan.site.parquet import ParquetSource
 
-            source = ParquetSource(self._readings_path, sensors)
+            source = ParquetSource(path, sensors)
         SpoolWriter(source, self._roster, self._settings, file).write()
 
     @cached_property
@@ -77,15 +82,15 @@ class TableSite(Site):
 
     @property
     def rounds(self) -> int:
-        return self._spool.contents.rounds
+        return self._contents.rounds
 
     @property
     def start(self) -> datetime | None:
-        return self._spool.contents.start
+        return self._contents.start
 
     @property
     def interval_s(self) -> float:
-        return self._spool.contents.interval_s or self.round_seconds
+        return self._contents.interval_s or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
@@ -136,9 +141,9 @@ class TableSite(Site):
 
     def check(self) -> list[str]:
         notices = self._roster.notices + self._mesh_notices()
-        notices += [f"{self._readings_path}: {notice}" for notice in self._spool.contents.notices]
-        if path := self._files.get("events.csv"):
-            notices += event_notices(path, self)
+        notices += [f"{self._readings_path}: {notice}" for notice in self._contents.notices]
+        if self.events and self.rounds:
+            notices += event_notices(self._files["events.csv"], self)
         return notices
 
     def _mesh_notices(self) -> list[str]:

@@ -1,11 +1,13 @@
-"""What each k and threshold would flag in a site's own readings, and a query to start from.
+"""What each threshold would raise on a site's own readings, and a query to start from.
 
-The suggestion ranks the sensors by the greatest distance that each had in the sample. The distance one
-percent of the way down is taken as the scale of healthy sensors at the edge of a population. Those at several
-times that stand apart, and the threshold is a round figure just above all the rest.
+A sensor's *height* is the distance that it reached in as many rounds as raise an alarm, so no threshold above
+that can alarm it. The height one percent of the way down is the scale of healthy sensors at the edge of a
+population. Those that stay at several times that stand apart, and any alarm of another is taken as false.
+The suggested threshold is a round figure just above the heights of all the others.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
@@ -19,25 +21,44 @@ KS: Final = (1, 2, 3, 5, 10, 20, 50)
 USUAL_K: Final = 10
 READINGS_PER_K: Final = 20
 """A suggested k leaves at least this many readings for each, so that small populations are not flagged."""
-FENCE: Final = 5
-"""A sensor stands apart at this multiple of the healthy edge's distance."""
+FENCE: Final = 3.5
+"""A sensor stands apart if it stays at this multiple of the healthy edge, in most rounds once it is out."""
+FAR_FENCE: Final = 10
+"""So does one whose height is this multiple, even if it comes and goes."""
 HEADROOM: Final = 1.25
-"""How far the threshold stays above the other sensors' distances, where there is room."""
+"""How far the threshold stays above the other sensors' heights, where there is room."""
 ODD_SHARE: Final = 0.01
 """At most this share of the sensors can stand apart, or ten if that is more, but never over a fifth."""
-SAMPLE_READINGS: Final = 5_000_000
-"""A large site is sampled in fewer rounds."""
+SAMPLE_READINGS: Final = 40_000_000
+"""A large site is played in fewer rounds."""
+STRETCH_ROUNDS: Final = 60
+"""Alarms need rounds that follow each other, so a sample is made of stretches."""
+GLANCE_ROUNDS: Final = 60
+GLANCE_READINGS: Final = 5_000_000
+"""What needs no following rounds is measured on at most this much of the sample."""
+PROBES: Final = 200
+"""The readings that are moved to find the change that is caught."""
+FLOOD: Final = 200
+"""With more outliers a round than this, alarms are not counted."""
 DAY_S: Final = 86_400
+
+Distances = NDArray[np.float32]
+"""A row a round and a column a sensor; NaN where there is none."""
+Alarmed = Callable[[Site, NDArray[np.int64], Distances, int], list[int]]
+"""The stations' alarm rules: the sensor of each alarm that a threshold raises."""
 
 
 @dataclass(frozen=True)
-class Suggestion:
+class Trial:
     k: int
     threshold_steps: int
-    flagged: list[int]
-    """The sensors that it flags in some round, the furthest first."""
-    others_steps: int
-    """The greatest distance of any other sensor."""
+    false_alarms: int | None
+    """None in a flood of outliers."""
+    caught: list[int]
+    """The sensors that stand apart and raise an alarm, the furthest first."""
+    rise_steps: int
+    fall_steps: int
+    """The smallest changes that make an outlier, for the median of the other sensors' readings."""
 
 
 @dataclass(frozen=True)
@@ -46,72 +67,133 @@ class Tuning:
     thresholds_steps: list[int]
     outliers: dict[int, list[float]]
     """For each k, the mean number of outliers in a round at each threshold."""
-    suggestion: Suggestion | None
-    """None if no round has two readings."""
+    trials: list[Trial]
+    suggestion: Trial
+    odd: list[int]
+    """The sensors that stand apart."""
 
 
 def sample_rounds(site: Site, wanted: int) -> list[int]:
-    """Spread evenly over the readings, or over a day if they are endless."""
+    """All the readings, or a day of endless ones; or else stretches spread evenly up to their end."""
     rounds = int(DAY_S / site.round_seconds) if site.endless else site.rounds
     count = min(wanted, rounds, max(SAMPLE_READINGS // site.sensors, 1))
-    return [int(number) for number in np.linspace(rounds - 1, 0, count).round()[::-1]]
+    stretch = np.arange(count) * max(count // STRETCH_ROUNDS, 1) // count + 1
+    return list(map(int, np.arange(count) + (rounds - count) * stretch // stretch[-1]))
 
 
-def tune(site: Site, rounds: list[int]) -> list[Tuning]:
-    readings = site.readings(np.arange(site.sensors))
-    sample = np.array([readings(number) for number in rounds])
-    members = [np.flatnonzero(site.channel_of == index) for index in range(len(site.channels))]
-    return [_tune(channel, own, sample[:, own]) for channel, own in zip(site.channels, members, strict=True)]
+def tune(site: Site, rounds: list[int], alarmed: Alarmed) -> list[Tuning | None]:
+    """By channel. None if it has no round with two readings."""
+    return [_Tuner(site, index, rounds, alarmed).tuning() for index in range(len(site.channels))]
 
 
-def _tune(channel: Channel, sensors: NDArray[np.int64], steps: NDArray[np.float64]) -> Tuning:
-    present = ~np.isnan(steps)
-    most = int(present.sum(axis=1).max())
-    if most < 2:
-        return Tuning(channel, [], {}, None)
-    k = max(each for each in KS if each == 1 or each <= min(USUAL_K, most // READINGS_PER_K))
-    suggestion = _suggest(k, sensors, _distances(steps, k).max(axis=0), channel.resolution)
-    middle = suggestion.threshold_steps
-    choices = {
-        _round_figure(middle * scale / 1.2, middle * scale * 1.2, channel.resolution)
-        for scale in (0.1, 0.25, 0.5, 2, 4)
-    }
-    thresholds = sorted(
-        {*choices, middle, middle if channel.threshold_steps is None else channel.threshold_steps}
-    )
-    outliers = {}
-    for each in sorted({*KS, channel.k}):
-        if each < most:
-            distance = _distances(steps, each)
-            outliers[each] = [float((distance >= limit).sum(axis=1).mean()) for limit in thresholds]
-    return Tuning(channel, thresholds, outliers, suggestion)
+class _Tuner:
+    def __init__(self, site: Site, channel: int, rounds: list[int], alarmed: Alarmed) -> None:
+        self._site, self._channel, self._alarmed = site, site.channels[channel], alarmed
+        self._sensors = np.flatnonzero(site.channel_of == channel)
+        self._read = site.readings(self._sensors)
+        # A round with no distance says nothing of any alarm.
+        counts = {number: int(np.count_nonzero(~np.isnan(self._read(number)))) for number in rounds}
+        self._rounds = [number for number in rounds if counts[number] > 1]
+        self._most = max(counts.values())
+        glance = min(GLANCE_ROUNDS, len(self._rounds), max(GLANCE_READINGS // site.sensors, 1))
+        self._glance = {
+            self._rounds[place] for place in np.linspace(0, len(self._rounds) - 1, glance, dtype=int)
+        }
+        self._glance.add(max(rounds, key=counts.__getitem__))
+
+    def tuning(self) -> Tuning | None:
+        if self._most < 2:
+            return None
+        channel = self._channel
+        k = max(each for each in KS if each == 1 or each <= min(USUAL_K, self._most // READINGS_PER_K))
+        distance = self._distances(self._rounds, k)
+        odd, middle = _suggest(distance, self._site.alarms.on_rounds, channel.resolution)
+        scales = (0.25, 0.5, 0.7, 2)
+        choices = {
+            middle,
+            *(_round_figure(middle * x / 1.15, middle * x * 1.15, channel.resolution) for x in scales),
+        }
+        own = set() if channel.threshold_steps is None else {channel.threshold_steps}
+        trials = [
+            self._trial(k, limit, distance, odd)
+            for limit in sorted(choices | own if channel.k == k else choices)
+        ]
+        suggestion = next(trial for trial in trials if trial.threshold_steps == middle)
+        if own and k != channel.k < self._most:
+            trials.append(self._trial(channel.k, min(own), self._distances(self._rounds, channel.k), odd))
+        thresholds, outliers = sorted(choices | own), {}
+        for each in sorted({*KS, channel.k}):
+            if each < self._most:
+                distance = self._distances(sorted(self._glance), each)
+                outliers[each] = [_mean_outliers(distance, limit) for limit in thresholds]
+        return Tuning(channel, thresholds, outliers, trials, suggestion, self._sensors[odd].tolist())
+
+    def _distances(self, rounds: list[int], k: int) -> Distances:
+        table = np.full((len(rounds), len(self._sensors)), np.nan, np.float32)
+        for row, steps in zip(table, map(self._read, rounds), strict=True):
+            if (present := ~np.isnan(steps)).sum() > k:
+                row[present] = distances(steps[present], k)
+        return table
+
+    def _trial(self, k: int, limit: int, distance: Distances, odd: NDArray[np.int64]) -> Trial:
+        flood, apart = _mean_outliers(distance, limit) > FLOOD, self._sensors[odd]
+        followed = np.sort(odd) if flood else slice(None)
+        alarms = np.array(self._alarmed(self._site, self._sensors[followed], distance[:, followed], limit))
+        false_alarms = None if flood else int(np.count_nonzero(~np.isin(alarms, apart)))
+        return Trial(
+            k, limit, false_alarms, apart[np.isin(apart, alarms)].tolist(), *self._changes(k, limit, odd)
+        )
+
+    def _changes(self, k: int, limit: int, odd: NDArray[np.int64]) -> tuple[int, int]:
+        rng, changes = np.random.default_rng(0), []
+        probes = min(PROBES, GLANCE_READINGS // len(self._sensors)) // len(self._glance) + 1
+        for steps in map(self._read, sorted(self._glance)):
+            ordered, usual = np.sort(steps[~np.isnan(steps)]), np.delete(steps, odd)
+            if len(ordered) > k:
+                for value in rng.permutation(usual[~np.isnan(usual)])[:probes]:
+                    others = np.delete(ordered, ordered.searchsorted(value))
+                    changes.append(
+                        [least_rise(value, others, k, limit), least_rise(-value, -others[::-1], k, limit)]
+                    )
+        rise, fall = np.quantile(changes or [[0, 0]], 0.5, axis=0, method="higher")
+        return int(rise), int(fall)
 
 
-def _distances(steps: NDArray[np.float64], k: int) -> NDArray[np.int64]:
-    """A row for each round that has distances; -1 where there is no reading."""
-    rows = []
-    for row in steps:
-        if (present := ~np.isnan(row)).sum() > k:
-            rows.append(np.full(len(row), -1))
-            rows[-1][present] = distances(row[present], k)
-    return np.array(rows)
+def least_rise(value: float, others: NDArray[np.float64], k: int, threshold: int) -> int:
+    """The fewest steps up that make a reading an outlier among the sorted `others`."""
+    # Each k neighbours in a row hide the values from `low` to `high`.
+    low, high = others[k - 1 :] - threshold + 1, others[: len(others) - k + 1] + threshold - 1
+    ahead = (low <= high) & (high >= value)
+    free = np.append(value, high[ahead] + 1)
+    return int(free[(free < np.append(low[ahead], np.inf)).argmax()] - value)
 
 
-def _suggest(
-    k: int, sensors: NDArray[np.int64], greatest: NDArray[np.int64], resolution: float
-) -> Suggestion:
-    order = np.argsort(-greatest, kind="stable")[: (greatest >= 0).sum()]
-    ranked = greatest[order]
-    depth = min(max(10, int(ODD_SHARE * len(ranked))), max(len(ranked) // 5, 1))
-    # Multiples of a step or two say nothing.
-    count = int((ranked >= FENCE * max(ranked[depth], 2)).sum())
-    others = int(ranked[count])
-    low = HEADROOM * max(others, 2)
+def _mean_outliers(distance: Distances, limit: int) -> float:
+    return int(np.count_nonzero(distance >= limit)) / int(np.count_nonzero(~np.isnan(distance).all(axis=1)))
+
+
+def _suggest(distance: Distances, on_rounds: int, resolution: float) -> tuple[NDArray[np.int64], int]:
+    """The columns that stand apart, the furthest first, and a threshold."""
+    nth = min(on_rounds, len(distance))
+    blocks = np.array_split(distance, max(min(distance.size // 10**6, distance.shape[1]), 1), axis=1)
+    height = -np.concatenate([np.partition(-block, nth - 1, axis=0)[nth - 1] for block in blocks])
+    order = np.argsort(-height, kind="stable")[: max(np.count_nonzero(~np.isnan(height)), 1)]
+    height = np.nan_to_num(height.astype(np.float64))
+    depth = min(max(10, int(ODD_SHARE * len(order))), max(len(order) // 5, 1), len(order) - 1)
+    edge = max(height[order[depth]], 2)  # multiples of a step or two say nothing
+
+    def stands_apart(column: int) -> bool:
+        since_out = distance[(distance[:, column] >= height[column] / 2).argmax() :, column]
+        return bool(height[column] >= FAR_FENCE * edge or np.nanquantile(since_out, 0.25) >= FENCE * edge)
+
+    odd = np.array([c for c in order[:depth] if height[c] >= FENCE * edge and stands_apart(c)], np.int64)
+    others = max(np.delete(height, odd).max(), 2)
+    low = HEADROOM * others
     high = 1.6 * low
-    if count:
-        middle = math.sqrt(max(others, 2) * ranked[count - 1])
-        low, high = min(low, middle), min(high, max(ranked[count - 1] / HEADROOM, middle))
-    return Suggestion(k, _round_figure(low, high, resolution), sensors[order[:count]].tolist(), others)
+    if len(above := height[odd][height[odd] > others + 1]):
+        middle = max(math.sqrt(others * above.min()), others + 1)
+        low, high = min(low, middle), min(high, max(above.min() / HEADROOM, middle))
+    return odd, _round_figure(low, high, resolution)
 
 
 def _round_figure(low_steps: float, high_steps: float, resolution: float) -> int:

@@ -1,0 +1,46 @@
+import numpy as np
+import pytest
+
+from oddspan.cli import sites
+from oddspan.errors import UserError
+from oddspan.site.load import load_site
+from oddspan.site.reach import reach_of
+
+
+def reached(links):
+    found = {"G0", "G1"}
+    while more := {end for link in links if found & set(link) for end in link} - found:
+        found |= more
+    return found
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_one_path_means_that_one_lost_link_or_relay_cuts_the_sensor_off(site_with, seed):
+    rng, names = np.random.default_rng(seed), [f"S{n}" for n in range(14)]
+    links = {tuple(sorted(rng.choice([*names, "G0", "G1"], 2, replace=False))) for _ in range(12 + seed // 2)}
+    site = site_with(
+        sensors_csv="sensor,channel,x,y,z\n" + "".join(f"{name},strain,0,0,0\n" for name in names),
+        gateways_csv="gateway,x,y,z\nG0,0,0,0\nG1,0,0,0\n",
+        links_csv="a,b,loss\n" + "".join(f"{a},{b},0.1\n" for a, b in links),
+    )
+    cut = set().union(*(reached(links) - reached(links - {link}) for link in links))
+    for relay in names:
+        cut |= reached(links) - reached({link for link in links if relay not in link}) - {relay}
+    assert reach_of(site).one_path.tolist() == [name in cut for name in names]
+
+
+def test_check_describes_a_mesh_that_has_no_readings_yet(site_with, clean, capsys):
+    folder = site_with(links_csv=clean["links.csv"] + "Süd 2,G,0.1\nV4,G,1\n").folder
+    (folder / "readings.csv").unlink()
+    sites.check(folder)
+    said = capsys.readouterr().out
+    assert "no readings yet" in said and "Note" not in said
+    assert "hops to a gateway: at most 3, on average 1.8" in said and "only one path: 2 (007, V4)" in said
+    with pytest.raises(UserError, match="has no readings"):
+        load_site(folder)
+
+
+def test_the_first_spans_stand_for_a_long_generated_bridge(tmp_path, capsys):
+    sites.new(tmp_path, spans=1000, sensors=200, generated=True)
+    sites.check(tmp_path)
+    assert "(of the first 2,000 sensors): at most 12" in capsys.readouterr().out
