@@ -56,6 +56,7 @@ EDITS = [
     ("gateways.csv", "G,", "V4,", "gateways.csv, row 2: duplicate name 'V4'"),
     ("gateways.csv", "60\n", "60\nTotal,1200.5,0,60\n", "row 3: 'Total' looks like a row of totals"),
     ("gateways.csv", "z\nG,1200.5,0,60", 'z,note\nG,0,0,0,"north\nG2,0,0,0,', "row 2: a quote is left open"),
+    ("links.csv", "H1,G,0.05", ",G,5%", "row 2: a is empty"),
     ("links.csv", "V4", "V9", "links.csv, row 5: node 'V9' is not in sensors.csv or gateways.csv"),
     ("links.csv", "0.125", "12.5", "row 3: loss is '12.5'; it must be from 0 to 1"),
     ("links.csv", "V4", "007", "row 5: b is '007'; it must be another node"),

@@ -205,3 +205,11 @@ def test_a_time_zone_carries_an_import_through_the_end_of_summer_time(tmp_path):
     file = logger(tmp_path, "a.dat", ["SG"], [(f"2027-10-31 {time}:00", n) for n, time in enumerate(clock)])
     assert imported(tmp_path, file, time_zone="Europe/Berlin")[2] == [[0], [1], [2], [3], [4]]
     assert f"{load_site(tmp_path / 'site').time_of(4):%T}" == "02:00:00"
+
+
+def test_fields_may_be_named_like_a_clock_and_a_blank_line_may_come_first(tmp_path):
+    file = logger(tmp_path, "a.dat", ["Time", "T", "Date"], every_ten_minutes("1,2,3", "4,5,6"))
+    file.write_bytes(b"\r\n" + file.read_bytes())
+    _, names, table = imported(tmp_path, file)
+    assert (names, np.ravel(table).tolist()) == (["Time", "T", "Date"], [1, 2, 3, 4, 5, 6])
+    assert load_site(tmp_path / "site").interval_s == 600

@@ -65,10 +65,11 @@ class Columns:
         """By sensor."""
         self.round = self._only("round")
         named = [(None, "") if self.long else _sensor_and_unit(cell, sensors) for cell in header]
+        # A sensor may be called "T" or "Date", and even "time" beside a `round` or after a `time`.
+        times = [column for column, cell in enumerate(header) if heading(cell) == "time"]
+        clocks = [self.round, *times[: self.round is None or len(times) > 1]]
         for column, (sensor, _) in enumerate(named):
-            # A sensor may be called "T" or "Date", and even "time" so long as the file has a `round`.
-            is_clock = column == self.round or (self.round is None and heading(header[column]) == "time")
-            if sensor is not None and not is_clock:
+            if sensor is not None and column not in clocks:
                 self._roles[column] = "a sensor's"
         self.clock = self._clock()
         """The columns that give the time: none, one, or a date and a time of day."""

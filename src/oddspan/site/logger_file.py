@@ -53,7 +53,7 @@ def read_logger_file(path: Path) -> LoggerFile:
     if kind.startswith("TOB"):
         raise UserError(f"{path} is a binary {kind} file; convert it to TOA5 with the logger's software")
     table = Table(path, ["|".join(CLOCKS)], logged=True)
-    _, station, _, serial, *_ = (cell.strip() for cell in [*table.title, "", "", ""])
+    _, station, _, serial, *_ = (cell.strip() for cell in [*table.title, "", "", "", ""])
     file, clock = LoggerFile(table, station, serial), next(filter(table.has, CLOCKS))
     skipped = (*CLOCKS, *COUNTERS, "")
     parts: dict[int, list[NDArray[np.float64]]] = {

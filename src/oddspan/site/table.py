@@ -26,7 +26,7 @@ SEPARATORS: Final = ",;\t|"
 ENCODINGS: Final = {"utf_8": "utf-8-sig", "utf_16": "utf-16", "cp1252": "cp1252"}
 SAMPLE_BYTES: Final = 2**20
 """A file's encoding is told from this much of it."""
-_OF_A_RECORD: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
+_OF_A_RECORD: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
 """A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
 
 
@@ -107,7 +107,7 @@ class Table:
             self._head += takewhile(self._describes_columns, islice(file, TITLE_ROWS))
         self.header = [cell.strip() for cell in header]
         self.headings = [name(cell) for cell in header]
-        self.title = _cells(self._head[0], self.separator)
+        self.title = _cells(next(filter(str.strip, self._head)), self.separator)
         under = _cells(next(filter(str.strip, self._head[self.header_row :]), ""), self.separator)
         self.units = [cell.strip() for cell in under] + [""] * (len(header) - len(under))
         self.numerals = Numerals(self.separator, decimal_mark)
