@@ -160,6 +160,12 @@ def test_a_restart_does_not_cut_a_sensors_history_in_two(cluster):
     assert spans == [("unreached", 3, 4), ("threshold", 0, 6), ("top", 0, 6)]
 
 
+def test_a_round_that_contradicts_itself_does_not_stop_the_alarms(cluster):
+    cluster.save(outliers=[4, 6], unreached=[(3, 9)], no_reading=[(4, 8)], times=12)
+    cluster.save(outliers=[20], times=12)
+    assert states(cluster.urls[0])["outlier-20-17"] == "new"
+
+
 def test_events_are_one_ordered_record_that_can_be_paged_and_selected(cluster):
     url = f"{cluster.urls[0]}/api/events"
     post(cluster.urls[1], "shelve", seconds=0, comment="it was not shelved")

@@ -144,8 +144,9 @@ class Ledger(Episodes):
                 self._escalate(rise, round)
             else:
                 self._raise(rise, replacing=has_first_rules(decision))
+        # A saved round never changes, so one that lists a sensor twice must not stop the alarms for ever.
         self._db.executemany(
-            "INSERT INTO runs VALUES (?, ?, ?, ?)",
+            "INSERT OR IGNORE INTO runs VALUES (?, ?, ?, ?)",
             (
                 (block, run.first, RUN_KINDS.index(run.kind), run.last - run.first)
                 for run in step.ended
@@ -167,7 +168,7 @@ class Ledger(Episodes):
             (alarm, tag, rise.alarm.raised, rise.severity, msgspec.msgpack.encode(rise), shelf),
         )
         blocks = (block for start, stop in rise.sensors for block in blocks_tiling(start, stop))
-        db.executemany("INSERT INTO members VALUES (?, ?)", ((block, alarm) for block in blocks))
+        db.executemany("INSERT OR IGNORE INTO members VALUES (?, ?)", ((block, alarm) for block in blocks))
         self._record("raised", alarm, rise.alarm.raised)
 
     def _escalate(self, rise: Rise, round: int) -> None:
