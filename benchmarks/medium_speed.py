@@ -28,10 +28,6 @@ class Recorder:
     def __init__(self, firmware, steps):
         self.firmware, self.steps = firmware, steps
 
-    @property
-    def time_sources(self):
-        return self.firmware.time_sources
-
     def run(self, slot):
         running, result = self.firmware.run(slot), None
         while True:
@@ -42,8 +38,6 @@ class Recorder:
 
 
 class Replay:
-    time_sources = range(1 << 30)
-
     def __init__(self, steps):
         self.steps = steps
 

@@ -1,21 +1,26 @@
 """The medium written the plain way: every slot, every node. It has no wires, border or battery.
 
+It is right only while no clock is a whole slot out.
+
 Too slow for the product (journal/simulator-speed.md), but short enough to check by eye, so the tests hold the
 real medium against it.
 """
 
-from collections import Counter
-
-from oddspan.mesh.radio import LISTEN, SAMPLE, SCAN, SEND
+from oddspan.mesh.radio import CHARGE, GUARD_SLOTS, LISTEN, SAMPLE, SCAN, SEND, TAKE_TIME
 
 
 def simulate(world):
     """Returns the trace as (absolute slot, node, action, frequency, peer, payload size, ack) tuples."""
     links, running, steps, trace = world.links, {}, {}, []
-    events = list(world.events)
+    events, errors = list(world.events), dict.fromkeys(world.nodes, 0.0)
+    drifts = {node: world.drift_ppm(node) / 1e6 for node in world.nodes if node < world.first_gateway}
 
-    def resume(node, result, earliest):
+    def resume(node, result, earliest, heard_error=None):
         step = running[node].send(result)
+        while step[0] in (TAKE_TIME, CHARGE):
+            if step[0] == TAKE_TIME:
+                errors[node] = heard_error
+            step = running[node].send(0 if step[0] == CHARGE else None)
         steps[node] = (SCAN, earliest + step[1], *step[2:]) if step[0] == SCAN else step
 
     def boot(node, slot, clock):
@@ -40,7 +45,7 @@ def simulate(world):
                     resume(node, None if readings[node] != readings[node] else int(readings[node]), slot)
 
         sends = {node: step for node, step in steps.items() if step[:2] == (SEND, slot)}
-        acknowledged, results = Counter(), {}
+        acknowledged, results = {}, {}
         for node, step in steps.items():
             if step[0] == LISTEN and step[1] <= slot:
                 tuned = [cell & 15 for cell in step[2] if step[1] + (cell >> 4) == slot]
@@ -51,22 +56,28 @@ def simulate(world):
                 continue
             for frequency in tuned:
                 near = [p for p in links.peers.get(node, ()) if p in sends and sends[p][2] == frequency]
-                if len(near) == 1 and links.spares(sender := near[0], node, slot, frequency):
+                clear = len(near) == 1 and (
+                    action == "scan" or abs(errors[node] - errors[near[0]]) <= GUARD_SLOTS
+                )
+                if clear and links.spares(sender := near[0], node, slot, frequency):
                     _, _, _, to, payload, ask_ack = sends[sender]
                     acks = ask_ack and to == node and action == "listen"
-                    acknowledged[sender] += acks and links.spares(node, sender, slot, frequency)
+                    if acks and links.spares(node, sender, slot, frequency):
+                        acknowledged[sender] = errors[node]
                     trace.append(
                         (slot, node, action, frequency, sender, len(payload), "sent" if acks else None)
                     )
-                    results[node] = (slot, sender, to, payload)
+                    results[node] = (slot - step[1] * (action == "scan"), sender, to, payload), errors[sender]
                 else:
                     trace.append((slot, node, action, frequency, None, None, None))
                     if slot == last:
-                        results[node] = None
+                        results[node] = None, None
         for node, (_, _, frequency, to, payload, ask_ack) in sends.items():
-            results[node] = bool(acknowledged[node])
-            ack = "got" if results[node] else "missed" if ask_ack else None
+            results[node] = node in acknowledged, acknowledged.get(node)
+            ack = "got" if node in acknowledged else "missed" if ask_ack else None
             trace.append((slot, node, "send", frequency, None if to < 0 else to, len(payload), ack))
-        for node, result in results.items():
-            resume(node, result, slot + 1)
+        for node, (result, heard_error) in results.items():
+            resume(node, result, slot + 1, heard_error)
+        for node, drift in drifts.items():
+            errors[node] += drift
     return sorted(trace)

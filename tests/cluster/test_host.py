@@ -192,10 +192,11 @@ def test_garbage_on_a_hosts_port_and_nonsense_from_its_peers_stop_nothing(tmp_pa
     site = random_site(tmp_path / "site", "chain", 12, gateways=2, rounds=3000, loss=0)
     cluster, rng = with_hosts(cluster, 2, speed=300), random.Random(1)
     nonsense = [
-        Crossing(5, frames=[(7, 99, 3, 4, b"", True)]),
-        Crossing(5, frames=[(7, 0, 3, 4, bytes(111), True)]),
+        Crossing(5, frames=[(7, 99, 3, 4, b"", True, 0.0)]),
+        Crossing(5, frames=[(7, 0, 3, 4, bytes(111), True, 0.0)]),
+        Crossing(5, frames=[(7, 0, 3, 4, b"", True, float("nan"))]),
         Crossing(-1),
-        Crossing(2**61, 2**61, 2**61, [(2**61, 0, 10**9, -7, b"", True)], [(2**61, -1)]),
+        Crossing(2**61, 2**61, 2**61, [(2**61, 0, 10**9, -7, b"", True, 0.0)], [(2**61, -1, 0.0)]),
         Pulse(9),
         "text",
     ]

@@ -34,7 +34,8 @@ class Rig:
         return self.medium.now
 
     def hear(self, slot, *frames):
-        self.medium.border.receive(1, Crossing(2 * slot, frames=list(frames)), self.medium.now)
+        in_step = [(*frame, 0.0) for frame in frames]
+        self.medium.border.receive(1, Crossing(2 * slot, frames=in_step), self.medium.now)
         self.pace.hear_neighbour(self.neighbour)
 
 

@@ -12,7 +12,7 @@ def test_raw_collection_covers_everyone_for_the_bytes_of_the_formula(tmp_path, g
     assert {each.status for each in played.decisions} == {"complete"}
     air_bytes, raw_bytes = np.sum([(row.air_bytes, row.raw_bytes) for row in played.radio], axis=0)
     assert air_bytes == pytest.approx(raw_bytes, rel=0.02)
-    assert all(row.payload_bytes == 5 * (row.frames - gateways) for row in played.radio)
+    assert all(row.payload_bytes == 5 * row.frames for row in played.radio)
 
 
 def test_raw_gives_the_detectors_verdicts_up_to_the_32_bit_limits(tmp_path):

@@ -5,7 +5,7 @@ from functools import partial
 
 import numpy as np
 
-from oddspan.mesh.radio import BROADCAST, LISTEN, SAMPLE, SCAN, SEND
+from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, LISTEN, SAMPLE, SCAN, SEND, TAKE_TIME
 from oddspan.sim import trace
 from oddspan.sim.border import NEVER, Border
 from oddspan.sim.links import Links
@@ -17,13 +17,27 @@ from oddspan.site.model import Event
 from oddspan.site.settings import Battery
 
 ROUND_SLOTS = 200
+STAR = [(0, 1, 0), (0, 2, 0)]
+
+
+def send(slot, to=0, frequency=3, payload=b"hello", ask_ack=True):
+    return SEND, slot, frequency, to, payload, ask_ack
+
+
+def listen(*slots, frequency=3):
+    return LISTEN, 0, tuple(16 * slot + frequency for slot in slots)
+
+
+def stamped(slot):
+    """A beacon's payload."""
+    return b"time" + slot.to_bytes(BEACON_BYTES)
 
 
 class Script:
     """Takes the given steps, and keeps their results."""
 
-    def __init__(self, *steps, time_sources=()):
-        self.steps, self.results, self.time_sources, self.boots = steps, [], time_sources, []
+    def __init__(self, *steps):
+        self.steps, self.results, self.boots = steps, [], []
 
     def run(self, slot):
         self.boots.append(slot)
@@ -37,17 +51,15 @@ class Script:
 class Chatter:
     """Random steps on few frequencies. Each result feeds the next choice, so any difference spreads."""
 
-    time_sources = range(1 << 30)
-
-    def __init__(self, peers, node, flash=b"", pause_slots=4):
+    def __init__(self, peers, node, flash=b"", pause_slots=4, sensors=0):
         self.node, self.peers, self.pause_slots = node, peers.get(node, ()), pause_slots
+        self.is_sensor = node < sensors
         self.habits = [tuple(16 * slot + node % 2 for slot in range(first, 20, 3)) for first in range(3)]
 
     def run(self, now):
         state = self.node
         while now is None:
-            if frame := (yield SCAN, 3, 40, self.node % 2):
-                now = frame[0] + 1
+            now = yield from self.follow_beacon((yield SCAN, 3, 40, self.node % 2))
         while True:
             rng = random.Random(repr((state, now)))
             slot, kind = now + rng.randrange(self.pause_slots), rng.random()
@@ -56,6 +68,7 @@ class Chatter:
                 result = yield SAMPLE, now
             elif kind < 0.4:
                 to, payload = rng.choice([*self.peers, BROADCAST]), rng.randbytes(rng.choice([0, 5, 110]))
+                payload = stamped(slot) if rng.random() < 0.4 else payload
                 result = yield SEND, slot, rng.randrange(2), to, payload, rng.random() < 0.8
                 now = slot + 1
             elif kind < 0.42:
@@ -63,14 +76,22 @@ class Chatter:
                 cells = rng.choice(self.habits)
                 result = yield LISTEN, now, cells
                 now = 1 + (result[0] if result else now + (cells[-1] >> 4))
-            elif kind < 0.97:
+            elif kind < 0.9:
                 offsets = sorted(rng.sample(range(50), rng.choice([1, 1, 3, 8, 40])))
                 result = yield LISTEN, slot, tuple(16 * offset + rng.randrange(2) for offset in offsets)
                 now = 1 + (result[0] if result else slot + offsets[-1])
             else:
                 result = yield SCAN, slot - now, 30, rng.randrange(3)
-                now = result[0] + 1 if result else slot + 30
+                now = (yield from self.follow_beacon(result)) or slot + (result[0] + 1 if result else 30)
+            if 0.01 <= kind < 0.9 and result and self.is_sensor and rng.random() < 0.2:
+                yield (TAKE_TIME,)
             state = rng.random(), result
+
+    def follow_beacon(self, heard):
+        if heard and heard[3].startswith(b"time") and self.is_sensor:
+            yield (TAKE_TIME,)
+            return int.from_bytes(heard[3][-BEACON_BYTES:]) + 1
+        return None
 
     def flash(self):
         return b""
@@ -78,8 +99,6 @@ class Chatter:
 
 class Gossip:
     """Listens for long stretches, seldom speaks unprompted, and passes on what it hears for some hops."""
-
-    time_sources = range(1 << 30)
 
     def __init__(self, node, flash=b""):
         self.node = node
@@ -95,8 +114,20 @@ class Gossip:
                 now += 1
 
 
-def world_of(firmware, links, *, gateways=0, rounds=1, events=(), seed=0, burst_slots=0, warmup=0, **battery):
-    """`firmware` is a list by node number, and `links` are (a, b, loss)."""
+def world_of(
+    firmware,
+    links,
+    *,
+    gateways=0,
+    rounds=1,
+    events=(),
+    seed=0,
+    burst_slots=0,
+    warmup=0,
+    drift_ppm=(),
+    **battery,
+):
+    """`firmware` is a list by node number, and `links` are (a, b, loss). `drift_ppm` is by node, else 0."""
     a, b, loss = np.array(links, float).reshape(-1, 3).T
     sensors = len(firmware) - gateways
     return World(
@@ -110,7 +141,7 @@ def world_of(firmware, links, *, gateways=0, rounds=1, events=(), seed=0, burst_
         boot=lambda node, flash: firmware[node],
         flash={},
         events=[Event(*event, *(-1, -1, 0.0)[len(event) - 2 :]) for event in events],
-        clock_slots=4 * ROUND_SLOTS,
+        drift_ppm=lambda node: dict(drift_ppm).get(node, 0),
     )
 
 

@@ -6,26 +6,17 @@ import numpy as np
 import pytest
 
 from oddspan.cluster.hostcheckpoint import Checkpoint
-from oddspan.mesh.radio import BROADCAST, LISTEN, SAMPLE, SCAN, SEND, TELL, WAIT
+from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
 from oddspan.sim.links import Links
 from oddspan.sim.medium import Medium, Outage
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
 from oddspan.site.model import Event
 from oddspan.site.settings import Battery
-from tests.sim.rigs import ROUND_SLOTS, Script, rows_of, run, run_hosts, world_of
+from tests.sim.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, world_of
 
-STAR = [(0, 1, 0), (0, 2, 0)]
 SCANNING_MAH = 70 * ROUND_SLOTS / 3.6e6
 """What a round of scanning costs."""
-
-
-def send(slot, to=0, frequency=3, payload=b"hello", ask_ack=True):
-    return SEND, slot, frequency, to, payload, ask_ack
-
-
-def listen(*slots, frequency=3):
-    return LISTEN, 0, tuple(16 * slot + frequency for slot in slots)
 
 
 def test_an_acknowledged_frame_costs_what_the_meter_table_says():
@@ -53,15 +44,13 @@ def test_a_sender_without_a_link_is_neither_heard_nor_in_the_way():
 def test_neither_a_scan_nor_an_eavesdropper_acknowledges():
     nodes = [Script(send(6, to=1)), Script((SCAN, 2, 50, 3)), Script(listen(6))]
     part = run(world_of(nodes, STAR))
-    assert [node.results for node in nodes] == [[False], [(6, 0, 1, b"hello")], [(6, 0, 1, b"hello")]]
+    assert [node.results for node in nodes] == [[False], [(4, 0, 1, b"hello")], [(6, 0, 1, b"hello")]]
     assert part.radio_uc[1] == 5 * 70
 
 
 def test_each_listener_and_each_acknowledgement_draws_its_own_loss():
     slots = range(4000)
     nodes = [Script(*(send(s, to=1) for s in slots)), *(Script(*map(listen, slots)) for _ in "ab")]
-    nodes[1].time_sources = nodes[2].time_sources = {0}
-    nodes[0].time_sources = {1}
     run(world_of(nodes, [(0, 1, 0.3), (0, 2, 0.3)], rounds=20))
     acked, first, second = (np.array([bool(result) for result in node.results]) for node in nodes)
     shares = [each.mean() for each in (first, second, first & second, acked)]
@@ -231,8 +220,6 @@ def test_sleep_is_charged_at_the_sites_own_current():
         ([(TELL, 0, "secret")], "no wire"),
         ([(WAIT, 0, 5)], "no wire"),
         ([(9, 0)], "unknown"),
-        ([send(4 * ROUND_SLOTS + 1)], "without the clock"),
-        ([listen(1, 4 * ROUND_SLOTS + 1)], "without the clock"),
     ],
 )
 def test_firmware_that_breaks_a_rule_is_refused(steps, fault):
@@ -240,23 +227,11 @@ def test_firmware_that_breaks_a_rule_is_refused(steps, fault):
         run(world_of([Script(*steps)], []))
 
 
-def test_a_rebooted_sensor_may_not_send_before_it_has_scanned():
-    with pytest.raises(FirmwareError, match="without the clock"):
-        run(world_of([Script(send(50))], [], events=[(1, "sensor_off", 0), (2, "sensor_on", 0)]))
-
-
-@pytest.mark.parametrize("by_ack", [False, True])
-@pytest.mark.parametrize(("gateways", "sources", "keeps"), [(0, {1}, True), (1, (), True), (0, {2}, False)])
-def test_only_a_gateway_or_a_time_source_keeps_the_clock(by_ack, gateways, sources, keeps):
-    mine, theirs = (send(9, to=1), listen(9)) if by_ack else (listen(9), send(9, to=BROADCAST))
-    nodes = [Script(mine, send(4 * ROUND_SLOTS + 9), time_sources=sources), Script(theirs)]
-    world = world_of(nodes, STAR[:1], gateways=gateways, rounds=5)
-    if keeps:
-        run(world)
-        assert len(nodes[0].results) == 2
-    else:
-        with pytest.raises(FirmwareError, match="without the clock"):
-            run(world)
+def test_a_sensor_reads_what_it_has_spent_from_its_present_battery():
+    script = Script((SAMPLE, 0), (SCAN, 0, 10, 0), (CHARGE,), (SCAN, 0, 150, 0), (CHARGE,), send(160))
+    part = run(world_of([script], [], events=[(100, "battery_change", 0)]))
+    assert script.results[2::2] == [100 + 10 * 70, 60 // 2 + 60 * 70]
+    assert rows_of(part)[-1][:3] == (160, 0, "send")
 
 
 def test_a_waiting_gateway_stops_at_the_grant_and_wakes_when_the_message_arrives():

@@ -18,7 +18,8 @@ from tests.sites import random_site
 SENSORS, ROUNDS = 36, 20
 
 
-def chattering(folder, seed, pause_slots=4):
+def chattering(folder, seed, pause_slots=4, drift_ppm=200):
+    """At 200 ppm clocks fall out of step, but none is a whole slot out before the run ends."""
     rng = random.Random(seed)
     events = [
         (rng.randrange(ROUNDS), rng.choice([0, rng.uniform(0, 2)]), action, rng.randrange(6) * 6)
@@ -40,10 +41,14 @@ def chattering(folder, seed, pause_slots=4):
         burst_slots=5 * (seed % 2),
     )
 
+    site.drift_ppm = drift_ppm
+
     def build(nodes=None):
         nodes = np.arange(SENSORS + 2) if nodes is None else nodes
         world = build_world(site, settings_for(site, "detector"), nodes, None, {}, seed=seed)
-        return replace(world, boot=partial(Chatter, world.links.peers, pause_slots=pause_slots))
+        return replace(
+            world, boot=partial(Chatter, world.links.peers, pause_slots=pause_slots, sensors=SENSORS)
+        )
 
     return site, build
 
@@ -60,7 +65,7 @@ def test_the_medium_agrees_with_one_that_visits_every_node_in_every_slot(tmp_pat
     ("seed", "hosts", "pause_slots"), [(0, 2, 4), (1, 4, 4), (2, 7, 4), (3, 4, 60), (4, 3, 900), (5, 9, 1500)]
 )
 def test_any_number_of_hosts_in_any_order_gives_the_same_trace_and_meters(tmp_path, seed, hosts, pause_slots):
-    site, build = chattering(tmp_path, seed, pause_slots)
+    site, build = chattering(tmp_path, seed, pause_slots, drift_ppm=3000 if seed % 2 else 200)
     one, many = run(build()), run_hosts(*split(site, build, hosts), random.Random(seed))
     assert rows_of(many) == rows_of(one)
     assert (many.airtime, many.total_uc.tolist()) == (one.airtime, one.total_uc.tolist())

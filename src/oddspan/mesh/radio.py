@@ -7,19 +7,29 @@ gateways.
     (SAMPLE, slot)                                 -> the reading in steps, or None; `slot` starts a round
     (SEND, slot, frequency, to, payload, ask_ack)  -> whether an acknowledgement came
     (LISTEN, base, cells)                          -> the first Frame heard, or None after the last cell
-    (SCAN, delay, slots, frequency)                -> the first Frame heard, or None after the last slot
+    (SCAN, delay, slots, frequency)                -> the first Scanned heard, or None after the last slot
+    (TAKE_TIME,)                                   -> None; sensors only: copy the clock that was just heard
+    (CHARGE,)                                      -> the whole µC spent from this battery; sensors only
     (TELL, slot, message)                          -> None; gateways only: by wire, to every station
     (WAIT, slot, until)                            -> (slot, message), or (until, None); gateways only
 
 A cell is `offset * 16 + frequency` and means slot `base + offset`; the offsets of one LISTEN rise strictly.
-A listener acknowledges a frame that is addressed to it and asks for that; a scan never does. SCAN is the
-one step open to a sensor without the clock, so it counts from now: it sleeps `delay` slots, then scans.
-WAIT begins at `slot` and returns the oldest station message that has arrived, at the later of `slot` and
-its arrival. SAMPLE, TELL and WAIT do not use the radio, so the next step may fall in the slot in which
-they end. After any other step it must fall in a later one.
+A listener acknowledges a frame that is addressed to it and asks for that; a scan never does. WAIT begins at
+`slot` and returns the oldest station message that has arrived, at the later of `slot` and its arrival. After
+SEND, LISTEN or SCAN the next step must fall in a later slot. The others use neither the radio nor a slot.
+
+Clocks drift, and a LISTEN hears only a sender whose clock is within `GUARD_SLOTS` of its own. TAKE_TIME may
+follow a LISTEN that heard a frame, a SEND that was acknowledged, or a SCAN that heard a beacon: a frame whose
+payload ends with the number of its own slot, big-endian, in `BEACON_BYTES`. A sensor that boots without the
+clock may not SAMPLE, SEND or LISTEN until it has taken the time from a beacon.
+
+SCAN hears whatever the clocks say. It counts from now: it sleeps `delay` slots, then scans. If the sensor's
+clock is whole slots fast or slow, the scan is that many slots early or late, though never before the last
+step ended. Firmware sees none of this: it counts on by `delay` and the slots scanned, until TAKE_TIME moves
+it to the slot after the beacon's. A SEND or a cell that a late scan has overrun is lost, and costs nothing.
 """
 
-from collections.abc import Container, Generator
+from collections.abc import Generator
 from typing import Any, Final, Protocol, TypeVar
 
 from oddspan.site import settings
@@ -30,6 +40,8 @@ LISTEN: Final = 2
 SCAN: Final = 3
 TELL: Final = 4
 WAIT: Final = 5
+TAKE_TIME: Final = 6
+CHARGE: Final = 7
 
 SLOTS_PER_SECOND: Final = settings.SLOTS_PER_SECOND
 FREQUENCIES: Final = settings.FREQUENCIES
@@ -37,8 +49,9 @@ MAX_PAYLOAD: Final = 110
 FRAME_BYTES: Final = 23
 ACK_BYTES: Final = 25
 BROADCAST: Final = -1
-CLOCK_SLOTS: Final = 120 * SLOTS_PER_SECOND
-"""A sensor may send or listen up to this many slots after it last heard a time source."""
+BEACON_BYTES: Final = 5
+GUARD_SLOTS: Final = 0.11
+"""1.1 ms: by how much the clocks of a sender and its listener may differ."""
 EXCHANGE_SLOTS: Final = 5
 """What an exchange with a station costs when hosts run in lockstep."""
 
@@ -57,14 +70,13 @@ BATTERY_UC: Final = settings.Battery().capacity_uc
 T = TypeVar("T")
 Frame = tuple[int, int, int, bytes]
 """Slot, sender, destination and payload."""
+Scanned = tuple[int, int, int, bytes]
+"""How many slots were scanned before the frame's own; then sender, destination and payload."""
 Steps = Generator[tuple[Any, ...], Any, T]
 
 
 class Firmware(Protocol):
     """One boot of a sensor or gateway. Losing power discards it; only `flash()` survives."""
-
-    time_sources: Container[int]
-    """The neighbours nearer to a gateway, whose frames and acknowledgements keep this node's clock."""
 
     def run(self, slot: int | None) -> Steps[None]:
         """Start in `slot`. A sensor that boots without the clock gets None."""

@@ -4,10 +4,13 @@ Sensors use their cheapest surveyed paths; among equally cheap parents, the leas
 of consecutive slots, after its children's, in which it sends all that it holds. Windows are planned so that
 none in a mesh collide, and a parent stops listening when its child is done, so hardly a slot is idle. The
 round is as long as these windows need. Nothing is repaired: a dead relay costs its subtree.
+
+Its clocks do not drift. A parent that hears nothing in a child's window ends it with a beacon, in case the
+child has rebooted.
 """
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from itertools import count
 from typing import Final
 
@@ -18,14 +21,22 @@ from msgspec import Struct
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.mesh import desk
-from oddspan.mesh.radio import BROADCAST, FREQUENCIES, LISTEN, SAMPLE, SCAN, SEND, Steps
+from oddspan.mesh.radio import (
+    BEACON_BYTES,
+    BROADCAST,
+    FREQUENCIES,
+    LISTEN,
+    SAMPLE,
+    SCAN,
+    SEND,
+    TAKE_TIME,
+    Steps,
+)
 from oddspan.mesh.route import Settings
 from oddspan.mesh.wire import Answer, Ask
 from oddspan.site.model import hop_bytes
 from oddspan.site.survey import Survey
 
-CLOCK_ROUNDS: Final = 4
-"""A stretched round stands for one of the site's, so the clock lasts as many as it does at 30 s a round."""
 STATION_SLOTS: Final = 300
 """Left after the last window for the exchanges with the station."""
 _SURE_TRIES: Final = 16
@@ -59,10 +70,8 @@ class Flash(Struct, frozen=True, array_like=True):
     stride: int
     """Frequencies move on by this much each slot. Neighbouring meshes differ, so they seldom meet."""
     own: Window
-    """A gateway's is its beacon."""
+    """A gateway's is empty."""
     children: list[Window]
-    parent_frequency: int
-    """Of the parent's first frame in a round, which gives a rebooted sensor the clock."""
 
     def frequency(self, window: Window, slot: int) -> int:
         return (window.offset + self.stride * slot) % FREQUENCIES
@@ -139,12 +148,10 @@ def commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
     children: dict[int, list[Window]] = {}
     for parent, window in plan.values():
         children.setdefault(parent, []).append(window)
-    plan[root] = root, Window(survey.gateway, 0, 1, row % FREQUENCIES, 1, 1, 1)
+    plan[root] = root, Window(survey.gateway, 0, 0, 0, 0, 0, 0)
     flash = {}
     for node, (parent, own) in plan.items():
-        above = plan[parent][1]
-        frequency = (above.offset + stride * above.start) % FREQUENCIES
-        content = Flash(node, above.sender, stride, own, children.get(node, []), frequency)
+        content = Flash(node, plan[parent][1].sender, stride, own, children.get(node, []))
         flash[own.sender] = msgspec.msgpack.encode(content)
     return flash
 
@@ -154,7 +161,6 @@ class _Node:
         self._saved = flash
         self._flash = msgspec.msgpack.decode(flash, type=Flash)
         self._round_slots = settings.round_slots
-        self.time_sources: Container[int] = (self._flash.parent,)
 
     def flash(self) -> bytes:
         return self._saved
@@ -170,24 +176,25 @@ class _Node:
                     held[frame[3]], quiet = None, 0
                 elif (quiet := quiet + 1) >= (window.tries if len(held) < wanted else window.linger):
                     break
+            if len(held) == wanted - window.frames:
+                slot += 1
+                beacon = (base + slot).to_bytes(BEACON_BYTES)
+                yield SEND, base + slot, flash.frequency(window, slot), BROADCAST, beacon, False
         return slot + 1
 
 
 class _Sensor(_Node):
     def run(self, slot: int | None) -> Steps[None]:
-        round_slots, base = self._round_slots, 0
-        while True:
-            if slot is None or base + self._flash.own.stop > slot + CLOCK_ROUNDS * round_slots:
-                slot = yield from self._find_clock()
-                base = slot - slot % round_slots + round_slots
+        round_slots, first = self._round_slots, 0
+        if slot is None:
+            first = (yield from self._find_clock()) // round_slots + 1
+        for base in count(first * round_slots, round_slots):
             held = {_pack(self._flash.index, (yield SAMPLE, base)): None}
             yield from self._gather(base, held)
-            slot = (yield from self._forward(base, held)) or slot
-            base += round_slots
+            yield from self._forward(base, held)
 
-    def _forward(self, base: int, held: dict[bytes, None]) -> Steps[int | None]:
-        """Returns the slot of the last acknowledgement."""
-        flash, window, acknowledged = self._flash, self._flash.own, None
+    def _forward(self, base: int, held: dict[bytes, None]) -> Steps[None]:
+        flash, window = self._flash, self._flash.own
         slot = window.start
         for payload in held:
             give_up = min(slot + window.tries, window.stop)
@@ -195,24 +202,22 @@ class _Sensor(_Node):
                 got = yield SEND, base + slot, flash.frequency(window, slot), flash.parent, payload, True
                 slot += 1
                 if got:
-                    acknowledged = base + slot - 1
                     break
             else:
                 break
-        return acknowledged
 
     def _find_clock(self) -> Steps[int]:
-        """Scans until a round's worth of slots is quiet, then pauses for twice as long as the last time."""
-        pause_rounds = 0
+        """Scans for a round, then pauses for twice as long as the last time. Returns the beacon's slot."""
+        own, pause_rounds = self._flash.own, 0
+        frequency = self._flash.frequency(own, own.start + own.tries)
         while True:
-            delay = pause_rounds * self._round_slots
-            first = None
-            while frame := (yield SCAN, delay, self._round_slots, self._flash.parent_frequency):
-                if frame[1] == self._flash.parent:
-                    return int(frame[0])
-                delay, first = 0, frame[0] if first is None else first
-                if frame[0] - first > self._round_slots:
-                    break
+            delay, left = pause_rounds * self._round_slots, self._round_slots
+            while left and (heard := (yield SCAN, delay, left, frequency)):
+                elapsed, _, to, payload = heard
+                if to == BROADCAST:
+                    yield (TAKE_TIME,)
+                    return int.from_bytes(payload)
+                delay, left = 0, left - elapsed - 1
             pause_rounds = min(2 * pause_rounds + 1, _LONGEST_PAUSE_ROUNDS)
 
 
@@ -227,7 +232,6 @@ class _Gateway(_Node):
         plan: list[bytes] = []
         for round in count(-(-(slot or 0) // self._round_slots)):
             base, held = round * self._round_slots, dict[bytes, None]()
-            yield SEND, base, self._flash.own.offset, BROADCAST, b"", False
             now = yield from self._gather(base, held)
             heard = [(*self._labels[index], value) for index, value in map(_unpack, held)]
             first = self._answer(round, now, plan, heard)

@@ -29,6 +29,8 @@ from oddspan.mesh.radio import FREQUENCIES, MAX_PAYLOAD
 NEVER: Final = 1 << 62
 
 Slot = Annotated[int, Meta(ge=0, le=NEVER)]
+ClockError = Annotated[float, Meta(ge=-NEVER, le=NEVER)]
+"""By how many slots a clock is fast."""
 Transmission = tuple[
     Slot,
     Annotated[int, Meta(ge=0, lt=FREQUENCIES)],
@@ -36,8 +38,9 @@ Transmission = tuple[
     int,
     Annotated[bytes, Meta(max_length=MAX_PAYLOAD)],
     bool,
+    ClockError,
 ]
-"""Slot, frequency, sender, destination, payload, and whether it asks for an acknowledgement."""
+"""Slot, frequency, sender, destination, payload, whether it asks for an acknowledgement, and its clock."""
 
 
 class Crossing(Struct, array_like=True, tag="x", gc=False):
@@ -48,8 +51,8 @@ class Crossing(Struct, array_like=True, tag="x", gc=False):
     """`quiet` takes the receiver's frames before this slot into account."""
     quiet: Slot = 0
     frames: list[Transmission] = []
-    acks: list[tuple[Slot, int]] = []
-    """The slot and the sender of each frame whose acknowledgement got through."""
+    acks: list[tuple[Slot, int, ClockError]] = []
+    """The slot and the sender of each frame whose acknowledgement got through, and that one's clock."""
     held: bool = False
     """The sender has waited long for another neighbour."""
 
@@ -62,7 +65,7 @@ class Neighbour:
         self.silent = False
         """It is not waited for. Whatever it still says in time is heard."""
         self.frames: list[Transmission] = []
-        self.acks: list[tuple[int, int]] = []
+        self.acks: list[tuple[int, int, float]] = []
         self.halves: set[int] = set()
         self.heap: list[int] = [NEVER]
         self.cap = NEVER
@@ -87,7 +90,7 @@ class Border:
         self.restless: Counter[Neighbour] = Counter()
         """How many nodes may act in any slot: scanners, and gateways that wait for a station."""
         self.frames: dict[int, list[Transmission]] = {}
-        self.acks: set[tuple[int, int]] = set()
+        self.acks: dict[tuple[int, int], float] = {}
         self._send = send
         self._width = 0
         """The fewest hops between the borders with two different neighbours."""
@@ -122,11 +125,11 @@ class Border:
                 neighbour.last_frame_from = frame[0]
                 if frame[0] >= now:
                     self.frames.setdefault(frame[0], []).append(frame)
-        self.acks.update(ack for ack in crossing.acks if ack[0] >= now)
+        self.acks.update(((slot, sender), error) for slot, sender, error in crossing.acks if slot >= now)
 
     def forget(self, before: int) -> None:
         self.frames = {slot: frames for slot, frames in self.frames.items() if slot >= before}
-        self.acks = {ack for ack in self.acks if ack[0] >= before}
+        self.acks = {ack: error for ack, error in self.acks.items() if ack[0] >= before}
 
     @staticmethod
     def watch(sides: Iterable[Neighbour], half: int) -> None:

@@ -19,7 +19,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from oddspan.mesh.radio import CLOCK_SLOTS, SAMPLE, SCAN, TELL, Firmware
+from oddspan.mesh.radio import SAMPLE, SCAN, TELL, Firmware
 from oddspan.sim.border import NEVER, Border, Neighbour, Slot
 from oddspan.sim.links import Links
 from oddspan.sim.meter import Airtime, Meters
@@ -54,8 +54,9 @@ class World:
     boot: Callable[[int, bytes], Firmware]
     """Makes a node's firmware from its flash."""
     flash: Mapping[int, bytes]
+    drift_ppm: Callable[[int], float]
+    """By how much a sensor's clock runs fast."""
     events: Sequence[Event] = ()
-    clock_slots: int = CLOCK_SLOTS
 
 
 class Medium:
@@ -85,7 +86,13 @@ class Medium:
         self.border = border or Border({}, lambda host, crossing: None)
         self._trace = trace
         self._nodes = {
-            number: Node(number, row, world.flash.get(number, b""), number >= world.first_gateway)
+            number: Node(
+                number,
+                row,
+                world.flash.get(number, b""),
+                number >= world.first_gateway,
+                world.drift_ppm(number) / 1e6,
+            )
             for row, number in enumerate(world.nodes)
         }
         self._sensors = [node for node in self._nodes.values() if node.inbox is None]
@@ -96,9 +103,8 @@ class Medium:
             self._nodes,
             world.links,
             self.border,
-            world.first_gateway,
+            world.meters,
             world.round_slots,
-            world.clock_slots,
             trace,
             purpose,
         )
@@ -170,12 +176,10 @@ class Medium:
         self._radios.agenda[self.now + -self.now % self.world.round_slots]
 
     def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
-        has_clock = installed or node.inbox is not None
-        if node.inbox is None:
-            node.clock_until = slot + self.world.clock_slots if installed else -1
-        node.booted = slot
+        node.has_clock = installed or node.inbox is not None
+        node.booted, node.scan_end = slot, -1
         node.firmware = self.world.boot(node.number, node.flash)
-        node.resume = node.firmware.run(slot if has_clock else None).send
+        node.resume = node.firmware.run(slot if node.has_clock else None).send
         self._radios.resume(node, None, slot)
 
     def _cut_power(self, node: Node, slot: int) -> None:
@@ -220,7 +224,7 @@ class Medium:
                 if slot in border.frames:
                     frames += border.frames.pop(slot)
                     self._renew_quiet = 0
-            acknowledged = radios.hear(slot, frames) if frames else set()
+            acknowledged = radios.hear(slot, frames) if frames else {}
             if ends:
                 radios.end_listens(slot, ends)
             if border.neighbours:
@@ -345,15 +349,19 @@ class Medium:
         return Outage(node.number - self.world.first_gateway, slot)
 
     def _wake_up(self, slot: int, wakes: dict[Node, None]) -> None:
-        resume, readings = self._radios.resume, self._readings
-        opens_round = slot % self.world.round_slots == 0
+        resume, round_slots = self._radios.resume, self.world.round_slots
+        opening = slot - slot % round_slots
         nodes = tuple(wakes)
         wakes.clear()
         for node in nodes:
             kind = node.step[0]
             if kind == SAMPLE:
-                if not opens_round:
+                if (asked := node.step[1]) == opening:
+                    readings = self._readings
+                elif asked % round_slots:
                     raise node.refuse("samples in mid-round")
+                else:  # a late scan has overrun a whole round
+                    readings = self.world.readings(asked // round_slots).tolist()
                 value = readings[node.row] if node.inbox is None else None
                 resume(node, None if value is None or value != value else int(value), slot)
             elif kind == SCAN:

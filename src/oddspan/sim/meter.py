@@ -84,6 +84,10 @@ class Meters:
         if self.rounds == self._warmup:
             self._before = (self.rounds, self.radio.copy(), self.rest.copy())
 
+    def spent_uc(self, row: int, radio_charge: int) -> int:
+        """From the present battery, with `radio_charge` in the open round, and all of that round's sleep."""
+        return max(0, int(self.radio[row] + radio_charge + self.rest[row] - self.earlier[row]) // PER_UC)
+
     def empty(self) -> NDArray[np.bool_]:
         return self.radio + self.rest - self.earlier >= self._battery
 

@@ -20,17 +20,21 @@ class Node:
         "booted",
         "charge",
         "charged",
-        "clock_until",
+        "clock_offset",
         "depth",
+        "drift",
         "entered",
         "entered_before",
         "firmware",
         "flash",
+        "has_clock",
         "inbox",
         "number",
+        "own_now",
         "queue",
         "resume",
         "row",
+        "scan_end",
         "sides",
         "step",
         "tuned",
@@ -38,7 +42,7 @@ class Node:
 
     resume: Callable[[Any], tuple[Any, ...]]
 
-    def __init__(self, number: int, row: int, flash: bytes, gateway: bool) -> None:
+    def __init__(self, number: int, row: int, flash: bytes, gateway: bool, drift: float) -> None:
         self.number = number
         self.row = row
         self.flash = flash
@@ -46,7 +50,12 @@ class Node:
         self.firmware: Firmware | None = None
         """None while it has no power."""
         self.booted = 0
-        self.clock_until = NEVER if gateway else -1
+        self.has_clock = False
+        self.drift = 0.0 if gateway else drift
+        self.clock_offset = 0.0
+        """In slot s its clock is `clock_offset + drift * s` slots fast."""
+        self.scan_end = self.own_now = -1
+        """The slot after its last scan, and the slot that its firmware takes this to be."""
         self.inbox: deque[tuple[int, object]] | None = deque(maxlen=INBOX_MESSAGES) if gateway else None
         self.sides: Sequence[Neighbour] = ()
         self.depth = NEVER
@@ -63,6 +72,10 @@ class Node:
         self.entered: object = None
         """The cells of a recent LISTEN from a round's start, in all of which senders can still find it."""
         self.entered_before: object = None
+
+    def counted_slot(self, slot: int) -> int:
+        """The slot that its firmware has counted up to, when its next step may truly fall in `slot`."""
+        return self.own_now if slot == self.scan_end else slot
 
     def refuse(self, fault: str) -> FirmwareError:
         return FirmwareError(f"node {self.number} {fault}: {self.step!r:.300}")

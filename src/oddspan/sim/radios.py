@@ -5,6 +5,9 @@ and a scanner on its frequency. A sender looks up its own cell, and asks those w
 they are listening now. Numbers stay where they are for some rounds, so a node that listens in the same cells
 every round has nothing to enter. Cells in which nothing was heard are charged in one sum, when the step ends
 or the round does.
+
+A SEND or LISTEN takes place in the slot that it names, whatever the clock's error, which only decides who
+hears whom. A SCAN really moves, so after one the firmware's count of slots may differ from the medium's.
 """
 
 from bisect import bisect_left
@@ -14,13 +17,17 @@ from typing import Any, Final
 
 from oddspan.mesh.radio import (
     ACK_BYTES,
+    BEACON_BYTES,
+    CHARGE,
     FRAME_BYTES,
     FREQUENCIES,
+    GUARD_SLOTS,
     LISTEN,
     MAX_PAYLOAD,
     SAMPLE,
     SCAN,
     SEND,
+    TAKE_TIME,
     TELL,
     WAIT,
 )
@@ -41,9 +48,8 @@ class Radios:
         nodes: dict[int, Node],
         links: Links,
         border: Border,
-        first_gateway: int,
+        meters: meter.Meters,
         round_slots: int,
-        clock_slots: int,
         tracer: trace.Trace | None,
         purpose: Callable[[bytes], str] | None,
     ) -> None:
@@ -52,30 +58,36 @@ class Radios:
         self._nodes = nodes
         self._links = links
         self._border = border
-        self._first_gateway = first_gateway
+        self._meters = meters
         self._round_slots = round_slots
         self._round_cells = round_slots * FREQUENCIES
-        self._clock_slots = clock_slots
         self._trace = tracer
         self._purpose = purpose
         self._listeners: defaultdict[int, set[int]] = defaultdict(set)
         self._scanners: list[set[int]] = [set() for _ in range(FREQUENCIES)]
 
-    def resume(self, node: Node, result: object, earliest: int) -> None:
-        """Give the firmware its step's result, and put its next step on the agenda."""
+    def resume(self, node: Node, result: object, earliest: int, heard_error: float | None = None) -> None:
+        """Give the firmware its step's result, and put its next step on the agenda.
+
+        `heard_error` is that of the clock from which it may take the time, in the slot before `earliest`.
+        """
         try:
             node.step = step = node.resume(result)
+            while (kind := step[0]) > WAIT:
+                node.step = step = node.resume(self._at_once(node, kind, earliest, heard_error))
+            if earliest == node.scan_end:
+                step = self._skip_overrun(node, earliest)
+                kind = step[0]
         except StopIteration:
             node.step = (None,)
             return
-        kind = step[0]
+        if kind <= LISTEN and not node.has_clock:
+            raise node.refuse("samples, sends or listens without the clock")
         if kind == LISTEN:
             _, base, cells = step
             if not cells:
                 raise node.refuse("listens in no cell")
             last = base + (cells[-1] >> 4)
-            if last > node.clock_until:
-                raise node.refuse("listens without the clock")
             if base + (cells[0] >> 4) < earliest:
                 raise node.refuse(f"listens before slot {earliest}")
             node.charged, node.tuned = 0, len(cells)
@@ -89,34 +101,83 @@ class Radios:
             if node.sides:
                 self._watch_cells(node, 0)
             return
-        slot = step[1] + earliest if kind == SCAN else step[1]
+        slot = step[1]
+        if kind == SAMPLE and node.counted_slot(earliest) <= slot:
+            node.own_now, slot = slot, max(slot, earliest)
+        elif kind == SCAN:
+            slot = self._place_scan(node, earliest)
         if slot < earliest:
             raise node.refuse(f"takes a step before slot {earliest}")
         if kind == SEND:
-            if slot > node.clock_until:
-                raise node.refuse("sends without the clock")
             if type(step[4]) is not bytes or len(step[4]) > MAX_PAYLOAD or not 0 <= step[2] < FREQUENCIES:
                 raise node.refuse("sends a payload or on a frequency that is out of range")
             node.queue = queue = self.agenda[slot][SENDS]
         else:
-            if kind != SAMPLE:
-                self._check(node, kind, step)
+            if kind not in (SAMPLE, SCAN):
+                self._check_wire(node, kind, step)
             node.queue = queue = self.agenda[slot][WAKES]
         queue[node] = None
         if node.sides:
             Border.watch(node.sides, 2 * slot)
 
-    @staticmethod
-    def _check(node: Node, kind: int, step: tuple[Any, ...]) -> None:
-        if kind == SCAN:
-            node.tuned = 0
-            if step[2] < 1 or not 0 <= step[3] < FREQUENCIES:
-                raise node.refuse("scans for no slot, or on a frequency that is out of range")
-        elif kind not in (TELL, WAIT):
+    def _at_once(self, node: Node, kind: int, earliest: int, heard_error: float | None) -> int | None:
+        """Take a step that needs no slot."""
+        if kind not in (TAKE_TIME, CHARGE):
             raise node.refuse("takes an unknown step")
-        elif node.inbox is None:
+        if node.inbox is not None:
+            raise node.refuse("is a gateway, with an exact clock and no battery")
+        if kind == CHARGE:
+            return self._meters.spent_uc(node.row, node.charge)
+        if heard_error is None:
+            raise node.refuse("takes the time, but has not just heard a frame, acknowledgement or beacon")
+        node.clock_offset = heard_error - node.drift * (earliest - 1)
+        node.has_clock, node.scan_end = True, -1
+        return None
+
+    def _skip_overrun(self, node: Node, earliest: int) -> tuple[Any, ...]:
+        """Drop the sends and cells that a late scan has overrun. Returns the first step that is left."""
+        while True:
+            step, result = node.step, None
+            if step[0] == SEND and node.own_now <= step[1] < earliest:
+                node.own_now, result = step[1] + 1, False
+            elif step[0] == LISTEN and step[2] and node.own_now <= step[1] + (step[2][0] >> 4) < earliest:
+                _, base, cells = step
+                if left := cells[bisect_left(cells, earliest - base << 4) :]:
+                    node.step = LISTEN, base, left
+                    return node.step
+                node.own_now = base + (cells[-1] >> 4) + 1
+            else:
+                return step
+            node.step = node.resume(result)
+            while node.step[0] > WAIT:
+                node.step = node.resume(self._at_once(node, node.step[0], earliest, None))
+
+    @staticmethod
+    def _place_scan(node: Node, earliest: int) -> int:
+        """Returns the slot in which it truly begins."""
+        _, delay, slots, frequency = node.step
+        if delay < 0:
+            raise node.refuse(f"takes a step before slot {earliest}")
+        if slots < 1 or not 0 <= frequency < FREQUENCIES:
+            raise node.refuse("scans for no slot, or on a frequency that is out of range")
+        node.tuned, node.own_now = 0, node.counted_slot(earliest) + delay
+        fast_slots = int(node.clock_offset + node.drift * node.own_now) if node.has_clock else 0
+        return max(earliest, node.own_now - fast_slots)
+
+    @staticmethod
+    def _end_scan(node: Node, slot: int) -> int:
+        """`slot` was its last. Returns how many it scanned before that one."""
+        elapsed: int = slot - (node.tuned - node.step[2])
+        node.scan_end, node.own_now = slot + 1, node.own_now + elapsed + 1
+        return elapsed
+
+    @staticmethod
+    def _check_wire(node: Node, kind: int, step: tuple[Any, ...]) -> None:
+        if kind not in (TELL, WAIT):
+            raise node.refuse("takes an unknown step")
+        if node.inbox is None:
             raise node.refuse("has no wire")
-        elif kind == WAIT and step[2] < step[1]:
+        if kind == WAIT and step[2] < step[1]:
             raise node.refuse("waits until a slot that is past")
 
     def _tune(self, node: Node) -> int:
@@ -188,7 +249,8 @@ class Radios:
         payload_bytes = 0
         for node in senders:
             _, _, frequency, to, payload, ask_ack = node.step
-            frame = (slot, frequency, node.number, to, payload, bool(ask_ack))
+            error = node.clock_offset + node.drift * slot
+            frame = (slot, frequency, node.number, to, payload, bool(ask_ack), error)
             frames.append(frame)
             size = len(payload)
             payload_bytes += size
@@ -209,8 +271,8 @@ class Radios:
         purposes = self.airtime.purposes
         purposes[purpose] = purposes.get(purpose, 0) + air_bytes
 
-    def hear(self, slot: int, frames: list[Transmission]) -> set[int]:
-        """The second half of a slot. Returns the senders on this host that were acknowledged."""
+    def hear(self, slot: int, frames: list[Transmission]) -> dict[int, float]:
+        """The second half of a slot. Returns each acknowledging clock's error, by sender on this host."""
         links, nodes, listeners, scanners = self._links, self._nodes, self._listeners, self._scanners
         offered: dict[Node, Transmission | None] = {}
         for frame in frames:
@@ -225,54 +287,61 @@ class Radios:
                 for number in links.among(frame[2], scanning):
                     node = nodes[number]
                     offered[node] = None if node in offered else frame
-        acknowledged = set()
+        acknowledged = {}
         for node, alone in offered.items():
-            if alone and links.spares(alone[2], node.number, slot, alone[1]) and self._receive(node, alone):
-                sender = alone[2]
-                if not links.spares(node.number, sender, slot, alone[1]):
-                    continue
-                if sender in self._nodes:
-                    acknowledged.add(sender)
+            if alone is None:
+                continue
+            _, frequency, sender, _, _, _, sender_error = alone
+            error = node.clock_offset + node.drift * slot
+            if not links.spares(sender, node.number, slot, frequency):
+                continue
+            if node.step[0] == SCAN:
+                self._scan_hears(node, alone)
+            elif (
+                -GUARD_SLOTS <= error - sender_error <= GUARD_SLOTS
+                and self._receive(node, alone)
+                and links.spares(node.number, sender, slot, frequency)
+            ):
+                if sender in nodes:
+                    acknowledged[sender] = error
                 else:
-                    self._border.across[sender].acks.append((slot, sender))
+                    self._border.across[sender].acks.append((slot, sender, error))
         return acknowledged
 
     def _receive(self, node: Node, frame: Transmission) -> bool:
-        """Returns whether it sent an acknowledgement."""
-        slot, frequency, sender, to, payload, ask_ack = frame
-        step, acknowledges = node.step, False
-        if step[0] == LISTEN:
-            action = trace.LISTEN
-            del node.queue[node]
-            if node.tuned > 1:
-                self._charge_cells(node, step[2].index((slot - step[1] << 4) + frequency))
-            node.charge += meter.RECEIVE + meter.RECEIVE_BYTE * len(payload)
-            if ask_ack and to == node.number:
-                acknowledges = True
-                node.charge += meter.SEND_ACK
-                self.airtime.acks += 1
-                if self._purpose:
-                    self._count("ack", ACK_BYTES)
-        else:
-            action = trace.SCAN
-            self.cancel(node, slot)
-            node.charge += meter.SCAN
+        """A LISTEN hears. Returns whether it sent an acknowledgement."""
+        slot, frequency, sender, to, payload, ask_ack, error = frame
+        del node.queue[node]
+        if node.tuned > 1:
+            self._charge_cells(node, node.step[2].index((slot - node.step[1] << 4) + frequency))
+        node.charge += meter.RECEIVE + meter.RECEIVE_BYTE * len(payload)
+        if acknowledges := ask_ack and to == node.number:
+            node.charge += meter.SEND_ACK
+            self.airtime.acks += 1
+            if self._purpose:
+                self._count("ack", ACK_BYTES)
         if self._trace:
             ack = trace.ACK_SENT if acknowledges else trace.NONE
-            self._trace.frame(slot, node.number, action, frequency, sender, len(payload), ack)
-        self._keep_clock(node, sender, slot)
-        self.resume(node, (slot, sender, to, payload), slot + 1)
+            self._trace.frame(slot, node.number, trace.LISTEN, frequency, sender, len(payload), ack)
+        self.resume(node, (slot, sender, to, payload), slot + 1, error)
         return acknowledges
 
-    def _keep_clock(self, node: Node, heard: int, slot: int) -> None:
-        assert node.firmware is not None
-        if node.inbox is None and (heard in node.firmware.time_sources or heard >= self._first_gateway):
-            node.clock_until = slot + self._clock_slots
+    def _scan_hears(self, node: Node, frame: Transmission) -> None:
+        slot, frequency, sender, to, payload, _, error = frame
+        self.cancel(node, slot)
+        node.charge += meter.SCAN
+        if self._trace:
+            self._trace.frame(slot, node.number, trace.SCAN, frequency, sender, len(payload), trace.NONE)
+        beacon = payload.endswith(slot.to_bytes(BEACON_BYTES))
+        self.resume(
+            node, (self._end_scan(node, slot), sender, to, payload), slot + 1, error if beacon else None
+        )
 
     def end_listens(self, slot: int, ends: dict[Node, None]) -> None:
         for node in tuple(ends):
             if node.step[0] == SCAN:
                 self.cancel(node, slot + 1)
+                self._end_scan(node, slot)
             elif node.tuned < len(node.step[2]):
                 first = node.tuned
                 node.queue = self.agenda[self._tune(node)][ENDS]
@@ -284,18 +353,19 @@ class Radios:
                 self._charge_cells(node, node.tuned)
             self.resume(node, None, slot + 1)
 
-    def end_sends(self, slot: int, senders: dict[Node, None], acknowledged: set[int]) -> None:
+    def end_sends(self, slot: int, senders: dict[Node, None], acknowledged: dict[int, float]) -> None:
         from_afar = self._border.acks
         for node in senders:
             _, _, frequency, to, payload, ask_ack = node.step
             number = node.number
-            got = bool(ask_ack) and (number in acknowledged or (slot, number) in from_afar)
-            if got:
-                self._keep_clock(node, to, slot)
+            error = acknowledged.get(number)
+            if error is None and ask_ack and from_afar:
+                error = from_afar.get((slot, number))
+            got = error is not None
             if self._trace:
                 ack = trace.ACK_GOT if got else trace.ACK_MISSED if ask_ack else trace.NONE
                 self._trace.frame(slot, number, trace.SEND, frequency, to, len(payload), ack)
-            self.resume(node, got, slot + 1)
+            self.resume(node, got, slot + 1, error)
 
     def turn_round(self) -> meter.Airtime:
         """Returns the airtime of the round that is over."""

@@ -1,12 +1,13 @@
 """Setting a site, or one host's share of it, up for the medium."""
 
+import random
 from collections.abc import Callable, Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh import raw
-from oddspan.mesh.radio import CLOCK_SLOTS, Firmware
+from oddspan.mesh.radio import Firmware
 from oddspan.mesh.route import Protocol, Settings
 from oddspan.sim.links import Links
 from oddspan.sim.medium import World
@@ -43,6 +44,7 @@ def build_world(
 
     sensors = nodes[nodes < site.sensors]
     sample_uc = np.array([channel.sample_uc for channel in site.channels], np.float64)
+    drift_ppm = 0 if settings.protocol == "raw" else site.drift_ppm
     timeline = sorted([*site.events, *events], key=lambda event: event.slot)
     return World(
         nodes=nodes.tolist(),
@@ -54,8 +56,8 @@ def build_world(
         readings=site.readings(nodes),
         boot=boot,
         flash=flash,
+        drift_ppm=lambda node: random.Random(seed << 32 | node).uniform(-drift_ppm, drift_ppm),
         events=[event._replace(slot=stretched(event.slot)) for event in timeline],
-        clock_slots=raw.CLOCK_ROUNDS * settings.round_slots if settings.protocol == "raw" else CLOCK_SLOTS,
     )
 
 
