@@ -11,6 +11,7 @@ frequency loses beyond its direction's loss is drawn for each frame.
 
 from array import array
 from bisect import bisect_left
+from math import ceil
 from typing import Final
 
 import numpy as np
@@ -56,11 +57,11 @@ class Links:
         numbers = np.array(nodes.tolist(), object)
         peers = numbers[np.searchsorted(nodes, listeners[order])]
         losses = np.tile(np.asarray(loss, np.float32), 2)[order]
-        self._common_loss = float(losses[0]) if len(losses) and (losses == losses[0]).all() else None
-        """Saves looking a link up while all are alike."""
         self._loss = array("f", losses.tobytes())
         self._floors = array("f")
         """The least loss by way and frequency. Empty until a frequency turns bad."""
+        self._common_limit = self._limit() if (losses == losses[:1]).all() else None
+        """While all links are alike, a draw below this loses a frame. That saves looking the link up."""
         bounds = [*starts.tolist(), len(order)]
         for node, start, stop in zip(numbers, bounds, bounds[1:], strict=False):
             self.peers[node] = tuple(peers[start:stop])
@@ -74,13 +75,12 @@ class Links:
         return {radio for radio in radios if peers[bisect_left(peers, radio, 0, len(peers) - 1)] == radio}
 
     def spares(self, sender: int, listener: int, slot: int, frequency: int) -> bool:
-        if (loss := self._common_loss) is not None:
-            floor = 0.0
-        else:
-            way = self._first_way[sender] + bisect_left(self.peers[sender], listener)
-            loss = self._loss[way]
-            floor = self._floors[way * FREQUENCIES + frequency] if self._floors else 0.0
         link = (sender << 32 | listener) * 0xD1342543DE82EF95 + self._seed
+        if self._common_limit is not None:
+            return _mix(link + slot * _GOLDEN & _MASK) >= self._common_limit
+        way = self._first_way[sender] + bisect_left(self.peers[sender], listener)
+        loss = self._loss[way]
+        floor = self._floors[way * FREQUENCIES + frequency] if self._floors else 0.0
         if not self._burst_slots:
             return _mix(link + slot * _GOLDEN & _MASK) >= (loss if loss > floor else floor) * _SPAN
         block = int(slot / max(1.0, self._burst_slots * (1 - loss)) + _mix(link & _MASK) / _SPAN)
@@ -106,7 +106,10 @@ class Links:
                 floors[frequency::FREQUENCIES][ways] = event.value
         else:
             np.frombuffer(self._loss, np.float32)[ways] = event.value
-        self._common_loss = float(np.float32(event.value)) if a < 0 and not self._floors else None
+        self._common_limit = self._limit() if a < 0 else None
+
+    def _limit(self) -> int | None:
+        return ceil(self._loss[0] * _SPAN) if self._loss and not (self._floors or self._burst_slots) else None
 
     def _ways(self, sender: int, listener: int) -> list[int]:
         """The one way between them, or none if they have no link."""

@@ -73,10 +73,6 @@ class Node:
         """The cells of a recent LISTEN from a round's start, in all of which senders can still find it."""
         self.entered_before: object = None
 
-    def counted_slot(self, slot: int) -> int:
-        """The slot that its firmware has counted up to, when its next step may truly fall in `slot`."""
-        return self.own_now if slot == self.scan_end else slot
-
     def refuse(self, fault: str) -> FirmwareError:
         return FirmwareError(f"node {self.number} {fault}: {self.step!r:.300}")
 

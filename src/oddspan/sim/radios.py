@@ -102,20 +102,19 @@ class Radios:
                 self._watch_cells(node, 0)
             return
         slot = step[1]
-        if kind == SAMPLE and node.counted_slot(earliest) <= slot:
-            node.own_now, slot = slot, max(slot, earliest)
-        elif kind == SCAN:
-            slot = self._place_scan(node, earliest)
-        if slot < earliest:
-            raise node.refuse(f"takes a step before slot {earliest}")
         if kind == SEND:
             if type(step[4]) is not bytes or len(step[4]) > MAX_PAYLOAD or not 0 <= step[2] < FREQUENCIES:
                 raise node.refuse("sends a payload or on a frequency that is out of range")
-            node.queue = queue = self.agenda[slot][SENDS]
+        elif kind == SAMPLE:
+            if earliest == node.scan_end and node.own_now <= slot:
+                node.own_now, slot = slot, max(slot, earliest)
+        elif kind == SCAN:
+            slot = self._place_scan(node, earliest)
         else:
-            if kind not in (SAMPLE, SCAN):
-                self._check_wire(node, kind, step)
-            node.queue = queue = self.agenda[slot][WAKES]
+            self._check_wire(node, kind, step)
+        if slot < earliest:
+            raise node.refuse(f"takes a step before slot {earliest}")
+        node.queue = queue = self.agenda[slot][SENDS if kind == SEND else WAKES]
         queue[node] = None
         if node.sides:
             Border.watch(node.sides, 2 * slot)
@@ -160,7 +159,7 @@ class Radios:
             raise node.refuse(f"takes a step before slot {earliest}")
         if slots < 1 or not 0 <= frequency < FREQUENCIES:
             raise node.refuse("scans for no slot, or on a frequency that is out of range")
-        node.tuned, node.own_now = 0, node.counted_slot(earliest) + delay
+        node.tuned, node.own_now = 0, (node.own_now if earliest == node.scan_end else earliest) + delay
         fast_slots = int(node.clock_offset + node.drift * node.own_now) if node.has_clock else 0
         return max(earliest, node.own_now - fast_slots)
 
