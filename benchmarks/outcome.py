@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.oracle import Oracle
-from oddspan.mesh.frames import purpose
+from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.sim.local import play
 from oddspan.web.views import YEAR_S

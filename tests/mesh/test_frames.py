@@ -9,7 +9,7 @@ from oddspan.mesh import frames, messages
 from oddspan.mesh.census import Census
 from oddspan.mesh.messages import Call, Mail, News, Reply, Roll
 from oddspan.mesh.radio import MAX_PAYLOAD
-from oddspan.mesh.route import Route
+from oddspan.mesh.settings import Route
 from oddspan.mesh.values import NO_READING, apply, decode_changes, edit, encode_changes
 
 readings = st.integers(-NO_READING, NO_READING)

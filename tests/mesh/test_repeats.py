@@ -5,7 +5,7 @@ import pytest
 
 from oddspan.mesh import frames
 from oddspan.mesh.link import Link, LinkLayer
-from oddspan.mesh.route import Route
+from oddspan.mesh.settings import Route
 from tests.mesh.scenes import event, played, router_of, unreached
 from tests.sites import random_site
 

@@ -4,7 +4,7 @@ import pytest
 
 from oddspan.mesh import frames
 from oddspan.mesh.messages import Call, Mail, decode_reply
-from oddspan.mesh.route import Route, Settings
+from oddspan.mesh.settings import Route, Settings
 from oddspan.mesh.sensor import Flash, Sensor
 
 NODE, PARENT, STRANGER = 0, 1, 2

@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from oddspan.mesh.frames import purpose
+from oddspan.mesh.mac.frames import purpose
 from oddspan.sim.local import play
 from oddspan.site.model import Event
 from tests.sites import SHAPES, random_site, write_site

@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Meta, Struct, structs
 
 from oddspan.errors import UserError
-from oddspan.mesh.route import Protocol
+from oddspan.mesh.settings import Protocol
 
 Role = Literal["station", "host"]
 

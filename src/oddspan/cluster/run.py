@@ -16,7 +16,7 @@ from oddspan.cluster.launch import STATIONS, Running, launched, place, polling
 from oddspan.cluster.ports import Ports
 from oddspan.cluster.summary import summarize
 from oddspan.errors import UserError
-from oddspan.mesh.route import Protocol
+from oddspan.mesh.settings import Protocol
 from oddspan.sim.outputs import Part, merge, radio_rows, write_outputs
 from oddspan.site.model import Site
 from oddspan.station.decision import Decision

@@ -1,57 +1,59 @@
 """Putting firmware on nodes: their first flash, and each boot from flash."""
 
-from collections.abc import Container
-from typing import Final
-
 import msgspec
 
 from oddspan.errors import DecodeError
-from oddspan.mesh import gateway, raw, sensor, timing
-from oddspan.mesh.radio import EXCHANGE_SLOTS, SAMPLE, Firmware, Steps
-from oddspan.mesh.route import Settings
-from oddspan.mesh.routing.router import Router
-from oddspan.site.survey import Survey
+from oddspan.mesh.baselines import classic, raw
+from oddspan.mesh.collect.relay import Counts, Digest
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.radio import Firmware, Steps
+from oddspan.mesh.routing import commission as paper
+from oddspan.mesh.routing.flash import Flash
+from oddspan.mesh.sensor import Sensor
+from oddspan.mesh.settings import Settings
+from oddspan.mesh.timeline import Timeline
+from oddspan.site.survey import Extent, Survey
 
-_OTHER_DOORS: Final = 4
 
+class Kit:
+    """All that is the same for every node of a site."""
 
-def commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
-    """What the installer writes to a gateway and its own sensors, from the survey."""
-    if settings.protocol == "raw":
-        return raw.commission(survey, settings)
-    router = Router(survey, settings)
-    shape = timing.Shape.of(router.route, survey.gateway)
-    reply_slot = shape.standing_slot(0)
-    call_slot = timing.call_after(reply_slot, EXCHANGE_SLOTS)
-    flash: dict[int, msgspec.Struct] = {
-        survey.gateway: gateway.Flash(router.save(), [], reply_slot, call_slot)
-    }
-    for node in router.parent:
-        later, earlier = shape.offsets.get(node, (0, 0))
-        nearer = tuple(router.nearer(node))
-        others = [peer for peer in survey.neighbours(node) if peer not in nearer and peer in router.own]
-        flash[node] = sensor.Flash(
-            router.route(node), nearer, tuple(others[:_OTHER_DOORS]), reply_slot - earlier, call_slot + later
+    def __init__(self, settings: Settings, extent: Extent) -> None:
+        self.settings = settings
+        self.timeline = Timeline.of(settings, extent)
+        self._kinds = Kinds(settings.channels)
+        self._digest: Digest = (classic.Counts if settings.protocol == "classic" else Counts)(self._kinds)
+
+    def commission(self, survey: Survey) -> dict[int, bytes]:
+        """What the installer writes to a gateway and its own sensors, from the survey."""
+        if self.settings.protocol == "raw":
+            return raw.commission(survey, self.settings)
+        graph = paper.Graph(survey)
+        around = paper.neighbourhoods(graph, survey.gateway - self.settings.sensors)
+        routes = paper.first_tree(graph, around, self.timeline)
+        return {int(survey.nodes[at]): msgspec.msgpack.encode(Flash(around[at], routes[at])) for at in routes}
+
+    def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
+        if not flash:
+            return _Unrouted()
+        if self.settings.protocol == "raw":
+            return raw.boot_sensor(node, channel, flash, self.settings)
+        return Sensor(
+            node, channel, _read(flash), self.timeline, self._kinds, self._digest, self.settings.first_plan
         )
-    return {node: msgspec.msgpack.encode(content) for node, content in flash.items()}
+
+    def boot_gateway(self, survey: Survey, flash: bytes) -> Firmware:
+        if self.settings.protocol == "raw":
+            return raw.boot_gateway(survey, flash, self.settings)
+        return Gateway(
+            paper.Graph(survey), _read(flash), self.timeline, self._kinds, self.settings.first_plan
+        )
 
 
-def boot_sensor(node: int, channel: int, flash: bytes, settings: Settings) -> Firmware:
-    if not flash:
-        return _Unrouted(settings.round_slots)
-    if settings.protocol == "raw":
-        return raw.boot_sensor(node, channel, flash, settings)
+def _read(flash: bytes) -> Flash:
     try:
-        return sensor.Sensor(node, channel, msgspec.msgpack.decode(flash, type=sensor.Flash), settings)
-    except msgspec.DecodeError as error:
-        raise DecodeError(f"damaged flash: {error}") from error
-
-
-def boot_gateway(survey: Survey, flash: bytes, settings: Settings) -> Firmware:
-    if settings.protocol == "raw":
-        return raw.boot_gateway(survey, flash, settings)
-    try:
-        return gateway.Gateway(survey, msgspec.msgpack.decode(flash, type=gateway.Flash), settings)
+        return msgspec.msgpack.decode(flash, type=Flash)
     except msgspec.DecodeError as error:
         raise DecodeError(f"damaged flash: {error}") from error
 
@@ -59,13 +61,8 @@ def boot_gateway(survey: Survey, flash: bytes, settings: Settings) -> Firmware:
 class _Unrouted:
     """A sensor to which the survey found no path. Links are never created, so its radio stays off."""
 
-    time_sources: Container[int] = ()
-
-    def __init__(self, round_slots: int) -> None:
-        self._round_slots = round_slots
-
     def run(self, slot: int | None) -> Steps[None]:
-        yield SAMPLE, self._round_slots << 40
+        yield from ()
 
     def flash(self) -> bytes:
         return b""

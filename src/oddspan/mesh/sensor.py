@@ -1,261 +1,227 @@
-"""One sensor's firmware: its round, and how it keeps or regains its place in the mesh.
+"""One sensor's firmware: the order of its round. docs/mesh.md has the rules, and the table of its states.
 
-A twig reports in its planned cell, listens in two cells for a poll, and then overhears its parent's own
-report. That one frame keeps its clock and tells it that the parent is no longer waiting for it, at no cost
-in air bytes. For the rest of the round it wakes only for its bells, in case the gateway has orders for it.
-A trunk node sends its summary and then waits for calls, until the last one sends it to sleep.
+Nearly every round of nearly every sensor is a report, an overheard confirmation and a few idle listens. Anything
+more is a `Duty`, which lasts that one round.
 """
 
-from collections.abc import Container
 from typing import Final
 
 import msgspec
-from msgspec.structs import replace
 
-from oddspan.mesh import cells, frames
-from oddspan.mesh.child import FORSAKEN_ROUNDS, Child, Place
-from oddspan.mesh.clock import Anyone, find_clock
-from oddspan.mesh.link import BURST_FRAMES
-from oddspan.mesh.messages import Call, Mail, Reply
-from oddspan.mesh.radio import BROADCAST, CLOCK_SLOTS, LISTEN, SAMPLE, SEND, Steps
-from oddspan.mesh.route import RETRY_PERIODS, Route, Settings
-from oddspan.mesh.values import NO_READING, edit, encode_changes
+from oddspan.mesh.collect import values, waves
+from oddspan.mesh.collect.messages import FIRST_PLAN, Wave, Way
+from oddspan.mesh.collect.relay import Digest, Relay
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.duty import Duty, Memory, Reach
+from oddspan.mesh.mac import frames, uplink
+from oddspan.mesh.mac.frames import AGGREGATOR, STANDING_PASS
+from oddspan.mesh.mac.hopping import frequency
+from oddspan.mesh.mac.jobs import Jobs
+from oddspan.mesh.mac.link import Link, Route, Standing
+from oddspan.mesh.mac.uplink import Feed
+from oddspan.mesh.radio import FREQUENCIES, LISTEN, SAMPLE, Steps
+from oddspan.mesh.routing import beacons, offers
+from oddspan.mesh.routing.beacons import Beacon
+from oddspan.mesh.routing.flash import Flash
+from oddspan.mesh.routing.growth import Growth
+from oddspan.mesh.timeline import PATIENCE_PERIODS, Timeline
 
-_KNOCKS: Final = 4
-_UNHEARD_ROUNDS: Final = 3
-"""A sensor knocks when it has not heard its parent for this long."""
-_LOYAL_ROUNDS: Final = 8
-"""After a reboot, a sensor gives its own gateway this long to find it before it goes to another."""
-_BEACONS: Final = 5
-"""Sent on regaining the clock, for children that rebooted at the same time and are scanning."""
+LOST_MISSES: Final = 6
+"""A round in doubt is one miss, and a round known to be cut off is two. By this many the clock is unsafe."""
+CALLING_ROUNDS: Final = 9
+"""How long a parent sends beacons for a child that has fallen silent. After that the gateway's helpers do."""
+_WOKEN_ROUNDS: Final = 2
+"""The same for a sensor that has just found the clock, as its children may have lost it too."""
+_TRAIN_ROUNDS: Final = 8
+_MOST_TRAINS: Final = 12
+"""A train costs 2,000 µC. A sensor sends one in so many rounds, and can save up so many."""
+_BLIND_ERROR_SLOTS: Final = 48
+"""A clock that may be further out is no help in timing a scan."""
 
 
-class Flash(msgspec.Struct, array_like=True):
-    route: Route
-    nearer: tuple[int, ...]
-    """Neighbours nearer to a gateway by the survey: where to get the clock without the parent."""
-    others: tuple[int, ...]
-    """A few more neighbours, on whose doors it can knock."""
-    reply_slot: int = 0
-    call_slot: int = 0
-    home: Place | None = None
+class Sensor:
+    __slots__ = (
+        "_calling",
+        "_channel",
+        "_first_plan",
+        "_growth",
+        "_rested",
+        "_ringing",
+        "link",
+        "memory",
+        "misses",
+        "relay",
+    )
 
-
-class Sensor(Child):
-    __slots__ = ("key", "nearer", "others", "time_sources", "watch")
-
-    def __init__(self, node: int, channel: int, flash: Flash, settings: Settings) -> None:
-        super().__init__(node, flash.route, settings, flash.reply_slot, flash.call_slot)
-        self.key = [node * settings.channels + channel]
-        self.nearer, self.others, self.home = flash.nearer, flash.others, flash.home
-        self._follow_route()
+    def __init__(
+        self,
+        node: int,
+        channel: int,
+        flash: Flash,
+        timeline: Timeline,
+        kinds: Kinds,
+        digest: Digest,
+        first_plan: bytes,
+    ) -> None:
+        self.link = Link(node, flash.route, timeline)
+        self.relay = Relay(self.link, kinds)
+        self.memory = Memory(flash.around, digest)
+        self.misses = 0
+        self._channel, self._first_plan = channel, first_plan
+        self._growth = Growth(self.link, flash.around)
+        self._calling = self._ringing = -1
+        """The last rounds in which it sends beacons: at the round's end, and in its ring's turn."""
+        self._rested = 0
+        """The round by which its trains so far are paid for."""
 
     def flash(self) -> bytes:
-        return msgspec.msgpack.encode(
-            Flash(self.route, self.nearer, self.others, self.reply_slot, self.first_call_slot, self.home)
-        )
-
-    def install(self, route: Route) -> None:
-        if route.parent != self.route.parent:
-            self.reported = None
-        super().install(route)
-        self._follow_route()
-
-    def _follow_route(self) -> None:
-        self.time_sources: Container[int] = (self.route.parent, *self.nearer)
-        first = cells.first_retry_period(self.route.parent_cell)
-        retries = (cells.own_cell(self.node, first + period) for period in range(RETRY_PERIODS))
-        last = self.route.parent_cell >> 4
-        self.bells = cells.bells(self.node, self.route.cell >> 4, self.active_slots)
-        self.watch = (*(cell for cell in retries if cell >> 4 < last), self.route.parent_cell)
+        return msgspec.msgpack.encode(Flash(self.memory.around, self.link.route))
 
     def run(self, slot: int | None) -> Steps[None]:
-        round_slots, active_slots = self.settings.round_slots, self.active_slots
+        link = self.link
         if slot is None:
-            base = yield from self._rejoin(None)
-        else:
-            self.synced = base = slot
+            yield from self._rejoin((yield from beacons.scan_blindly(link)))
         while True:
-            lasts = self.synced + CLOCK_SLOTS - base
-            if lasts < active_slots and lasts < self._opening_slots():
-                base = yield from self._rejoin(base)
-                continue
-            reading = yield SAMPLE, base
-            self._open(base)
-            self.own = self.key, [NO_READING if reading is None else reading]
-            if self.untold and self.last_round == self.round:
-                yield from self._last_round_as_guest()
-            elif not self.route.trunk and (yield from self._twig_round()) and not self.unsure:
-                # Nearly every round of nearly every sensor.
-                if self.now > self.bells[0] >> 4:
-                    yield from self._rest()
-                elif (frame := (yield LISTEN, base, self.bells)) is not None:
-                    yield from self.handle(frame, None)
-                    yield from self._rest()
-            else:
-                if self.route.trunk and not self.served:
-                    yield from self._trunk_round()
-                if self.unsure or (self.synced < base and self._is_adrift()):
-                    yield from self._knock()
-                yield from self._rest()
-            if round_slots > active_slots:
-                yield from self.tick(base + active_slots)
-            base += round_slots
+            start = link.end
+            reading = yield SAMPLE, start
+            link.enter(start)
+            if not start:
+                yield from self._first_round(reading)
+            elif self.misses < LOST_MISSES:
+                yield from self._round(reading)
+            elif beacons.error_slots(link) > _BLIND_ERROR_SLOTS:
+                yield from self._rejoin((yield from beacons.scan_blindly(link)))
+            elif beacon := (yield from beacons.scan_in_time(link)):
+                yield from self._rejoin(beacon)
 
-    def _open(self, base: int) -> None:
-        if base != self.base + self.settings.round_slots:
-            self.reported = None
-        if self.home and self.last_round is not None and base // self.settings.round_slots > self.last_round:
-            self.go_home(self.home)
-        self.forget_values(base)
-        self.sync(self.synced)
-        self.attentive_until = 0
-        if self.served or self.incoming is not None:
-            self.forget_passes()
-            self.served, self.asleep, self.incoming = 0, False, None
+    def _first_round(self, reading: int | None) -> Steps[None]:
+        """If the survey proves badly wrong, the gateway has a tree grown at once, and the round starts again."""
+        link, jobs, plan = self.link, Jobs(), (FIRST_PLAN, self._first_plan)
 
-    def _last_round_as_guest(self) -> Steps[None]:
-        """It reports as usual, then rings the children that its notice came too late for."""
-        if self.route.trunk:
-            yield from self._trunk_round()
-            yield from self._rest()
+        def restart() -> Steps[None]:
+            yield from self._growth.grow(enumerate(link.timeline.restart), lambda: jobs.stop(attempt))
+            if route := self._growth.take():
+                self._move(route)
+                link.origin = link.timeline.restart.stop
+                self.relay.plan = plan if route.spine else None
+                yield from self._round(reading)
+
+        self.relay.plan = plan if link.route.spine else None
+        attempt = jobs.start(self._round(reading))
+        jobs.start(restart())
+        yield from jobs.run(link)
+
+    def _round(self, reading: int | None) -> Steps[None]:
+        link, relay, timeline = self.link, self.relay, self.link.timeline
+        kind, value = (relay.kinds.blank, 0) if reading is None else (self._channel, reading)
+        feeds = relay.open({link.node * relay.kinds.count + kind: value})
+        if link.route.spine or relay.plan:
+            duty: Duty | None = Duty(link, relay, self.memory).aggregate(feeds, None)
         else:
-            yield from self._twig_round()
-        below = {child: replace(mail, notice=0) for child, mail in self.untold.items()}
-        self.untold, times = {}, (self.first_call_slot, self.reply_slot)
-        call = Call(self.gateway or 0, 0, *times, mail=Mail(below=below), last_try_slot=self.end)
-        yield from self.called_pass(call, frames.LAST_PASS, [], None)
-
-    def _rest(self) -> Steps[None]:
-        yield from self.attend(self.active_slots)
-        if self.asleep and self.settings.protocol == "classic":
-            yield from self._mind_doors()
-        # A trunk node whose round ended too late for a whole wake-up sends it in the next.
-        if self.wake_due and not (self.route.trunk and self.now + cells.WAKE_SLOTS > self.end):
-            self.wake_due = False
-            yield from self.wake_neighbours()
-
-    def _mind_doors(self) -> Steps[None]:
-        """In a mesh without twigs, nobody else is idle to hear a knock."""
-        for cell in cells.door_bells(self.node, self.active_slots):
-            if self.now <= cell >> 4 < self.end:
-                frame = yield LISTEN, self.base, (cell,)
-                self.now = (cell >> 4) + 1
-                if frame is not None:
-                    yield from self.handle(frame, (cell,))
-
-    def _twig_round(self) -> Steps[bool]:
-        """Returns whether the parent was heard to be done with it."""
-        route, base = self.route, self.base
-        slot, on_time, late_cell = route.cell >> 4, True, 0
-        if route.twigs:
-            late_cell = max(self.watch[0], route.cell + 16) + 16
-            on_time = yield from self.gather((frames.TWIG_PASS, late_cell))
-            report = self.values()
+            duty = yield from self._forward(feeds, values.encode_own(kind, value, relay.kinds.count))
+        if duty:
+            if self._ringing >= link.round and self._misses_a_child() and self._may_train():
+                start = link.base + timeline.train(link.route.ring)
+                duty.jobs.start(beacons.train(link, start, self.memory.around.links))
+            duty.jobs.start(self._grow())
+            yield from duty.jobs.run(link)
         else:
-            report = self.own
-        before, self.reported = self.reported, report
-        if before is not None and not self.notes and before[0] == report[0]:
-            self.offer = frames.split(frames.REPLY, frames.TWIG_PASS, encode_changes(report[1], before[1]))
-        elif before is not None:
-            edits, added = edit(report, before)
-            self.make_offer(Reply(self.take_notes(), added, edits))
-        else:
-            self.make_offer(Reply(self.take_notes(), report))
-        short_of_time = base + slot + self.active_slots * 3 // 2 > self.synced + CLOCK_SLOTS
-        if not on_time:
-            cell = cells.next_cell(self.node, max(self.now, (late_cell >> 4) - 1)) + 16
-            yield from self.burst(range(len(self.offer))[:BURST_FRAMES], cell)
-        elif short_of_time and not self.unsure:
-            # It waits to be polled, which gives the clock and, unlike an acknowledgement, is repeated.
-            self.now = slot
-        elif len(self.offer) > 1 or self.unsure or slot >= self.end:
-            yield from self.burst(range(len(self.offer)), route.cell, self.unsure)
-        else:
-            yield SEND, base + slot, route.cell & 15, route.parent, self.offer[0], False
-            self.now = slot + 1
-        parent_slot = route.parent_cell >> 4
-        while self.now <= parent_slot < self.end and self.route is route:
-            watch = self.watch
-            if watch[0] >> 4 < self.now:
-                watch = tuple(cell for cell in watch if cell >> 4 >= self.now)
-            frame = yield LISTEN, base, watch
-            if frame is None:
-                self.now = parent_slot + 1
-            elif frame[1] == route.parent and frame[0] == base + parent_slot:
-                self.now, self.parent_round = parent_slot + 1, self.round
-                self.synced, self.end = frame[0], self.active_slots
-                if not frame[3] or frame[3][0] < frames.CALL:
-                    self.attentive_until = 0
-                    return True
-            else:
-                yield from self.handle(frame, None)
-        self.attentive_until = max(self.now, parent_slot) + self.settings.attentive_slots
-        return False
+            yield from self._grow()
+        self.misses = self.misses + duty.misses if duty and duty.misses else 0
+        if relay.lost_a_child:
+            self._calling = link.round + CALLING_ROUNDS - 1
+        yield from self._upkeep(duty.beacon_for if duty else None)
 
-    def _trunk_round(self) -> Steps[None]:
-        self.served, self.reported, self.offer = frames.STANDING_PASS, None, []
-        due = cells.appointed_cell(self.node, self.base, self.reply_slot)
-        on_time = yield from self.gather((self.served, due))
-        yield from self.say_all_in(on_time)
-        queries, outcome = yield from self.standing_pass((self.served, due))
-        self.make_offer(self.summary_reply(queries, outcome))
-        yield from self.reply(self.reply_slot)
+    def _forward(self, feeds: list[Feed], own: bytes) -> Steps[Duty | None]:
+        """Gather and pass on values. Returns what else the round asks of it, if anything."""
+        link, relay, memory = self.link, self.relay, self.memory
+        cell, payloads = link.origin + link.route.slot, [own]
+        if feeds:
+            cell = yield from uplink.gather(link, STANDING_PASS, cell, feeds, link.limit)
+            relay.absorb_standing(feeds)
+        if relay.reports or len(relay.named) > memory.digest.most_forwarded:
+            return Duty(link, relay, memory).aggregate(feeds, cell)
+        if relay.forwarded:
+            named = values.encode(relay.named, link.node * relay.kinds.count)
+            payloads = frames.report_frames(STANDING_PASS, uplink.confirmations(feeds) + named)
+        parent_cell = link.origin + link.route.parent_slot
+        receipt = yield from uplink.report(
+            link, STANDING_PASS, cell, payloads, parent_cell, self.misses > 0, PATIENCE_PERIODS + 1
+        )
+        memory.note(receipt)
+        if not receipt.confirmed or memory.wave_listens > 1 or self._ringing >= link.round:
+            return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else Reach.UNSURE).forward(
+                0, None
+            )
+        waved = yield from self._listen_for_waves()
+        return Duty(link, relay, memory).forward(*waved) if waved else None
 
-    def _is_adrift(self) -> bool:
-        return self._clock_is_short() or self.round >= self.parent_round + _UNHEARD_ROUNDS
+    def _listen_for_waves(self) -> Steps[tuple[int, Wave] | None]:
+        """Returns the first that comes, with its window. In a quiet round none does."""
+        link = self.link
+        parent, windows = link.route.parent, link.timeline.windows
+        first = link.origin + link.timeline.lag(link.route.parent_slot)
+        while ahead := [start for start in windows if link.now <= first + start < link.end]:
+            cells = [start * FREQUENCIES + frequency(parent, first + start) for start in ahead]
+            frame = yield LISTEN, first, cells
+            link.now = (frame[0] if frame else first + ahead[-1]) + 1
+            if frame and (wave := (yield from waves.read(link, frame))):
+                return windows.index(frame[0] - first), wave
+        return None
 
-    def _clock_is_short(self) -> bool:
-        """Whether it would run out before the next chance to hear the parent."""
-        return self.synced + CLOCK_SLOTS < self.base + self.active_slots + self._opening_slots()
+    def _grow(self) -> Steps[None]:
+        """What falls at fixed times, whatever else is going on: the ticks of a long round, and the next tree."""
+        link, timeline = self.link, self.link.timeline
+        for start in timeline.ticks:
+            if (yield from waves.hear(link, start, 1)) or not self.misses:
+                yield from waves.send(link, start, Wave(Way.OPEN), int(link.route.has_children))
+        if steps := timeline.growth(link.round):
+            yield from self._growth.grow(steps)
 
-    def _opening_slots(self) -> int:
-        """How much of a round the clock must last for the round to be worth playing."""
-        return (self.reply_slot if self.route.trunk else self.route.parent_cell >> 4) + cells.ATTENTIVE_SLOTS
+    def _upkeep(self, beacon_for: int | None) -> Steps[None]:
+        """The end of the round: the change of shift, and beacons for the missing."""
+        link, timeline, number = self.link, self.link.timeline, self.link.round
+        if not timeline.rounds_left(number) and (route := self._growth.take()):
+            self._move(route)
+            if route.spine:
+                yield from Duty(link, self.relay, self.memory).await_plan().jobs.run(link)
+        calling = self._calling >= number and not self.misses and self._misses_a_child()
+        start = link.base + timeline.train()
+        if (calling or beacon_for is not None) and start >= link.now and self._may_train():
+            yield from beacons.train(link, start, self.memory.around.links, None if calling else beacon_for)
 
-    def _knock(self) -> Steps[None]:
-        """Ring neighbours' door bells until one acknowledges. A nearer one's answer also keeps the clock."""
-        doors = [node for node in (*self.nearer, self.route.parent) if node < self.settings.sensors]
-        if not doors or (self.round % 2 and not self._clock_is_short()):
-            doors += self.others
-        rings = {cell: node for node in doors for cell in cells.door_bells(node, self.active_slots)}
-        # Strays that always chose the same doors would collide for ever, and jam the gateway's calls there.
-        ahead = [cell for cell in rings if cell >> 4 >= self.now]
-        ahead.sort(key=lambda cell: cells.toss(self.node, self.base + cell))
-        for cell in sorted(ahead[: min(_KNOCKS, (len(ahead) + 1) // 2)]):
-            yield from self.attend(cell >> 4)
-            if self.asleep or (not self.unsure and self.synced >= self.base):
-                return
-            slot, neighbour = cell >> 4, rings[cell]
-            if self.now <= slot and (yield from self.send(slot, cell & 15, neighbour, frames.KNOCK, True)):
-                if neighbour in self.time_sources:
-                    self.sync(self.base + slot)
-                return
+    def _move(self, route: Route) -> None:
+        """Take its place in a new tree."""
+        self.link.route, self.misses = route, 0
+        self.memory.under_aggregator = False
+        self.memory.sent = self.memory.known = self.relay.plan = None
+        self.relay.listed = {}
 
-    def _rejoin(self, base: int | None) -> Steps[int]:
-        """Find the clock, and pass it on. Returns the start of the next round."""
-        if self.home:
-            # Its host has given it up by now, and its own gateway can wake it only in its own place.
-            self.go_home(self.home)
-        round_slots, route = self.settings.round_slots, self.route
-        sources, self.time_sources = self.time_sources, Anyone()
-        slot, _, _, payload = yield from find_clock(sources, route.parent_cell, round_slots, base)
-        self.time_sources, self.synced, self.unsure = sources, slot, True
-        if base is None:
-            self.loyal_until = slot // round_slots + _LOYAL_ROUNDS
-        self._open(slot)
-        self.now = 1
-        if route.twigs or route.limbs:
-            for period in range(1, 1 + _BEACONS):
-                yield from self.send(cells.own_cell(self.node, period) >> 4, route.cell & 15, BROADCAST, b"")
-            if payload == frames.WAKE:
-                yield from self.wake_neighbours()
-        done = slot + self.now
-        self._open(done - done % round_slots)
-        self.now, self.reported, self.offer = done % round_slots, None, []
-        self.parent_round = self.called_round = self.round - FORSAKEN_ROUNDS - 1
-        yield from self._knock()
-        yield from self._rest()
-        yield from self.tick(max(done, self.base + self.now))
-        self.called_round = self.round
-        return self.base + round_slots
+    def _misses_a_child(self) -> bool:
+        """After a change of shift its children are new, so the one that it missed is no longer among them."""
+        children = self.link.route.children.values()
+        return any(child.standing != Standing.PROVEN for child in children) or not children
+
+    def _may_train(self) -> bool:
+        number = self.link.round
+        if self._rested > number + _MOST_TRAINS * _TRAIN_ROUNDS:
+            return False
+        self._rested = max(self._rested, number) + _TRAIN_ROUNDS
+        return True
+
+    def _rejoin(self, beacon: Beacon) -> Steps[None]:
+        """Join the sender of a beacon, and pass the clock on to its own children."""
+        link, memory, timeline = self.link, self.memory, self.link.timeline
+        keep = link.route if link.route.has_children else None
+        joined = yield from offers.join(link, memory.around, beacon.join_slot, [beacon[:2]], keep)
+        self.misses = 0 if joined else LOST_MISSES // 2
+        memory.sent = memory.known = None
+        self._growth.take()
+        if joined:
+            link.route = joined[0]
+        if keep:
+            link.route.doubt_children()
+            self._ringing = link.round + _WOKEN_ROUNDS
+            start = link.base + timeline.train(link.route.ring)
+            if start >= link.now and self._may_train():
+                yield from beacons.train(link, start, memory.around.links)

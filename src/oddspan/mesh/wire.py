@@ -32,17 +32,7 @@ class Answer(Struct, frozen=True, tag="answer"):
     last: bool = False
     """It will answer no further Ask that needs the radio in this round; `queries` may be an older list."""
     mending: bool = False
-    """It is repairing its mesh, and will follow this with another Answer before the round ends."""
-    recall: bool = False
-    """It has a place ready for the sensors that other gateways took in while it was away."""
-    ready: bytes = b""
-    """The wide query, if it can answer that too without the radio, or will once it has mended."""
-    needed: list[int] = []
-    """The recall holds only if other gateways heard these in this round. An unheard one would stay behind."""
-    parting: list[int] = []
-    """The guests that go home after this round."""
-    hopeful: bool = False
-    """It has time for a repair that would bring in many sensors, but not for any queries after it."""
+    """It is looking for missing sensors, and will follow this with another Answer before the round ends."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -52,10 +42,6 @@ class Ask(Struct, frozen=True, tag="ask"):
     """Every query of the round so far. Only those without a current summary cost radio bytes."""
     exclude: list[int] = []
     """Sensors that another gateway has counted, to be treated as not heard."""
-    wide: bytes = b""
-    """A query that should decide a round whatever its coverage, if there is a cheap one."""
-    mend: bool = False
-    """The round is decided, so a repair risks nothing."""
 
 
 class Finish(Struct, frozen=True, tag="finish"):
@@ -63,15 +49,5 @@ class Finish(Struct, frozen=True, tag="finish"):
     term: int
     plan: bytes
     """The query to answer unasked from the next round on. Changing it costs radio bytes."""
-    adopt: list[int] = []
-    """Sensors that no gateway has heard for some rounds, which this one may try for until the next Finish."""
-    hosted: list[int] = []
-    """This gateway's own sensors that another has covered, so that it need not hurry to get them back."""
-    dismiss: list[int] = []
-    """Guests whose own gateway recalls them."""
-    wide: bytes = b""
-    """As in an Ask, for the next round."""
-    returning: list[int] = []
-    """Guests whose own gateway has answered, and so may soon recall them."""
-    homing: list[int] = []
-    """Those of `hosted` that are due home in the next round."""
+    unreached: list[tuple[int, int]] | None = None
+    """The sensors in and around its mesh that no gateway covered: rising ranges, each without its stop."""

@@ -7,12 +7,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh import install
+from oddspan.mesh.install import Kit
 from oddspan.mesh.radio import Firmware
-from oddspan.mesh.route import Settings
+from oddspan.mesh.settings import Settings
 from oddspan.site.model import Site
 
-FLASH_VERSION: Final = 1
+FLASH_VERSION: Final = 2
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
 
 
@@ -21,7 +21,7 @@ class Installer:
 
     def __init__(self, site: Site, settings: Settings, nodes: NDArray[np.int64]) -> None:
         self._site = site
-        self._settings = settings
+        self.kit = Kit(settings, site.extent)
         self._nodes = nodes
         sensors = nodes[nodes < site.sensors]
         self._channel = dict(zip(sensors.tolist(), site.channels_of(sensors).tolist(), strict=True))
@@ -30,7 +30,7 @@ class Installer:
 
     def fingerprint(self) -> bytes:
         """A digest of all that `commission` starts from."""
-        digest = hashlib.sha256(repr(self._settings).encode())
+        digest = hashlib.sha256(repr((self.kit.settings, self.kit.timeline)).encode())
         for row in self.homes:
             for part in vars(self.survey(row)).values():
                 digest.update(np.asarray(part, "<f8").tobytes())
@@ -39,10 +39,10 @@ class Installer:
     def commission(self) -> dict[int, bytes]:
         flash: dict[int, bytes] = {}
         for row in self.homes:
-            flash |= install.commission(self.survey(row), self._settings)
+            flash |= self.kit.commission(self.survey(row))
         return {node: flash.get(node, b"") for node in self._nodes.tolist()}
 
     def boot(self, node: int, flash: bytes) -> Firmware:
         if node >= self._site.sensors:
-            return install.boot_gateway(self.survey(node - self._site.sensors), flash, self._settings)
-        return install.boot_sensor(node, self._channel[node], flash, self._settings)
+            return self.kit.boot_gateway(self.survey(node - self._site.sensors), flash)
+        return self.kit.boot_sensor(node, self._channel[node], flash)

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.route import Protocol
+from oddspan.mesh.settings import Protocol
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.installer import Installer
 from oddspan.sim.medium import Medium

@@ -13,11 +13,11 @@ from collections import deque
 from collections.abc import Iterable
 from functools import cache
 
-from oddspan.detect.query import ChannelQuery
 from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.route import Settings
+from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.sim.medium import Outage
+from oddspan.sim.world import queries_of
 from oddspan.site.model import Site
 from oddspan.station.conductor import Conductor
 from oddspan.station.decision import Decision
@@ -27,7 +27,7 @@ Words = list[tuple[int, int, Ask | Finish]]
 
 
 def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
-    channels = [ChannelQuery(each.k, each.threshold_steps, each.top) for each in site.channels]
+    channels = queries_of(site)
     neighbours = cache(site.neighbour_gateways)
     return Conductor(channels, site.channel_of, site.home, site.gateways, settings, lockstep, neighbours)
 

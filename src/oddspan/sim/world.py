@@ -6,9 +6,11 @@ from collections.abc import Callable, Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh import raw
+from oddspan.detect.plan import blind
+from oddspan.detect.query import ChannelQuery, Query
+from oddspan.mesh.baselines import raw
 from oddspan.mesh.radio import Firmware
-from oddspan.mesh.route import Protocol, Settings
+from oddspan.mesh.settings import Protocol, Settings
 from oddspan.sim.links import Links
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Meters
@@ -17,12 +19,19 @@ from oddspan.site.model import Event, Site
 Boot = Callable[[int, bytes], Firmware]
 
 
+def queries_of(site: Site) -> list[ChannelQuery]:
+    return [ChannelQuery(each.k, each.threshold_steps, each.top) for each in site.channels]
+
+
 def settings_for(site: Site, protocol: Protocol) -> Settings:
     """Only `raw` changes the round: it gets as many slots as it needs, and so has no deadline."""
     round_slots = site.round_slots
     if protocol == "raw":
         round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
-    return Settings(protocol, round_slots, len(site.channels), site.sensors, site.burst_slots or 0)
+    first_plan = Query(tuple(blind(query.within(site.sensors)) for query in queries_of(site))).encode()
+    return Settings(
+        protocol, round_slots, len(site.channels), site.sensors, site.burst_slots or 0, first_plan
+    )
 
 
 def build_world(

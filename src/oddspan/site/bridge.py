@@ -131,6 +131,9 @@ class BridgeSite(Site):
     def members(self, gateway_row: int) -> NDArray[np.int64]:
         return np.arange(gateway_row * self._size, (gateway_row + 1) * self._size)
 
+    def _typical_nodes(self) -> NDArray[np.int64]:
+        return np.append(self.members(0), self.sensors)
+
     def neighbour_gateways(self, gateway_row: int) -> list[int]:
         return [row for row in (gateway_row - 1, gateway_row + 1) if 0 <= row < self.gateways]
 

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.site.settings import SLOTS_PER_SECOND, Channel, SiteSettings
-from oddspan.site.survey import Survey
+from oddspan.site.survey import Extent, Survey
 
 __all__ = ["Action", "Channel", "Event", "Links", "Readings", "Site", "hop_bytes", "to_steps"]
 
@@ -197,6 +197,22 @@ class Site(ABC):
         links = self.links(np.append(self.members(gateway_row), self.sensors + gateway_row))
         rows = np.unique(self.home_of(np.concatenate([links.a, links.b])))
         return [row for row in rows.tolist() if row not in (gateway_row, -1)]
+
+    def _typical_nodes(self) -> NDArray[np.int64]:
+        """Nodes among which every kind of mesh on this site is found."""
+        return np.arange(self.sensors + self.gateways)
+
+    @cached_property
+    def extent(self) -> Extent:
+        nodes = self._typical_nodes()
+        links = self.links(nodes)
+        links = links.where(links.loss < 1)
+        ends = np.sort(np.concatenate([links.a, links.b]))
+        degree = np.searchsorted(ends, nodes, "right") - np.searchsorted(ends, nodes)
+        sensors, usual_loss = nodes < self.sensors, np.median(links.loss) if len(ends) else 0
+        hops = self.raw_bytes(nodes).max() / float(hop_bytes(np.array(usual_loss)))
+        counts = hops, np.median(degree[sensors]), degree[sensors].max(), degree[~sensors].max()
+        return Extent(*(max(1, round(float(count))) for count in counts))
 
     def survey(self, gateway_row: int) -> Survey:
         gateway, own = self.sensors + gateway_row, self.members(gateway_row)

@@ -1,9 +1,22 @@
 """The part of the installer's survey that one gateway is given."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+
+class Extent(NamedTuple):
+    """The size of a site's meshes, as far as their timing depends on it."""
+
+    hops: int
+    """Of the furthest sensor."""
+    usual_links: int
+    most_links: int
+    """Of a sensor."""
+    gateway_links: int
+    """The most that a gateway has."""
 
 
 @dataclass(frozen=True)
@@ -22,15 +35,3 @@ class Survey:
     """Compressed rows: the links of position i are `starts[i]:starts[i + 1]`. Each link stands both ways."""
     peers: NDArray[np.int32]
     loss: NDArray[np.float64]
-
-    def neighbours(self, node: int) -> list[int]:
-        """In node numbers, over the best links first."""
-        position = self.nodes.searchsorted(node)
-        links = slice(self.starts[position], self.starts[position + 1])
-        found: list[int] = self.nodes[self.peers[links][self.loss[links].argsort(kind="stable")]].tolist()
-        return found
-
-    def known(self, nodes: list[int]) -> list[int]:
-        """Those of `nodes` that are sensors in this survey."""
-        found: list[int] = np.intersect1d(self.nodes[:-1], nodes).tolist()
-        return found

@@ -3,9 +3,8 @@
 The conductor waits until every gateway that it expects has answered, then takes one step:
 
 1. Gateways that hold other queries than the rest, or that count a sensor twice, are asked again.
-2. If the Answers decide every channel, the round ends, once any gateway that put off a repair has made it.
-3. If not, all are asked one more query: the wide one, if a gateway has its answer ready. A gateway that can
-   no longer be asked drops out of every count.
+2. If the Answers decide every channel, the round ends.
+3. If not, all are asked one more query. A gateway that can no longer be asked drops out of every count.
 4. With no time or nobody left to ask, the round ends with the best record that the Answers prove.
 
 A step depends on the latest Answers alone, so a new leader carries on from those that it overheard.
@@ -24,10 +23,10 @@ from numpy.typing import NDArray
 from oddspan.detect.method import CLASSIC, DETECTOR
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.route import Settings
+from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.station.audience import Audience
-from oddspan.station.coverage import Adoption, Roster
+from oddspan.station.coverage import Roster
 from oddspan.station.decision import Decision, refused
 from oddspan.station.evidence import Case, Court, Report
 
@@ -62,10 +61,6 @@ class _Round:
         self.asked: dict[int, int] = {}
         """The gateways that owe an Answer to an Ask, and their cut-offs."""
         self.late: set[int] = set()
-        self.news = False
-        """Whether an Answer has come since it last looked for something to ask during a repair."""
-        self.proved: Case | None = None
-        """What decided the round before gateways were allowed to mend. It stands unless they better it."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
 
 
@@ -80,13 +75,13 @@ class Conductor:
         lockstep: bool,
         neighbours: Callable[[int], list[int]] | None = None,
     ) -> None:
-        """`neighbours` gives the gateways that might reach a gateway's sensors; by default, nearby rows."""
+        """`neighbours` gives the gateways that might reach a gateway's sensors; by default, the next rows."""
         self._channels = [channel.within(len(home)) for channel in channels]
         self._lockstep, self._round_slots = lockstep, settings.round_slots
         judging_slots = min(JUDGING_SLOTS * (gateways - 1), MOST_JUDGING * settings.round_slots)
         self._judging_slots = 0 if lockstep else int(judging_slots)
         self._roster = Roster(channel_of, home, gateways, len(channels))
-        self._adoption = Adoption(self._roster, neighbours)
+        self._neighbours = neighbours or (lambda gateway: [gateway - 1, gateway + 1])
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
         self._planner = self._strategy.planner(self._channels)
         self._inherit = True
@@ -135,9 +130,8 @@ class Conductor:
         if answer.round == self._round.number:
             self._round.asked.pop(gateway, None)
             self._round.late.discard(gateway)
-            self._round.news = True
         elif answer.round < self._round.number and self._term is not None and not self._inherit:
-            finish = Finish(answer.round, self._term, self._planner.plan.encode(), wide=self._wide)
+            finish = Finish(answer.round, self._term, self._planner.plan.encode())
             self._words.append((gateway, slot + EXCHANGE_SLOTS, finish))
         for kept in self._reports, self._arrivals:
             while len(kept) > KEPT_ROUNDS:
@@ -158,8 +152,6 @@ class Conductor:
         while self._term is not None and self._ready() and (decision := self._step(self._term)):
             decisions.append(decision)
             self._round = self._open(decision.round + 1)
-        if self._term is not None:
-            self._ask_during_repairs(self._term)
         words, self._words = self._words, []
         return words, decisions
 
@@ -169,10 +161,6 @@ class Conductor:
     @property
     def _heard(self) -> dict[int, Report]:
         return self._reports.get(self._round.number, {})
-
-    @property
-    def _wide(self) -> bytes:
-        return b"" if self._planner.wide is None else self._planner.wide.encode()
 
     @property
     def _end(self) -> int:
@@ -232,7 +220,7 @@ class Conductor:
         passes = [answer.pass_slots for answer in answers if not (answer.mending or answer.last)]
         if not passes or self._now < self._due - max(passes) - 2 * grace:
             return False
-        case = self._round.court.best(self._sound(), self._round.proved)
+        case = self._round.court.best(self._sound())
         return not (case and case.decided)
 
     def _sound(self) -> dict[int, Report]:
@@ -247,7 +235,7 @@ class Conductor:
         if not passed and self._ask(term, reports):
             return None
         this.slot = self._next_slot()
-        case = this.court.best(reports, this.proved)
+        case = this.court.best(reports)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if case and not (any(case.coverage.readings) or case.coverage.no_reading):
             decision = refused(
@@ -270,36 +258,26 @@ class Conductor:
         waited = [start + report.answer.slot for report in self._heard.values()]
         return max(self._round.slot, *waited, 0 if self._lockstep or passed else self._now) + EXCHANGE_SLOTS
 
-    def _ask_during_repairs(self, term: int) -> None:
-        """A repair that carries the wide query leaves no time for more, so the others answer it meanwhile."""
-        this, heard = self._round, self._heard
-        if this.news and not this.asked and self.awaited() <= heard.keys():
-            this.news = False
-            if any(report.answer.mending and report.answer.ready for report in heard.values()):
-                self._ask(term, self._sound())
-
     def _ask(self, term: int, reports: dict[int, Report]) -> bool:
         """Send the next Asks, if any can help."""
         this, slot = self._round, self._next_slot()
         answers = {gateway: report.answer for gateway, report in reports.items()}
         audience = Audience.of(answers, self._up - this.late, self._due - slot - EXCHANGE_SLOTS)
-        if not audience.listening or this.steps >= MOST_STEPS:
+        if not audience.able or this.steps >= MOST_STEPS:
             return False
-        this.queries = this.queries or self._opening([answers[g].queries for g in sorted(audience.listening)])
-        asked, mend = self._out_of_step(answers, audience), False
+        this.queries = this.queries or self._opening([answers[g].queries for g in sorted(audience.able)])
+        asked = self._out_of_step(answers, audience)
         if not asked and (query := self._next_query(reports, audience)):
-            this.queries, asked = [*this.queries, query], audience.listening
-        elif not asked and (case := this.court.best(reports, this.proved)) and case.decided:
-            this.proved, asked, mend = case, audience.hopeful, True
+            this.queries, asked = [*this.queries, query], audience.able
         if not asked:
             return False
         this.slot, this.steps = slot, this.steps + 1
         # A gateway that goes silent is waited for while there is still time to go on without it.
-        grace, pass_slots, wide = round(GRACE * self._round_slots), audience.pass_slots, self._wide
+        grace, pass_slots = round(GRACE * self._round_slots), audience.pass_slots
         cut_off = max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
         for gateway in sorted(asked):
-            this.asked[gateway] = cut_off if len(audience.listening) > 1 else self._end
-            ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())), wide, mend)
+            this.asked[gateway] = cut_off if len(audience.able) > 1 else self._end
+            ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())))
             self._words.append((gateway, slot, ask))
         return True
 
@@ -311,19 +289,17 @@ class Conductor:
         doubles = self._roster.doubles(current, fixed=current.keys() - able)
         for gateway, sensors in doubles.items():
             self._round.exclude[gateway].update(sensors)
-        return (audience.listening & behind) | (able & doubles.keys())
+        return able & (behind | doubles.keys())
 
     def _next_query(self, reports: dict[int, Report], audience: Audience) -> bytes | None:
         """None if the round is decided, or no query could decide it."""
         queries, court = self._round.queries, self._round.court
         case = court.case(queries, reports)
         if case and not case.decided:
-            case = court.case(queries, {g: reports[g] for g in audience.listening | audience.ready.keys()})
+            case = court.case(queries, {g: reports[g] for g in audience.able})
         if not case or case.decided or not case.consistent:
             return None
-        self._planner.glimpse(case.scenes)
-        wide = next((query for query in audience.ready.values() if query not in queries), None)
-        return wide or self._strategy.next_query(case.scenes, audience.passes_left).encode()
+        return self._strategy.next_query(case.scenes, audience.passes_left).encode()
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:
         """The queries that cost least to complete: the longest list that begins with the commonest plan."""
@@ -343,15 +319,18 @@ class Conductor:
         return not self._inherit
 
     def _finish(self, term: int, case: Case | None) -> None:
-        offers = self._adoption.offers(case.coverage.unreached, case.answers, self._heard) if case else {}
-        loans = self._roster.loans({g: report.answer for g, report in self._heard.items()})
-        plan, wide = self._planner.plan.encode(), self._wide
+        plan, by_home = (
+            self._planner.plan.encode(),
+            self._roster.by_home(case.coverage.unreached if case else []),
+        )
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
-            lists = {name: each.get(gateway, []) for name, each in loans._asdict().items()}
-            finish = Finish(self._round.number, term, standing, offers.get(gateway, []), wide=wide, **lists)
-            self._words.append((gateway, self._round.slot, finish))
+            near = [gateway, *self._neighbours(gateway)] if by_home else []
+            unreached = sorted({each for row in near for each in by_home.get(row, ())}) if case else None
+            self._words.append(
+                (gateway, self._round.slot, Finish(self._round.number, term, standing, unreached))
+            )
 
     def _why_not(self, reports: dict[int, Report]) -> str:
         if not (self._heard or self._up):

@@ -112,7 +112,7 @@ class Court:
             self._cases[key] = self._make(queries, answers, key[1])
         return self._cases[key]
 
-    def best(self, reports: Mapping[int, Report], earlier: Case | None = None) -> Case | None:
+    def best(self, reports: Mapping[int, Report]) -> Case | None:
         """Exact before incomplete, then the greatest coverage, then the most queries."""
         cases = self._sound_cases(reports)
         if not any(case.decided and len(case.answers) == len(reports) for case in cases):
@@ -121,7 +121,6 @@ class Court:
                 g: r.unmended for g, r in reports.items() if r.unmended and r.unmended.summaries is not None
             }
             cases += self._sound_cases({**reports, **older}) if older else []
-        cases += [earlier] if earlier else []
         return max(cases, key=lambda c: (c.decided, -sum(c.coverage.absent), len(c.queries)), default=None)
 
     def _sound_cases(self, reports: Mapping[int, Report]) -> list[Case]:

@@ -6,7 +6,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from oddspan.mesh.radio import FREQUENCIES
-from oddspan.mesh.route import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS, Settings
+from oddspan.mesh.settings import PERIOD_SLOTS, PLANNED_FREQUENCIES, RETRY_PERIODS, Settings
 from oddspan.mesh.routing.schedule import reserved_frames
 from oddspan.site.survey import Survey
 

@@ -1,1 +1,1 @@
-"""How a gateway shapes, schedules, repairs and rotates its tree. `router.Router` is the way in."""
+"""How a sensor finds its place in a tree: offers, growth, beacons and the first tree."""

@@ -1,0 +1,1 @@
+"""The protocols that the detector is measured against."""

@@ -1,0 +1,1 @@
+"""What travels in a round: values, contributors, summaries and calls."""

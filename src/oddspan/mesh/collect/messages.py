@@ -1,0 +1,199 @@
+"""An aggregator's report, the gateway's call, and the wave that goes on from there to the forwarders."""
+
+from collections.abc import Container
+from enum import IntEnum
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect import values
+from oddspan.mesh.collect.values import Values
+from oddspan.mesh.mac.frames import WAVE
+from oddspan.mesh.radio import MAX_PAYLOAD
+from oddspan.mesh.timeline import Timeline
+
+PlanId = tuple[int, int]
+"""The row of the gateway that issued a plan, and the round. A gateway issues at most one in a round."""
+FIRST_PLAN: Final = (0, -1)
+"""The one that the installer gives the first spine, which needs no knowledge of the readings."""
+
+
+class Contributors(NamedTuple):
+    """The sensors that a summary accounts for."""
+
+    sensors: frozenset[int]
+    blank: frozenset[int]
+    """Those of them that had no reading."""
+
+
+NOBODY: Final = Contributors(frozenset(), frozenset())
+
+
+class Report(NamedTuple):
+    named: Values
+    contributors: Contributors
+    summaries: list[bytes]
+    """One for each query of the pass, if there are contributors."""
+    plan: PlanId | None
+    """The plan that the sender holds, which its summary answers in the standing pass."""
+    stale: bool
+    """Some aggregator below holds another plan, or none."""
+    short: bool
+    """Readings are kept here or below that the summaries lack. A query would bring them in."""
+    earliest: int
+    """The earliest first slot among those aggregators, which says how long a pass takes."""
+
+    def encode(self, sender: int, origin: int, number: int, known: Contributors | None) -> bytes:
+        """`known` are the contributors that the parent is sure to hold from the last report."""
+        out = Writer()
+        out.blob(values.encode(self.named, origin))
+        out.flag(known is not None)
+        for now, before in zip(self.contributors, known or NOBODY, strict=True):
+            out.rising(() if now is before else now ^ before, sender)
+        _write_plan_id(out, self.plan, number)
+        out.flag(self.stale)
+        out.flag(self.short)
+        out.number(self.earliest, 6)
+        out.number(len(self.summaries))
+        for summary in self.summaries:
+            out.blob(summary)
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(data: bytes, sender: int, origin: int, number: int, last: Contributors | None) -> "Report":
+        source = Reader(data)
+        named = values.decode(source.blob(), origin)
+        known = last if source.flag() else NOBODY
+        if known is None:
+            raise DecodeError("a report refers to contributors that its parent has lost")
+        sets = [before ^ set(change) if (change := source.rising(sender)) else before for before in known]
+        plan, stale, short = _read_plan_id(source, number), source.flag(), source.flag()
+        earliest, count = source.number(6), source.number()
+        summaries = [source.blob() for _ in range(count)]
+        return Report(named, Contributors(*sets), summaries, plan, stale, short, earliest)
+
+
+def _write_plan_id(out: Writer, plan: PlanId | None, number: int) -> None:
+    out.flag(plan is not None)
+    if plan:
+        out.number(plan[0])
+        out.signed(number - plan[1], 4)
+
+
+def _read_plan_id(source: Reader, number: int) -> PlanId | None:
+    return (source.number(), number - source.signed(4)) if source.flag() else None
+
+
+class Errand(NamedTuple):
+    """The gateway asks `helper` to reach its neighbour `target`."""
+
+    helper: int
+    target: int
+    place: int
+    """Which of the offer slots to use, so that one target's helpers do not collide."""
+    open: bool = False
+    """So many are missing that anyone may take the offer, and pass it on."""
+
+
+def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
+    return [errand for errand in errands if errand.helper in sensors]
+
+
+def _write_errands(out: Writer, errands: list[Errand]) -> None:
+    errands = sorted(errands)
+    out.rising(errand.helper for errand in errands)
+    for helper, target, place, is_open in errands:
+        out.signed(target - helper, 8)
+        out.number(place, 1)
+        out.flag(is_open)
+
+
+def _read_errands(source: Reader) -> list[Errand]:
+    return [
+        Errand(helper, helper + source.signed(8), source.number(1), source.flag())
+        for helper in source.rising()
+    ]
+
+
+class Purpose(IntEnum):
+    QUERY = 0
+    """Answer these queries."""
+    RESCUE = 1
+    """In this window the helpers make offers. Bring back what those who join hold."""
+    HOLD = 2
+    """Nothing to do yet, but the way to the gateway is open."""
+    FINAL = 3
+    """The round is over. Keep this plan, if there is one. The helpers send beacons."""
+
+
+class Call(NamedTuple):
+    purpose: Purpose
+    start: int = 0
+    """Of a QUERY: added to each node's first slot, it gives the slot of its reply. Of a RESCUE: the window."""
+    queries: list[bytes] = []
+    """Those of a QUERY, or a FINAL's plan."""
+    plan: PlanId | None = None
+    forget: list[int] = []
+    """Sensors that another gateway has counted."""
+    errands: list[Errand] = []
+    hurried: bool = False
+    """Replies come with half the usual gaps. That is quicker, and costs more waiting."""
+
+    def reply_slot(self, timeline: Timeline, slot: int) -> int:
+        """When the node with this first slot replies to a QUERY or a RESCUE."""
+        if self.purpose == Purpose.RESCUE:
+            return timeline.rescue_reply(self.start, slot)
+        return self.start + (slot >> self.hurried)
+
+    def encode(self, number: int) -> bytes:
+        out = Writer()
+        out.fixed(self.purpose, 2)
+        out.signed(self.start, 0 if self.purpose else 10)
+        out.number(len(self.queries))
+        for query in self.queries:
+            out.blob(query)
+        _write_plan_id(out, self.plan, number)
+        out.rising(self.forget)
+        _write_errands(out, self.errands)
+        out.flag(self.hurried)
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(data: bytes, number: int) -> "Call":
+        source = Reader(data)
+        purpose = Purpose(source.fixed(2))
+        start = source.signed(0 if purpose else 10)
+        queries = [source.blob() for _ in range(source.number())]
+        plan, forget = _read_plan_id(source, number), source.rising()
+        return Call(purpose, start, queries, plan, forget, _read_errands(source), source.flag())
+
+
+class Way(IntEnum):
+    """What a wave says of the way to a gateway."""
+
+    OPEN = 0
+    DONE = 1
+    """Open, and this round has no more waves."""
+    CUT = 2
+    """The sender is cut off, and still has its children's values."""
+    ADRIFT = 3
+    """The same, and the children pass it on: the whole branch looks for a way."""
+
+
+class Wave(NamedTuple):
+    way: Way
+    errands: list[Errand] = []
+    """Offers if the way is OPEN, and beacons if it is DONE."""
+
+    def encode(self) -> bytes:
+        """Errands that do not fit one frame are left out."""
+        out = Writer()
+        _write_errands(out, self.errands)
+        payload = bytes((WAVE | self.way,)) + (out.to_bytes() if self.errands else b"")
+        return payload if len(payload) <= MAX_PAYLOAD else self._replace(errands=self.errands[:-1]).encode()
+
+    @staticmethod
+    def decode(payload: bytes) -> "Wave":
+        if not payload or payload[0] & ~3 != WAVE:
+            raise DecodeError("not a wave")
+        return Wave(Way(payload[0] & 3), _read_errands(Reader(payload[1:])) if len(payload) > 1 else [])

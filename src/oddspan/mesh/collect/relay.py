@@ -1,0 +1,237 @@
+"""What a node holds in a round, and how it adds its children's reports to that. A gateway is a relay too.
+
+Nothing is counted twice, because:
+
+1. In the standing pass a value goes to one parent only, and the first aggregator that keeps it counts it.
+2. A value that travels in any other way stays named. Only the gateway counts it, if no summary has.
+3. Every summary comes with its contributors, and two that share one are never merged.
+"""
+
+from collections.abc import Iterable
+from typing import Final, Protocol
+
+from oddspan.detect.query import Query
+from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect import values
+from oddspan.mesh.collect.messages import (
+    Call,
+    Contributors,
+    Errand,
+    PlanId,
+    Purpose,
+    Report,
+    errands_for,
+)
+from oddspan.mesh.collect.values import Kinds, Values
+from oddspan.mesh.mac import downlink, frames
+from oddspan.mesh.mac.frames import AGGREGATOR, RESCUE_PASS
+from oddspan.mesh.mac.jobs import Job, Jobs
+from oddspan.mesh.mac.link import Link, Standing
+from oddspan.mesh.mac.uplink import LONG_PATIENCE_PERIODS, Feed
+from oddspan.mesh.timeline import PATIENCE_PERIODS
+
+MOST_FORWARDED: Final = 96
+"""A node with more values aggregates. They fill three frames, which is about what a summary and its calls cost."""
+MOST_PLANLESS: Final = 400
+"""An aggregator without the plan forwards up to this many values. More wait for a query."""
+MOST_NAMED: Final = 1500
+"""With what else a sensor holds, more would overflow its 16 KiB. The rest are dropped, and so are unreached."""
+_WAVED_PATIENCE_PERIODS: Final = 5
+"""A wave is not acknowledged, so the child may not know that it owes a reply."""
+
+
+class Digest(Protocol):
+    """What an aggregator makes of its values. The detector's is `Counts`; a baseline may bring its own."""
+
+    most_forwarded: int
+    most_planless: int
+
+    def answer(self, queries: list[bytes], kept: Values, parts: list[list[bytes]]) -> list[bytes]:
+        """For each query, the summary of `kept` and of the children's summaries."""
+
+
+class Counts:
+    def __init__(self, kinds: Kinds) -> None:
+        self.most_forwarded, self.most_planless = MOST_FORWARDED, MOST_PLANLESS
+        self._kinds = kinds
+
+    def answer(self, queries: list[bytes], kept: Values, parts: list[list[bytes]]) -> list[bytes]:
+        if not kept and len(parts) == 1:
+            return parts[0]
+        readings, summaries = self._kinds.readings(kept), []
+        for row, query in enumerate(map(Query.decode, queries)):
+            children = [decode_summary(query, part[row]) for part in parts]
+            summaries.append(encode_summary(query, merge(query, [summarize(query, readings), *children])))
+        return summaries
+
+
+class Relay:
+    __slots__ = (
+        "calls",
+        "forwarded",
+        "kept",
+        "kinds",
+        "link",
+        "listed",
+        "lost_a_child",
+        "named",
+        "plan",
+        "reports",
+    )
+
+    def __init__(self, link: Link, kinds: Kinds) -> None:
+        self.link, self.kinds = link, kinds
+        self.plan: tuple[PlanId, bytes] | None = None
+        self.named: Values = {}
+        """To be passed on."""
+        self.kept: Values = {}
+        """Counted here, in every pass of this round."""
+        self.forwarded: dict[int, Values] = {}
+        """What each child named in the standing pass, which says where to send an errand."""
+        self.reports: dict[int, Report | None] = {}
+        """The aggregators among its children, with their latest reports; None for one that has just joined."""
+        self.listed: dict[int, Contributors] = {}
+        """What each child listed last, in any round."""
+        self.calls: list[Job] = []
+        """The deliveries under way."""
+        self.lost_a_child = False
+        """A proven child fell silent in this round."""
+
+    def open(self, own: Values) -> list[Feed]:
+        """Begin a round. Returns the children to await."""
+        self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
+        self.lost_a_child, base = False, self.link.origin
+        return [
+            Feed(
+                node, child.port, base + child.slot, PATIENCE_PERIODS * bool(child.standing), child.aggregator
+            )
+            for node, child in self.link.route.children.items()
+        ]
+
+    def absorb_standing(self, feeds: list[Feed]) -> None:
+        children = self.link.route.children
+        for feed in feeds:
+            child, named = children[feed.node], self._absorb(feed)
+            if named is None:
+                self.lost_a_child |= child.standing == Standing.PROVEN and not feed.heard
+                child.standing = child.standing if feed.heard else Standing.LAPSED
+            else:
+                self.forwarded[feed.node] = named
+                child.standing, child.aggregator = Standing.PROVEN, bool(feed.tag & AGGREGATOR)
+
+    def absorb_answers(self, feeds: list[Feed]) -> None:
+        self.reports = {}
+        for feed in feeds:
+            self._absorb(feed)
+
+    def absorb_rescued(self, feeds: list[Feed]) -> bool:
+        """Returns whether an aggregator that was cut off has joined below. Calls must now reach it."""
+        grafts = [feed.node for feed in feeds if self._absorb(feed) is not None and feed.tag & AGGREGATOR]
+        self.reports |= dict.fromkeys(grafts)
+        return bool(grafts)
+
+    def _absorb(self, feed: Feed) -> Values | None:
+        """Returns the values that the report names, or None if there is no report."""
+        if feed.body is None:
+            return None
+        node, kinds = feed.node, self.kinds.count
+        try:
+            if not feed.tag:
+                key, value = values.decode_own(node, feed.body, kinds)
+                named = {key: value}
+            elif feed.tag & AGGREGATOR and feed.tag & frames.PASS != RESCUE_PASS:
+                report = Report.decode(feed.body, node, node * kinds, self.link.round, self.listed.get(node))
+                self.reports[node], self.listed[node], named = report, report.contributors, report.named
+            else:
+                named = values.decode(feed.body, node * kinds)
+        except DecodeError:
+            feed.body = None
+            return None
+        if len(self.named) + len(named) <= MOST_NAMED or self.link.route.parent < 0:
+            self.named.update(named)
+        return named
+
+    def keep(self) -> None:
+        """Count the readings that it holds, from now on, instead of passing them on."""
+        count, charge = self.kinds.count, self.kinds.charge
+        self.kept = self.named
+        self.named = {key: self.kept.pop(key) for key in list(self.kept) if key % count == charge}
+
+    def merged(self, queries: list[bytes] | None) -> tuple[Report, list[list[bytes]]]:
+        """Its report, less the summaries, and the children's summaries that belong in it.
+
+        Without `queries` it is of the standing pass, which only those that hold this node's plan can answer.
+        A child's summary that does not fit is left out with its contributors, and the report says so.
+        """
+        kinds, plan = self.kinds, self.plan[0] if self.plan else None
+        able = queries is not None or plan is not None
+        kept = self.kept if able else {}
+        sensors, blank = frozenset(kinds.sensors(kept)), frozenset(kinds.blanks(kept))
+        short, stale, parts = bool(self.kept) and not able, False, []
+        reports = [report for report in self.reports.values() if report]
+        for report in reports:
+            short, stale = short or report.short, stale or report.stale or report.plan != plan
+            theirs = report.contributors
+            fits = (
+                len(report.summaries) == len(queries) if queries is not None else able and report.plan == plan
+            )
+            if theirs.sensors and fits and sensors.isdisjoint(theirs.sensors):
+                sensors, blank = theirs.sensors | sensors, theirs.blank | blank
+                parts.append(report.summaries)
+            elif theirs.sensors:
+                short = True
+        earliest = min([self.link.route.slot, *(report.earliest for report in reports)])
+        return Report(self.named, Contributors(sensors, blank), [], plan, stale, short, earliest), parts
+
+    def below(self, child: int) -> set[int]:
+        report = self.reports.get(child)
+        named = self.kinds.sensors(self.forwarded.get(child, {}))
+        return named | report.contributors.sensors if report else named
+
+    def pass_on(self, jobs: Jobs, tag: int, call: Call) -> list[Feed]:
+        """Start delivering a call. Returns the children that will reply."""
+        link, feeds = self.link, []
+        for job in self.calls:
+            jobs.stop(job)
+        self.calls = []
+        for node in self.reports:
+            if (child := link.route.children.get(node)) is None:
+                continue
+            feed = None
+            if call.purpose in (Purpose.QUERY, Purpose.RESCUE):
+                cell = link.origin + call.reply_slot(link.timeline, child.slot)
+                feed = Feed(node, child.port, cell, LONG_PATIENCE_PERIODS, call.purpose == Purpose.QUERY)
+                feeds.append(feed)
+            own = call._replace(errands=errands_for(call.errands, self.below(node))) if call.errands else call
+            parts = frames.parts(tag, own.encode(link.round))
+            self.calls.append(jobs.start(downlink.deliver(link, node, child.slot, parts, feed)))
+        return feeds
+
+    def errands_below(self, errands: list[Errand]) -> dict[int, list[Errand]]:
+        """For each forwarder among its children, those that it must hear."""
+        found = (
+            {
+                node: errands_for(errands, self.below(node))
+                for node in self.forwarded
+                if node not in self.reports
+            }
+            if errands
+            else {}
+        )
+        return {node: own for node, own in found.items() if own}
+
+    def waved(self, window: int, nodes: Iterable[int]) -> list[Feed]:
+        """The forwarders that will reply in a window, if they hear its wave."""
+        link, feeds = self.link, []
+        for node in nodes:
+            if child := link.route.children.get(node):
+                cell = link.origin + link.timeline.rescue_reply(window, child.slot)
+                feeds.append(Feed(node, child.port, cell, _WAVED_PATIENCE_PERIODS))
+        return feeds
+
+    def forget(self, sensors: list[int]) -> None:
+        unwanted = set(sensors)
+        self.kept = {
+            key: value for key, value in self.kept.items() if key // self.kinds.count not in unwanted
+        }

@@ -1,0 +1,371 @@
+"""A sensor's round when it has more to do than report: aggregating, helping others, or finding a way itself.
+
+An aggregator answers calls until the final one. Beside that, each sensor on duty attends the round's windows.
+In each it learns whether it has a way to a gateway, and tells its children. If it has, it runs any errand; if
+it has not, it listens for offers, joins one, and sends what it holds by the new way.
+"""
+
+from collections.abc import Callable
+from enum import Enum
+from typing import Final, Self
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect import values, waves
+from oddspan.mesh.collect.messages import NOBODY, Call, Contributors, Errand, Purpose, Wave, Way
+from oddspan.mesh.collect.relay import Digest, Relay
+from oddspan.mesh.mac import downlink, frames, uplink
+from oddspan.mesh.mac.frames import AGGREGATOR, RESCUE_PASS, STANDING_PASS
+from oddspan.mesh.mac.hopping import draw
+from oddspan.mesh.mac.jobs import PAUSE, Job, Jobs
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.mac.uplink import LONG_PATIENCE_PERIODS, Feed, Receipt
+from oddspan.mesh.radio import Steps
+from oddspan.mesh.routing import offers
+from oddspan.mesh.routing.offers import Neighbourhood, Offer
+from oddspan.mesh.timeline import PATIENCE_PERIODS, WAVE_REPEATS
+
+_CUT_STEPS: Final = 2
+"""The children of an aggregator that is cut off listen only this long: enough to let an offer in to it."""
+_POOR_LOSS: Final = 0.3
+_LOSS_ROUNDS: Final = 12
+_WEIGHTY_VALUES: Final = 8
+"""With so many values, a sensor in doubt takes any offer: they are too many for the gateway to name each often."""
+_OVERDUE_PERIODS: Final = PATIENCE_PERIODS + 6
+
+
+class Reach(Enum):
+    """What a sensor believes of its way to a gateway."""
+
+    OPEN = 0
+    UNSURE = 1
+    """It did not hear its parent. It takes only an offer that names it."""
+    CUT = 2
+    """Its parent has its values, and is cut off."""
+    ADRIFT = 3
+    """It has no way, and tells its children so."""
+
+
+class Memory:
+    """What a sensor carries from one round to the next, besides its route and its plan."""
+
+    __slots__ = ("around", "digest", "known", "loss", "sent", "under_aggregator")
+
+    def __init__(self, around: Neighbourhood, digest: Digest) -> None:
+        self.around, self.digest = around, digest
+        self.under_aggregator = False
+        """Its parent is one, and so sends a wave in every round."""
+        self.loss = 0.0
+        """The share of its recent reports that met a loss."""
+        self.sent: Contributors | None = None
+        """Those of its last report."""
+        self.known: Contributors | None = None
+        """The same, once a call has shown that its parent has that report."""
+
+    @property
+    def wave_listens(self) -> int:
+        """Over a poor link a single listen would miss too many errands."""
+        return WAVE_REPEATS if self.under_aggregator or self.loss > _POOR_LOSS else 1
+
+    def note(self, receipt: Receipt) -> None:
+        self.loss += ((not receipt.clean) - self.loss) / _LOSS_ROUNDS
+        if receipt.tag:
+            self.under_aggregator = bool(receipt.tag & AGGREGATOR)
+
+
+class Duty:
+    def __init__(self, link: Link, relay: Relay, memory: Memory, reach: Reach = Reach.OPEN) -> None:
+        self._link, self._relay, self._memory = link, relay, memory
+        self.jobs = Jobs()
+        self.reach = reach
+        self.beacon_for: int | None = None
+        """The gateway wants a train of beacons from it, for this sensor."""
+        self._owed = reach != Reach.OPEN
+        """Whether the values that it named may be lost, unless it sends them again."""
+        self._aggregator = self._done = False
+        self._called = False
+        """Whether a call has come since the last window."""
+        self._due: int | None = None
+        """While it waits for a call: when that is overdue."""
+        self._tag = 0
+        """Of the last call."""
+        self._errands: dict[int | None, list[Errand]] = {}
+        """Those that calls have brought, by window; under None, those of the final call."""
+        self._pass: Job | None = None
+        self._listening: Job | None = None
+
+    @property
+    def misses(self) -> int:
+        return {Reach.OPEN: 0, Reach.UNSURE: 1}.get(self.reach, 2)
+
+    def forward(self, window: int, wave: Wave | None) -> Self:
+        """Attend the windows from this one on, of which it may already have the wave."""
+        self.jobs.start(self._attend(window, wave))
+        return self
+
+    def aggregate(self, feeds: list[Feed], cell: int | None) -> Self:
+        """Report in the standing pass, then answer calls. With `cell`, the feeds are already in."""
+        self._aggregator, self._owed = True, True
+        self._pass = self.jobs.start(self._standing(feeds, cell))
+        return self.forward(0, None)
+
+    def await_plan(self) -> Self:
+        """A new spine gets the plan before its first round."""
+        link, self._aggregator = self._link, True
+        self._relay.reports = {node: None for node, child in link.route.children.items() if child.aggregator}
+        self._await_call(link.origin + link.timeline.briefing)
+        return self
+
+    def _standing(self, feeds: list[Feed], cell: int | None) -> Steps[None]:
+        link, relay = self._link, self._relay
+        if cell is None:
+            cell = yield from uplink.gather(
+                link, AGGREGATOR, link.origin + link.route.slot, feeds, link.limit
+            )
+            relay.absorb_standing(feeds)
+        if relay.plan or len(relay.named) > self._memory.digest.most_planless:
+            relay.keep()
+        yield from self._answer(STANDING_PASS, None, cell, feeds, link.origin.__add__)
+
+    # Calls
+
+    def _await_call(self, leaves_gateway: int) -> None:
+        link, lag = self._link, self._link.timeline.lag(self._link.route.slot)
+        self._due = max(link.now + 2 * lag, leaves_gateway) + lag + _OVERDUE_PERIODS * link.timeline.period
+        if self._listening:
+            self.jobs.stop(self._listening)
+        self._listening = self.jobs.start(self._hear_call(leaves_gateway + lag))
+
+    def _hear_call(self, earliest: int) -> Steps[None]:
+        link, relay, memory, timeline = self._link, self._relay, self._memory, self._link.timeline
+        while True:
+            self._tag, body = yield from downlink.receive(link, earliest, self._tag)
+            try:
+                call = Call.decode(body, link.round)
+            except DecodeError:
+                continue
+            if call.purpose != Purpose.RESCUE or 0 <= call.start < len(timeline.windows):
+                break
+        self._listening, self._due, self._called = None, None, True
+        self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent
+        relay.named = {}
+        if self._pass:
+            self.jobs.stop(self._pass)
+        self._pass = None
+        if call.purpose == Purpose.QUERY:
+            self._pass = self.jobs.start(self._query(call))
+        elif call.purpose == Purpose.RESCUE:
+            self._errands[call.start] = call.errands
+            feeds = relay.pass_on(self.jobs, self._tag, call)
+            self._pass = self.jobs.start(self._help(call.start, call.errands, feeds))
+        else:
+            relay.pass_on(self.jobs, self._tag, call)
+            if call.purpose == Purpose.HOLD:
+                self._await_call(link.now)
+                return
+            self._done, self._errands[None] = True, call.errands
+            self._note_beacon(call.errands)
+            if call.plan and call.queries:
+                relay.plan = call.plan, call.queries[0]
+
+    def _query(self, call: Call) -> Steps[None]:
+        link, relay, number = self._link, self._relay, self._tag & frames.PASS
+
+        def cell_of(slot: int) -> int:
+            return link.origin + call.reply_slot(link.timeline, slot)
+
+        relay.forget(call.forget)
+        feeds = relay.pass_on(self.jobs, self._tag, call)
+        cell = yield from uplink.gather(
+            link, number | AGGREGATOR, cell_of(link.route.slot), feeds, link.limit
+        )
+        relay.absorb_answers(feeds)
+        yield from self._answer(number, call.queries, cell, feeds, cell_of)
+
+    def _answer(
+        self,
+        number: int,
+        queries: list[bytes] | None,
+        cell: int,
+        feeds: list[Feed],
+        cell_of: Callable[[int], int],
+    ) -> Steps[None]:
+        """Send the report of a pass. `cell_of` turns a node's first slot into its first cell in this pass."""
+        link, relay, memory = self._link, self._relay, self._memory
+        report, parts = relay.merged(queries)
+        unanswered = report._replace(contributors=NOBODY, short=True)
+        if report.contributors.sensors:
+            asked = [relay.plan[1]] if queries is None and relay.plan else queries or []
+            try:
+                report = report._replace(summaries=memory.digest.answer(asked, relay.kept, parts))
+            except (DecodeError, IndexError):
+                report = unanswered
+        if sum(map(len, report.summaries)) > frames.MOST_BYTES // 2:
+            report = unanswered
+        body = report.encode(link.node, link.node * relay.kinds.count, link.round, memory.known)
+        memory.sent, memory.known = report.contributors, None
+        payloads = frames.report_frames(number | AGGREGATOR, uplink.confirmations(feeds) + body)
+        yield PAUSE, cell
+        self._await_call(cell_of(link.timeline.top))
+        parent_cell = cell_of(link.route.parent_slot)
+        yield from uplink.report(link, number, cell, payloads, parent_cell, False, LONG_PATIENCE_PERIODS)
+
+    # Windows
+
+    def _attend(self, first: int, wave: Wave | None) -> Steps[None]:
+        link, relay, timeline = self._link, self._relay, self._link.timeline
+        for window, start in list(enumerate(timeline.windows))[first:]:
+            if self._aggregator:
+                if link.origin + start + timeline.lag(link.route.slot) < link.now:
+                    continue
+                yield PAUSE, link.origin + start + timeline.lag(link.route.slot)
+                wave = self._wave_of_calls(window)
+            else:
+                wave = yield from self._wave_of_parent(start, wave)
+            errands = relay.errands_below(wave.errands)
+            news = self._aggregator or errands or wave.way == Way.ADRIFT
+            if news and link.route.children.keys() - relay.reports.keys():
+                passed = Wave(wave.way, [errand for own in errands.values() for errand in own])
+                yield from waves.send(link, start, passed, WAVE_REPEATS)
+            if wave.way in (Way.CUT, Way.ADRIFT):
+                link.route.doubt_children()
+            if wave.way == Way.DONE:
+                self._note_beacon(wave.errands)
+                return
+            if self.reach != Reach.OPEN:
+                yield from self._seek(window)
+            elif not self._aggregator and (errands or any(each.helper == link.node for each in wave.errands)):
+                yield from self._help(window, wave.errands, [])
+            wave = None
+
+    def _wave_of_calls(self, window: int) -> Wave:
+        """An aggregator that has a way gets a call between any two windows."""
+        called, self._called = self._called, False
+        if self._done:
+            return Wave(Way.DONE, self._errands[None])
+        if self._due is None or (called and self._link.now < self._due):
+            return Wave(Way.OPEN, self._errands.get(window, []))
+        self.reach = Reach.ADRIFT
+        return Wave(Way.CUT)
+
+    def _wave_of_parent(self, start: int, wave: Wave | None) -> Steps[Wave]:
+        link, expected = self._link, self._memory.under_aggregator
+        expected = expected and link.origin + start + link.timeline.lag(link.route.parent_slot) >= link.now
+        wave = wave or (yield from waves.hear(link, start, self._memory.wave_listens))
+        if wave is None:
+            if expected:
+                self.reach, self._owed = Reach.ADRIFT, True
+        elif wave.way in (Way.CUT, Way.ADRIFT):
+            self.reach = Reach.CUT if wave.way == Way.CUT and self.reach != Reach.ADRIFT else Reach.ADRIFT
+        elif wave.errands or wave.way == Way.DONE or not self._owed:
+            self.reach = (
+                Reach.OPEN if not self._owed or self.reach == Reach.ADRIFT or wave.errands else self.reach
+            )
+            return wave
+        return Wave(Way.ADRIFT if self.reach == Reach.ADRIFT else Way.OPEN)
+
+    def _note_beacon(self, errands: list[Errand]) -> None:
+        self.beacon_for = next(
+            (each.target for each in errands if each.helper == self._link.node), self.beacon_for
+        )
+
+    def _rescue_cells(self, window: int) -> Callable[[int], int]:
+        link = self._link
+        return lambda slot: link.origin + link.timeline.rescue_reply(window, slot)
+
+    def _help(self, window: int, errands: list[Errand], feeds: list[Feed]) -> Steps[None]:
+        """Run its own errand, if it has one, and pass on whatever the errands below it bring in."""
+        link, relay, cell_of = self._link, self._relay, self._rescue_cells(window)
+        feeds = feeds + relay.waved(window, relay.errands_below(errands))
+        held, relay.named = relay.named, {}
+        for errand in errands:
+            if errand.helper == link.node:
+                feeds += yield from self._recruit(
+                    window, 0, errand.place, None if errand.open else errand.target
+                )
+        if self._owed:
+            relay.named |= held
+        yield from self._reply(
+            window, feeds, cell_of(link.route.slot), cell_of(link.route.parent_slot), False
+        )
+        relay.named |= held
+
+    def _recruit(self, window: int, step: int, place: int, target: int | None) -> Steps[list[Feed]]:
+        link = self._link
+        content = Offer.of(link.route, target)._replace(spine=False, step_port=link.route.port)
+        slot = link.origin + link.timeline.rescue_step(window, step)
+        requests = yield from offers.offer(link, slot, place, content, self._memory.around.links)
+        offers.adopt(link.route, requests)
+        return recruits(link, window, step + (target is None), requests)
+
+    def _seek(self, window: int) -> Steps[None]:
+        link, memory, timeline = self._link, self._memory, self._link.timeline
+        steps = {Reach.UNSURE: 1, Reach.CUT: _CUT_STEPS}.get(self.reach, timeline.window_steps)
+        for step in range(steps):
+            slot = link.origin + timeline.rescue_step(window, step)
+            if slot < link.now:
+                continue
+            heard = [each for each in (yield from offers.hear_offers(link, slot)) if self._accepts(*each)]
+            if self.reach == Reach.OPEN:
+                return
+            keep = link.route if link.route.has_children else None
+            joined = yield from offers.join(link, memory.around, slot + timeline.offer_slots, heard, keep)
+            if joined:
+                break
+        else:
+            return
+        link.route, parent = joined
+        spreads, self.reach = parent.target is None, Reach.OPEN
+        memory.sent = memory.known = None
+        memory.under_aggregator, self._called, self._due = False, True, None
+        self._relay.reports.pop(link.route.parent, None)
+        held = self._relay.named
+        self._relay.named = held.copy() if self._owed else {}
+        place = draw(timeline.offer_slots, link.node, slot)
+        feeds = (yield from self._recruit(window, step + 1, place, None)) if spreads else []
+        cell = (
+            link.origin + timeline.rescue_step(window, step + 1 + spreads) + link.route.port % timeline.ports
+        )
+        if step:
+            parent_cell = (
+                link.origin + timeline.rescue_step(window, step + 1) + parent.step_port % timeline.ports
+            )
+        else:
+            parent_cell = link.origin + timeline.rescue_reply(window, link.route.parent_slot)
+        yield from self._reply(window, feeds, cell, parent_cell, self._aggregator)
+        self._relay.named |= held
+
+    def _accepts(self, sender: int, offer: Offer) -> bool:
+        if offer.target is not None:
+            return offer.target == self._link.node
+        if self.reach == Reach.UNSURE:
+            return len(self._relay.named) >= _WEIGHTY_VALUES
+        # A parent that has found a way brings its children along, unless it has none of their reports.
+        return sender != self._link.route.parent or (self._owed and not self._aggregator)
+
+    def _reply(
+        self, window: int, feeds: list[Feed], cell: int, parent_cell: int, grafted: bool
+    ) -> Steps[None]:
+        link, relay = self._link, self._relay
+        cell = yield from uplink.gather(link, RESCUE_PASS, cell, feeds, link.limit)
+        grafted |= relay.absorb_rescued(feeds)
+        body = uplink.confirmations(feeds) + values.encode(relay.named, link.node * relay.kinds.count)
+        payloads = frames.report_frames(RESCUE_PASS | AGGREGATOR * grafted, body)
+        self._aggregator |= grafted
+        yield PAUSE, cell
+        if self._aggregator:
+            self._called = True
+            self._await_call(self._rescue_cells(window)(link.timeline.top))
+        receipt = yield from uplink.report(
+            link, RESCUE_PASS, cell, payloads, parent_cell, False, PATIENCE_PERIODS + 1
+        )
+        if not self._aggregator and relay.named:
+            self.reach, self._owed = Reach.OPEN if receipt.confirmed else Reach.UNSURE, not receipt.confirmed
+
+
+def recruits(link: Link, window: int, step: int, requests: dict[int, offers.Request]) -> list[Feed]:
+    """Those who joined reply after this step, which for an open offer is the one in which they passed it on."""
+    start = link.origin + link.timeline.rescue_step(window, step + 1)
+    return [
+        Feed(node, each.port, start + each.port % link.timeline.ports, PATIENCE_PERIODS * 2 // 3)
+        for node, each in requests.items()
+    ]

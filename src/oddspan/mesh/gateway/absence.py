@@ -1,0 +1,92 @@
+"""Whom a gateway lacks, and which of their neighbours it asks to reach them.
+
+It never guesses why a sensor is missing. One that went missing lately may still have the clock, and gets
+offers. One that has been missing for longer has lost it, and gets beacons.
+"""
+
+from collections.abc import Collection, Iterable, Set
+from random import Random
+from typing import Final
+
+import numpy as np
+
+from oddspan.mesh.collect.messages import Errand
+from oddspan.mesh.routing.commission import Graph
+
+OFFERED_ROUNDS: Final = 6
+"""For so long a sensor that is cut off listens for offers."""
+_HELPERS: Final = 4
+"""For each missing sensor. On poor links only half of the errands get through."""
+_MOST_ERRANDS: Final = 128
+"""In one window: about 1% of raw."""
+_BEACON_ROUNDS: Final = 4
+"""A missing sensor gets a train of beacons once in so many rounds."""
+_MOST_TRAINS: Final = 6
+"""In one round, and as many again for each of those missing for less than _RECENT_ROUNDS, up to four times."""
+_RECENT_ROUNDS: Final = 24
+
+
+class Absence:
+    def __init__(self, graph: Graph) -> None:
+        self._graph, self._nodes = graph, graph.survey.nodes
+        self.own = frozenset(self._nodes[graph.survey.own].tolist())
+        self._expected: Set[int] = self.own
+        """Those that it heard in the last round."""
+        self._since: dict[int, int] = {}
+        """The sensors in its survey that no gateway is known to hear, and the first round that lacked each."""
+
+    def newly_missing(self, heard: Set[int]) -> Set[int]:
+        return self._expected - heard
+
+    def lately_missing(self, heard: Set[int], number: int) -> list[int]:
+        return [
+            each
+            for each, since in self._since.items()
+            if number - since < OFFERED_ROUNDS and each not in heard
+        ]
+
+    def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
+        """`unreached` are the verdict's ranges of sensors, if a station has sent them."""
+        absent: Iterable[int] = self._since.keys() | self._expected
+        if unreached is not None:
+            edges = np.array(unreached, np.int64).ravel()
+            sensors = self._nodes[:-1]
+            absent = sensors[np.searchsorted(edges, sensors, "right") % 2 == 1].tolist()
+        self._since = {each: self._since.get(each, number) for each in absent if each not in heard}
+        self._expected = heard
+
+    def offers(self, targets: Collection[int], heard: Set[int], salt: int) -> list[Errand]:
+        errands = self._errands(sorted(targets), heard, _HELPERS, _MOST_ERRANDS, Random(salt))
+        return [errand._replace(open=len(targets) * _HELPERS > _MOST_ERRANDS) for errand in errands]
+
+    def beacons(self, heard: Set[int], number: int) -> list[Errand]:
+        due = sorted(
+            each
+            for each, since in self._since.items()
+            if since < number and (number + each) % _BEACON_ROUNDS == 0
+        )
+        recent = [each for each in due if number - self._since[each] < _RECENT_ROUNDS]
+        rng = Random(number)
+        errands = self._errands(recent, heard, 1, 3 * _MOST_TRAINS, rng)
+        errands += self._errands(sorted({*due} - {*recent}), heard, 1, _MOST_TRAINS, rng)
+        return list({errand.helper: errand for errand in errands}.values())
+
+    def _errands(
+        self, targets: list[int], heard: Set[int], each: int, most: int, rng: Random
+    ) -> list[Errand]:
+        """Up to `each` helpers for a target, and `most` in all. A helper has one errand."""
+        graph, nodes = self._graph, self._nodes
+        gateway, helpers = int(nodes[-1]), {}
+        for position in np.flatnonzero(np.isin(nodes, targets)).tolist():
+            if able := [
+                peer for peer in nodes[graph.peers(position)].tolist() if peer in heard or peer == gateway
+            ]:
+                helpers[int(nodes[position])] = rng.sample(able, len(able))
+        errands: dict[int, Errand] = {}
+        order = rng.sample(list(helpers), len(helpers))
+        for place in range(each):
+            for target in order:
+                helper = next((peer for peer in helpers[target] if peer not in errands), None)
+                if helper is not None and len(errands) < most:
+                    errands[helper] = Errand(helper, target, (place + target) % 6)
+        return list(errands.values())

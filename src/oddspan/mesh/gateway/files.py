@@ -1,0 +1,76 @@
+"""What a gateway has gathered in a round: summaries, and values that came by name.
+
+Summaries are filed under their contributors, and an Answer is always taken from a single file, so counts of
+different sets of readings are never mixed. A named value is added to a file only if that file lacks its sensor.
+"""
+
+from typing import NamedTuple
+
+from oddspan.detect.query import Query
+from oddspan.detect.summary import Summary, decode_summary, encode_summary, merge, summarize
+from oddspan.mesh.collect.messages import NOBODY, Contributors
+from oddspan.mesh.collect.values import Kinds, Values
+
+
+class File(NamedTuple):
+    contributors: Contributors
+    summaries: dict[bytes, list[Summary]]
+    """By query, one for each branch."""
+
+    def answered(self, queries: list[bytes]) -> int:
+        """How many of them, from the first on."""
+        if not self.contributors.sensors:
+            return len(queries)
+        return next((at for at, query in enumerate(queries) if query not in self.summaries), len(queries))
+
+
+class Files:
+    def __init__(self, kinds: Kinds) -> None:
+        self._kinds = kinds
+        self._files = [File(NOBODY, {})]
+        self.latest = self._files[0]
+        """That of the last pass."""
+        self.named: Values = {}
+        self.excluded: frozenset[int] = frozenset()
+        """Sensors that another gateway has counted."""
+
+    def add(self, contributors: Contributors, queries: list[bytes], parts: list[list[bytes]]) -> None:
+        """Raises DecodeError, and files nothing, if a summary is damaged."""
+        decoded = {
+            query: [decode_summary(Query.decode(query), part[row]) for part in parts]
+            for row, query in enumerate(queries)
+        }
+        self.latest = next(
+            (each for each in self._files if each.contributors == contributors), File(contributors, {})
+        )
+        self.latest.summaries.update(decoded)
+        if not any(self.latest is each for each in self._files):
+            self._files.append(self.latest)
+
+    def heard(self, file: File) -> frozenset[int]:
+        return file.contributors.sensors.union(self._kinds.sensors(self.named) - self.excluded)
+
+    def best(self, queries: list[bytes]) -> File:
+        """The fullest file that answers them all, unless it lacks most of what the fullest of any has."""
+        files = [file for file in self._files if self.excluded.isdisjoint(file.contributors.sensors)]
+        sizes = [len(self.heard(file)) for file in files]
+        ranks = [
+            (2 * size > max(sizes), file.answered(queries), size)
+            for file, size in zip(files, sizes, strict=True)
+        ]
+        return files[ranks.index(max(ranks))]
+
+    def answer(self, file: File, queries: list[bytes]) -> tuple[list[bytes], set[int]]:
+        """The summaries for the station, and the sensors without a reading."""
+        count, counted = self._kinds.count, file.contributors.sensors
+        named = {
+            key: value
+            for key, value in self.named.items()
+            if key // count not in counted and key // count not in self.excluded
+        }
+        readings, summaries = self._kinds.readings(named), []
+        for raw in queries:
+            query = Query.decode(raw)
+            merged = merge(query, [summarize(query, readings), *file.summaries.get(raw, ())])
+            summaries.append(encode_summary(query, merged, wired=True))
+        return summaries, self._kinds.blanks(named) | file.contributors.blank

@@ -1,0 +1,334 @@
+"""One gateway's firmware: it runs the passes of its mesh, and answers the stations from them.
+
+It keeps no picture of the tree. It knows whom it has heard, says whom it lacks, and starts each new tree.
+"""
+
+from typing import Final
+
+import msgspec
+from msgspec.structs import replace
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect import waves
+from oddspan.mesh.collect.messages import FIRST_PLAN, Call, Errand, Purpose, Wave, Way
+from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.duty import recruits
+from oddspan.mesh.gateway import desk
+from oddspan.mesh.gateway.absence import Absence
+from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.mac import frames, uplink
+from oddspan.mesh.mac.frames import AGGREGATOR, CALL, RESCUE_PASS, STANDING_PASS
+from oddspan.mesh.mac.jobs import PAUSE, Job, Jobs
+from oddspan.mesh.mac.link import Link, Standing
+from oddspan.mesh.mac.uplink import Feed
+from oddspan.mesh.radio import TELL, Steps
+from oddspan.mesh.routing import beacons, offers
+from oddspan.mesh.routing.commission import Graph
+from oddspan.mesh.routing.flash import Flash
+from oddspan.mesh.routing.growth import Growth
+from oddspan.mesh.routing.offers import Offer
+from oddspan.mesh.timeline import WAVE_REPEATS, Timeline
+from oddspan.mesh.wire import Answer, Ask, Finish
+
+_WORTH_A_WINDOW: Final = (1, 10, 60)
+"""How many newly missing sensors justify holding the verdict for a round's first, second and third rescue."""
+_CALLING_ROUNDS: Final = 9
+_HURRIED_PART: Final = 4
+"""A pass is hurried once one part in so many of the round is gone."""
+_WRONG_SURVEY_PART: Final = 10
+"""Round 0 starts again if it lacks more than one sensor in this many."""
+
+
+class Gateway:
+    def __init__(
+        self, graph: Graph, flash: Flash, timeline: Timeline, kinds: Kinds, first_plan: bytes
+    ) -> None:
+        self._around, self._row = flash.around, flash.around.home
+        self.link = Link(graph.survey.gateway, flash.route, timeline)
+        self.relay = Relay(self.link, kinds)
+        self.relay.plan = FIRST_PLAN, first_plan
+        self.absence = Absence(graph)
+        self.files = Files(kinds)
+        self._growth = Growth(self.link, flash.around)
+        self._jobs = Jobs()
+        self._calling = -1
+        """The last round in which it sends beacons for a neighbour that has fallen silent."""
+        self._overrun = 0
+        """How late the last pass ended."""
+        self._earliest = 0
+        self._attempt: list[Job] = []
+        self._open()
+
+    def _open(self) -> None:
+        self.files = Files(self.relay.kinds)
+        self._calls = self._rescues = 0
+        self._window = 0
+        """The first that is still unused."""
+        self._idle = self._stale = self._short = False
+        self._errands: dict[int | None, list[Errand]] = {}
+        """By window; under None, those of the final call."""
+
+    def flash(self) -> bytes:
+        return msgspec.msgpack.encode(Flash(self._around, self.link.route))
+
+    def run(self, slot: int | None) -> Steps[None]:
+        link = self.link
+        link.enter(slot or 0)
+        if slot:
+            self.relay.plan = None
+            self._calling = link.round + _CALLING_ROUNDS
+        if link.now > link.base:
+            yield TELL, link.now, self._answer([], last=True)
+            yield from self._train(link.timeline.train(0))
+            yield from self._train(link.timeline.train())
+            link.enter(link.end)
+        while True:
+            self._begin()
+            self._jobs.start(self._upkeep())
+            if not link.base and link.timeline.restart:
+                self._jobs.start(self._restart())
+            yield from self._jobs.run(link)
+            link.enter(link.end)
+
+    def _begin(self) -> None:
+        self._open()
+        self._attempt = [self._jobs.start(self._round()), self._jobs.start(self._attend())]
+
+    def _restart(self) -> Steps[None]:
+        """Round 0 tests the survey. If much of it is wrong, mending the tree would take longer than a new one."""
+        link = self.link
+        yield PAUSE, link.timeline.restart.start
+        if len(self.absence.newly_missing(self.files.heard(self.files.latest))) * _WRONG_SURVEY_PART <= len(
+            self.absence.own
+        ):
+            return
+        for job in *self._attempt, *self.relay.calls:
+            self._jobs.stop(job)
+        self._growth.root()
+        yield from self._growth.grow(enumerate(link.timeline.restart), lambda: None)
+        link.origin = link.timeline.restart.stop
+        link.route, self.relay.listed = self._growth.take() or link.route, {}
+        self._begin()
+
+    def _round(self) -> Steps[None]:
+        link, relay, timeline = self.link, self.relay, self.link.timeline
+        feeds = relay.open({})
+        yield from self._gather(STANDING_PASS, link.origin + timeline.top, feeds)
+        relay.absorb_standing(feeds)
+        if relay.lost_a_child:
+            self._calling = link.round + _CALLING_ROUNDS
+        self._file(None)
+        first = yield from self._settle([relay.plan[1]] if relay.plan else [])
+        until = timeline.deadline - (timeline.lag(0) + 2 * timeline.beat if relay.reports else 0)
+        self._idle = True
+        _, finish = yield from desk.serve(link.base, first, until, self._asked, timeline.round_slots - 1)
+        self._idle = False
+        self._close(finish)
+        if not timeline.rounds_left(link.round) and (route := self._growth.take()):
+            yield PAUSE, max(link.base + timeline.briefing, link.now + timeline.beat)
+            link.route, relay.listed = route, {}
+            relay.reports = {node: None for node, child in route.children.items() if child.aggregator}
+            relay.calls = []
+            self._call(self._final(True, []))
+
+    def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
+        self._idle = False
+        self.files.excluded = self.files.excluded.union(ask.exclude)
+        answer = yield from self._settle(ask.queries)
+        self._idle = True
+        return answer
+
+    def _settle(self, queries: list[bytes]) -> Steps[Answer]:
+        """Rescue and ask until one set of readings answers every query, or time is short."""
+        link, files = self.link, self.files
+        while True:
+            yield PAUSE, link.now
+            best, latest = files.best(queries), files.latest
+            fuller = len(files.heard(latest) - files.excluded) > len(files.heard(best))
+            has_time = (
+                bool(self.relay.reports)
+                and link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
+            )
+            if self._short and has_time:
+                yield from self._query(queries)
+            elif errands := self._wanted():
+                yield TELL, link.now, replace(self._answer(queries, last=False), mending=True)
+                yield from self._rescue(errands)
+            elif has_time and (best.answered(queries) < len(queries) or fuller):
+                clean = files.excluded.isdisjoint(latest.contributors.sensors)
+                yield from self._query(
+                    [query for query in queries if not clean or query not in latest.summaries]
+                )
+            else:
+                has_time = link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
+                return self._answer(queries, last=not has_time)
+
+    def _wanted(self) -> list[Errand]:
+        """The errands for the next window that a call can still reach, if it is worth waiting for."""
+        link, timeline, files = self.link, self.link.timeline, self.files
+        lead = 3 * timeline.beat if self.relay.reports else 0
+        while (
+            self._window < len(timeline.windows)
+            and link.origin + timeline.windows[self._window] < link.now + lead
+        ):
+            self._window += 1
+        if self._window == len(timeline.windows):
+            return []
+        heard = files.heard(files.latest)
+        missing = self.absence.newly_missing(heard) - files.excluded
+        lately = self.absence.lately_missing(heard, link.round)
+        worth = _WORTH_A_WINDOW[self._window if self._window > 1 else self._rescues]
+        if link.origin + timeline.rescue_reply(self._window, timeline.top) > link.limit:
+            return []
+        if (self.relay.plan is None or self.relay.plan[0] == FIRST_PLAN) and self.relay.reports:
+            worth = len(heard) // _WRONG_SURVEY_PART  # Without a plan the round needs its time for passes.
+        if len(missing) + len(lately) * (not self._window or len(lately) >= _WORTH_A_WINDOW[-1]) < worth:
+            return []
+        return self.absence.offers({*missing, *lately}, heard, link.now)
+
+    def _call(self, call: Call) -> list[Feed]:
+        self._calls += 1
+        return self.relay.pass_on(self._jobs, CALL | frames.called_pass(self._calls), call)
+
+    def _gather(self, number: int, cell: int, feeds: list[Feed]) -> Steps[None]:
+        link = self.link
+        closing = yield from uplink.gather(
+            link, number | AGGREGATOR, cell, feeds, link.base + link.timeline.deadline
+        )
+        yield from uplink.close(link, number | AGGREGATOR, closing, feeds)
+        self._overrun = self._overrun if number == RESCUE_PASS else closing - cell
+
+    def _next_query(self, queries: list[bytes]) -> Call:
+        """Replies begin when the call will have reached the furthest aggregator."""
+        link, timeline = self.link, self.link.timeline
+        hurried = (link.now - link.base) * _HURRIED_PART > timeline.round_slots
+        start = (
+            link.now
+            - link.origin
+            + 2 * timeline.beat
+            + timeline.lag(self._earliest)
+            - (self._earliest >> hurried)
+        )
+        return Call(Purpose.QUERY, start, queries, forget=sorted(self.files.excluded), hurried=hurried)
+
+    def _pass_slots(self) -> int:
+        link = self.link
+        end = link.origin + self._next_query([]).reply_slot(link.timeline, link.timeline.top)
+        return end + self._overrun - link.now if self.relay.reports else 0
+
+    def _query(self, queries: list[bytes]) -> Steps[None]:
+        link, call = self.link, self._next_query(queries)
+        feeds = self._call(call)
+        cell = link.origin + call.reply_slot(link.timeline, link.timeline.top)
+        yield from self._gather(frames.called_pass(self._calls), cell, feeds)
+        self.relay.absorb_answers(feeds)
+        self._file(queries)
+
+    def _file(self, queries: list[bytes] | None) -> None:
+        relay = self.relay
+        report, parts = relay.merged(queries)
+        self._stale, self._earliest = self._stale or report.stale, report.earliest
+        self._short = report.short and queries is None
+        self.files.named = relay.named
+        asked = queries if queries is not None else [relay.plan[1]] if relay.plan else []
+        try:
+            self.files.add(report.contributors, asked, parts)
+        except (DecodeError, IndexError):
+            self.files.add(report.contributors, [], parts)
+
+    def _rescue(self, errands: list[Errand]) -> Steps[None]:
+        link, relay, timeline, window = self.link, self.relay, self.link.timeline, self._window
+        self._errands[window], self._window, self._rescues = errands, window + 1, self._rescues + 1
+        feeds = self._call(Call(Purpose.RESCUE, window, errands=errands))
+        feeds += relay.waved(window, relay.errands_below(errands))
+        for errand in errands:
+            if errand.helper == link.node:
+                content = Offer.of(link.route, None if errand.open else errand.target)._replace(spine=False)
+                slot = link.origin + timeline.rescue_step(window, 0)
+                requests = yield from offers.offer(link, slot, errand.place, content, self._around.links)
+                offers.adopt(link.route, requests)
+                feeds += recruits(link, window, int(errand.open), requests)
+        yield from self._gather(RESCUE_PASS, link.origin + timeline.rescue_reply(window, timeline.top), feeds)
+        if relay.absorb_rescued(feeds):
+            self._short = self._stale = True
+            self._earliest = 0
+
+    def _answer(self, queries: list[bytes], last: bool) -> Answer:
+        link, files, own = self.link, self.files, self.absence.own
+        file = files.best(queries)
+        queries, heard = queries[: file.answered(queries)], files.heard(file)
+        summaries, blank = files.answer(file, queries)
+        return Answer(
+            gateway=self._row,
+            round=link.round,
+            slot=link.now - link.base,
+            queries=queries,
+            summaries=summaries,
+            missing=sorted(own - heard),
+            guests=sorted(heard - own),
+            no_reading=sorted(blank),
+            branches=len(self.relay.reports),
+            pass_slots=self._pass_slots(),
+            last=last,
+        )
+
+    def _close(self, finish: Finish | None) -> None:
+        link, relay = self.link, self.relay
+        changed = (
+            finish is not None and bool(finish.plan) and (relay.plan is None or finish.plan != relay.plan[1])
+        )
+        if finish is not None and changed:
+            relay.plan = (self._row, link.round), finish.plan
+        heard = self.files.heard(self.files.latest)
+        self.absence.close_round(link.round, heard, finish.unreached if finish else None)
+        self._errands[None] = self.absence.beacons(heard, link.round)
+        self._call(self._final(changed or self._stale, self._errands[None]))
+
+    def _final(self, with_plan: bool, errands: list[Errand]) -> Call:
+        plan = self.relay.plan if with_plan else None
+        return Call(Purpose.FINAL, 0, [plan[1]] if plan else [], plan[0] if plan else None, errands=errands)
+
+    def _attend(self) -> Steps[None]:
+        """In each window, show its children that the way is open."""
+        link, relay, timeline = self.link, self.relay, self.link.timeline
+        for window, start in enumerate(timeline.windows):
+            yield PAUSE, link.origin + start - 4 * timeline.beat
+            if self._idle:
+                self._call(Call(Purpose.HOLD))
+            yield PAUSE, link.origin + start
+            done = None in self._errands
+            errands = relay.errands_below(self._errands.get(None if done else window, []))
+            wave = Wave(
+                Way.DONE if done else Way.OPEN, [errand for own in errands.values() for errand in own]
+            )
+            yield from waves.send(link, start, wave, WAVE_REPEATS if link.route.has_children else 0)
+            if done:
+                return
+
+    def _upkeep(self) -> Steps[None]:
+        link, timeline = self.link, self.link.timeline
+        yield PAUSE, link.base + timeline.train(0)
+        if not any(child.standing == Standing.PROVEN for child in link.route.children.values()):
+            self._calling = link.round
+        if self._calling >= link.round and timeline.rings:
+            yield from self._train(timeline.train(0))
+        for start in timeline.ticks:
+            self._jobs.start(waves.send(link, start, Wave(Way.OPEN), 1))
+        steps = timeline.growth(link.round)
+        if steps and steps[0][0] == 0:
+            self._growth.root()
+        yield from self._growth.grow(steps)
+        yield PAUSE, link.base + timeline.train()
+        target = next((each.target for each in self._errands.get(None, ()) if each.helper == link.node), None)
+        if target is not None:
+            yield from beacons.train(link, link.base + timeline.train(), self._around.links, target)
+        elif self._calling >= link.round:
+            yield from self._train(timeline.train())
+
+    def _train(self, start: int) -> Steps[None]:
+        link = self.link
+        if link.base + start >= link.now and any(
+            not child.standing or not self._calls for child in link.route.children.values()
+        ):
+            yield from beacons.train(link, link.base + start, self._around.links)

@@ -1,0 +1,32 @@
+"""Frequencies, and the other choices that two nodes must make alike without talking."""
+
+from hashlib import shake_128
+from typing import Final
+
+from oddspan.mesh.radio import FREQUENCIES
+
+EVERYONE: Final = -1
+"""Stands for a node where the listener cannot know who will send."""
+_LENGTH: Final = 8191
+"""A prime, so that no round or period repeats a short run of frequencies."""
+_SEQUENCE: Final = bytes(byte % FREQUENCIES for byte in shake_128(b"hopping").digest(_LENGTH))
+
+
+def frequency(node: int, slot: int) -> int:
+    return _SEQUENCE[(slot + node * 1237) % _LENGTH]
+
+
+def cells(node: int, first: int, count: int, stride: int = 1) -> list[int]:
+    """For a LISTEN whose base is `first`."""
+    return [at * FREQUENCIES + frequency(node, first + at) for at in range(0, count * stride, stride)]
+
+
+def beacon_frequencies(node: int) -> tuple[int, int]:
+    """They cannot hop, as a scanner does not know the slot. Half the band apart, few jammers take both."""
+    first = frequency(node, 0)
+    return first, (first + FREQUENCIES // 2) % FREQUENCIES
+
+
+def draw(choices: int, *salt: int) -> int:
+    """A number below `choices` that looks random, and depends on `salt` alone."""
+    return (hash(salt) >> 16) % choices

@@ -1,0 +1,88 @@
+"""Several jobs on one radio. Each is firmware in small: a generator of steps.
+
+Steps run in the order of their slots. Where two want one slot, a SEND beats a LISTEN, and else the older job
+wins. The loser, like any step whose slot has passed, gets the result of a lost frame.
+"""
+
+from collections import deque
+from typing import Any, Final, Protocol
+
+from oddspan.mesh.radio import CHARGE, FREQUENCIES, LISTEN, SEND, TAKE_TIME, TELL, WAIT, Steps
+
+PAUSE: Final = -1
+"""(PAUSE, slot) -> None. A step for jobs alone: nothing happens until then."""
+
+Job = Steps[None]
+
+
+class Clock(Protocol):
+    now: int
+    """The first slot that is still free."""
+    end: int
+    """Jobs that have not finished by this slot are dropped."""
+
+
+class Jobs:
+    __slots__ = ("_ready", "_steps")
+
+    def __init__(self) -> None:
+        self._ready: deque[tuple[Job, Any]] = deque()
+        self._steps: dict[Job, tuple[int, int, tuple[Any, ...]]] = {}
+        """Each job's next slot, its precedence in that slot, and its step."""
+
+    def start(self, job: Job) -> Job:
+        self._ready.append((job, None))
+        return job
+
+    def stop(self, job: Job) -> None:
+        self._steps.pop(job, None)
+        self._ready = deque(each for each in self._ready if each[0] is not job)
+
+    def run(self, clock: Clock) -> Steps[None]:
+        """Until every job has ended."""
+        now, steps = clock.now, self._steps
+        while True:
+            while self._ready:
+                job, result = self._ready.popleft()
+                clock.now = now
+                try:
+                    step = job.send(result)
+                    while step[0] in (TAKE_TIME, CHARGE):
+                        step = job.send((yield step))
+                except StopIteration:
+                    steps.pop(job, None)
+                else:
+                    steps[job] = _due(step)
+            clock.now = now
+            if not steps:
+                return
+            job = min(steps, key=lambda job: steps[job][:2])
+            slot, _, step = steps[job]
+            if slot >= clock.end:
+                steps.clear()
+                return
+            waiter = next((job for job, (_, _, each) in steps.items() if each[0] == WAIT), None)
+            if waiter is not None:
+                now, message = yield WAIT, now, max(now, slot)
+                if message is not None or waiter is job:
+                    self._ready.append((waiter, (now, message)))
+                    continue
+            result = None
+            if step[0] == PAUSE:
+                now = max(now, slot)
+            elif step[0] == TELL:
+                yield TELL, now, step[2]
+            elif slot >= now:
+                result = yield (step if step[0] == SEND else (LISTEN, step[1], step[2][:1]))
+                now = slot + 1
+            if step[0] == LISTEN and result is None and len(step[2]) > 1:
+                steps[job] = _due((LISTEN, step[1], step[2][1:]))
+            else:
+                self._ready.append((job, result))
+
+
+def _due(step: tuple[Any, ...]) -> tuple[int, int, tuple[Any, ...]]:
+    kind = step[0]
+    if kind == LISTEN:
+        return step[1] + step[2][0] // FREQUENCIES, 2, step
+    return (step[2] if kind == WAIT else step[1]), kind == SEND, step

@@ -1,0 +1,84 @@
+"""A node's place in its tree, and its place in time."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from oddspan.mesh.timeline import Timeline
+
+
+class Standing(IntEnum):
+    """What a parent knows of a child."""
+
+    LAPSED = 0
+    """It was silent when last awaited. It is listened for once a round, and never polled."""
+    NEW = 1
+    """It has asked to join, and may have joined another."""
+    PROVEN = 2
+
+
+class Child(Struct, array_like=True):
+    port: int
+    """Its index among its parent's neighbours."""
+    slot: int
+    aggregator: bool = False
+    standing: Standing = Standing.NEW
+
+
+class Route(Struct, array_like=True):
+    """A node's `slot` and `ring` never change while it has children, so they need never be told."""
+
+    gateway: int
+    """The row of the gateway whose offer began this branch."""
+    parent: int
+    """-1 for a gateway, and for a sensor without a route."""
+    port: int
+    slot: int
+    ring: int
+    """Hops from the gateway when it took this slot."""
+    parent_slot: int = 0
+    parent_ring: int = 0
+    spine: bool = False
+    children: dict[int, Child] = {}
+
+    @property
+    def has_children(self) -> bool:
+        return any(child.standing for child in self.children.values())
+
+    def doubt_children(self) -> None:
+        """They may have found other parents, so their silence would say nothing of their clocks."""
+        for child in self.children.values():
+            child.standing = min(child.standing, Standing.NEW)
+
+
+class Link:
+    """What all of a node's exchanges share. Slots here count from round 0."""
+
+    __slots__ = ("base", "end", "node", "now", "origin", "route", "synced", "timeline")
+
+    def __init__(self, node: int, route: Route, timeline: Timeline) -> None:
+        self.node, self.route, self.timeline = node, route, timeline
+        self.now = self.base = self.end = 0
+        self.origin = 0
+        """Where first slots and windows count from: the round's `base`, unless the round has started again."""
+        self.synced = 0
+        """When it last took the time."""
+
+    @property
+    def round(self) -> int:
+        return self.base // self.timeline.round_slots
+
+    @property
+    def limit(self) -> int:
+        """When it stops waiting for its children, so that its own report can still reach the gateway."""
+        return self.base + self.timeline.deadline - self.timeline.lag(self.route.slot)
+
+    def enter(self, slot: int) -> None:
+        """Move to this slot, and to its round."""
+        self.now = slot
+        self.base = self.origin = slot - slot % self.timeline.round_slots
+        self.end = self.base + self.timeline.round_slots
+
+    def next_cell(self, first: int, stride: int) -> int:
+        """The earliest of `first`, `first + stride`... that has not passed."""
+        return first if first >= self.now else self.now + (first - self.now) % stride

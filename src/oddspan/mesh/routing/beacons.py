@@ -1,0 +1,110 @@
+"""Finding the clock again, by sparse scans against a neighbour's train of beacons.
+
+A train fills `beacon_slots` on one frequency and as many on another, and the join slots follow it. A scanner
+that looks in twice in that time, on each frequency in turn, has two chances at it.
+
+A parent that misses a child sends a train on its own two frequencies. A helper that the gateway has chosen
+sends it on the two that are common to all, for a sensor whose parent is gone.
+"""
+
+from collections.abc import Iterable
+from itertools import count, cycle, islice
+from typing import Final, NamedTuple
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.mac.frames import BEACON
+from oddspan.mesh.mac.hopping import EVERYONE, beacon_frequencies, draw
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, SCAN, SEND, TAKE_TIME, Steps
+from oddspan.mesh.routing import offers
+from oddspan.mesh.routing.offers import Offer
+
+DRIFT: Final = 5e-6
+"""The most that a clock is taken to run fast or slow."""
+_INHERITED_SLOTS: Final = 2
+"""What the error may already have been when the time was last taken."""
+_EAGER_ROUNDS: Final = 16
+"""Without a clock, a round of scanning costs 13,000 µC. After so many, a sensor rests ever longer between them."""
+_LONGEST_REST_ROUNDS: Final = 15
+
+
+class Beacon(NamedTuple):
+    sender: int
+    offer: Offer
+    join_slot: int
+
+
+def train(link: Link, start: int, links: int, target: int | None = None) -> Steps[None]:
+    """With `target`, as a helper."""
+    length, route = link.timeline.beacon_slots, link.route
+    pair = beacon_frequencies(link.node if target is None else EVERYONE)
+    head = bytes((BEACON,)) + Offer.of(route, target).encode(link.node)
+    for slot in range(max(start, link.now), start + 2 * length):
+        yield SEND, slot, pair[(slot - start) // length], BROADCAST, head + slot.to_bytes(BEACON_BYTES), False
+        link.now = slot + 1
+    offers.adopt(route, (yield from offers.admit(link, start + 2 * length, links)))
+
+
+def error_slots(link: Link) -> int:
+    """How far its clock may be out by now."""
+    return _INHERITED_SLOTS + int((link.now - link.synced) * DRIFT)
+
+
+def scan_in_time(link: Link) -> Steps[Beacon | None]:
+    """One round's search by a sensor whose clock is nearly right. It scans only when a train could come."""
+    timeline, route, length = link.timeline, link.route, link.timeline.beacon_slots
+    spread = error_slots(link) // (length // 2)
+    last = route.parent if link.round % 2 and route.parent >= 0 else EVERYONE
+    for start, sender in (timeline.train(route.parent_ring), route.parent), (timeline.train(), last):
+        looks = sorted(
+            (link.base + start + half * length + length // 2 + shift * length // 2 - half, frequency)
+            for half, frequency in enumerate(beacon_frequencies(sender))
+            for shift in range(-spread, spread + 1)
+        )
+        for slot, frequency in looks:
+            if link.now <= slot < link.end:
+                delay, link.now = slot - link.now, slot + 1
+                if beacon := (yield from _look(link, delay, [frequency])):
+                    return beacon
+    return None
+
+
+def scan_blindly(link: Link) -> Steps[Beacon]:
+    """The search of a sensor without a clock: first for its parent alone, then for any helper too."""
+    timeline = link.timeline
+    delay = timeline.beacon_slots // 2 - 1
+    looks = (timeline.round_slots + timeline.train_slots) // (delay + 1)
+    frequencies = beacon_frequencies(link.route.parent)
+    for rounds in count():
+        if beacon := (yield from _look(link, delay, islice(cycle(frequencies), looks))):
+            return beacon
+        frequencies = frequencies[:2] + beacon_frequencies(EVERYONE)  # type: ignore[assignment]
+        rest = min(_LONGEST_REST_ROUNDS, max(0, rounds + 1 - _EAGER_ROUNDS))
+        # Trains recur at whole rounds, so a rest of a fixed length could miss them for ever.
+        rest_slots = rest * timeline.round_slots // 2 + draw(
+            1 + rest * timeline.round_slots, link.node, rounds
+        )
+        if beacon := (yield from _look(link, rest_slots, frequencies[:1])):
+            return beacon
+    raise AssertionError
+
+
+def _look(link: Link, delay: int, frequencies: Iterable[int]) -> Steps[Beacon | None]:
+    """Sleep, then scan one slot, for each of these. A beacon that it can trust sets its clock."""
+    for frequency in frequencies:
+        heard = yield SCAN, delay, 1, frequency
+        if heard is None or len(heard[3]) <= BEACON_BYTES or heard[3][0] != BEACON:
+            continue
+        _, sender, _, payload = heard
+        try:
+            content = Offer.decode(payload[1:-BEACON_BYTES], sender)
+        except DecodeError:
+            continue
+        if sender == link.route.parent or content.target is not None:
+            yield (TAKE_TIME,)
+            slot, timeline = int.from_bytes(payload[-BEACON_BYTES:]), link.timeline
+            link.enter(slot)
+            link.now, link.synced = slot + 1, slot
+            start = slot - (slot - link.end) % timeline.train_slots
+            return Beacon(sender, content, start + 2 * timeline.beacon_slots)
+    return None

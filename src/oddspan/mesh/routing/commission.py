@@ -1,0 +1,169 @@
+"""What the installer works out from the survey: each node's neighbourhood, and the first tree.
+
+The first tree is grown by the rules of growth.py, on paper. The survey is only a first guess: every later tree
+grows over the links that really work.
+"""
+
+from heapq import heappop, heappush
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+
+from oddspan.mesh.mac.link import Child, Route, Standing
+from oddspan.mesh.routing import growth
+from oddspan.mesh.routing.offers import Neighbourhood, Offer, Request, pages
+from oddspan.mesh.timeline import MOST_PORTS, Timeline
+from oddspan.site.model import hop_bytes
+from oddspan.site.survey import Survey
+
+LEAST_SPINE_SENSORS: Final = 120
+"""A smaller mesh has too few values for a summary to save anything."""
+_POOR_LOSS: Final = 0.4
+"""A link that the survey found worse is used only where it lies on a cheapest path."""
+_THINNED_LINKS: Final = 20
+"""In a dense mesh a sensor keeps about this many of its links."""
+_OFFERED_LINKS: Final = 10
+"""A sensor with fewer links than this needs each neighbour to offer more than once."""
+_MOST_OFFERS: Final = 6
+_MOST_LANDMARKS: Final = 12
+_SPINE_REACH_HOPS: Final = 4
+"""Sensors that are further from the spine draw another branch of it."""
+
+Ints = NDArray[np.int64]
+
+
+class Graph:
+    """The links that may carry a tree. Nodes go by their positions in the survey, where the gateway is last."""
+
+    def __init__(self, survey: Survey) -> None:
+        self.survey, self.root = survey, len(survey.nodes) - 1
+        size, degree = self.root + 1, np.diff(survey.starts)
+        tails, heads = np.repeat(np.arange(size), degree), survey.peers.astype(np.int64)
+        self.home = survey.own | (np.arange(size) == self.root)
+        inside = self.home[tails] & self.home[heads] & (survey.loss < 1)
+        costs = self._matrix(tails[inside], heads[inside], hop_bytes(survey.loss[inside]))
+        via = dijkstra(costs, indices=[self.root], return_predecessors=True)[1][0]
+
+        # Both ends of a link, and both gateways at a border, must thin alike.
+        a, b = (survey.nodes[ends].astype(np.uint64) + np.uint64(1) for ends in (tails, heads))
+        lot = (a * b + a + b) * np.uint64(0x9E3779B97F4A7C15) / 2.0**64
+        fewer = np.minimum(degree[tails], degree[heads])
+        chosen = (survey.loss <= _POOR_LOSS) & ((fewer <= 2 * MOST_PORTS) | (lot * fewer < _THINNED_LINKS))
+        chosen |= (np.maximum(tails, heads) == self.root) & (survey.loss <= _POOR_LOSS)
+        usable = np.flatnonzero(chosen | (via[tails] == heads) | (via[heads] == tails))
+        usable = usable[
+            np.lexsort((heads[usable], heads[usable] == self.root, ~chosen[usable], tails[usable]))
+        ]
+        self.tails, self.heads = tails[usable], heads[usable]
+        self.starts = np.searchsorted(self.tails, np.arange(size + 1))
+        """A link's port at its tail is its place among the tail's links."""
+        own = self.home[self.tails] & self.home[self.heads]
+        self._own = self._matrix(self.tails[own], self.heads[own], np.ones(own.sum()))
+
+    def _matrix(self, tails: Ints, heads: Ints, weights: NDArray[np.float64]) -> csr_array:
+        return csr_array((weights, (tails.astype(np.int32), heads.astype(np.int32))), (self.root + 1,) * 2)
+
+    def peers(self, position: int) -> Ints:
+        return self.heads[self.starts[position] : self.starts[position + 1]]
+
+    def hops(self, sources: list[int]) -> Ints:
+        """From the nearest of these, within the gateway's own mesh; 0 outside it."""
+        hops = dijkstra(self._own, indices=sources, min_only=True)
+        return np.where(np.isfinite(hops), hops, 0).astype(np.int64)
+
+    def _distances(self, node: int) -> Ints:
+        """Hops, averaged with the neighbours'. Whole hops would not tell a long stride from a short one."""
+        hops = self.hops([node])
+        around = self._own @ hops / np.maximum(1, self._own.sum(axis=1))
+        return np.asarray(np.rint((hops + 3 * around) / 4 * growth.HOP), np.int64)
+
+    def landmarks(self) -> list[Ints]:
+        """The distances to each. Each is the sensor furthest from the paths to the earlier ones."""
+        spine, found = [self.root], list[Ints]()
+        while self.survey.own.sum() >= LEAST_SPINE_SENSORS and len(found) < _MOST_LANDMARKS:
+            away = self.hops(spine)
+            if away.max() <= (_SPINE_REACH_HOPS if found else 2):
+                break
+            node = int(away.argmax())
+            found.append(self._distances(node))
+            while away[node]:
+                spine.append(node)
+                node = next(
+                    int(peer) for peer in self.peers(node) if self.home[peer] and away[peer] < away[node]
+                )
+        return found
+
+
+def neighbourhoods(graph: Graph, row: int) -> dict[int, Neighbourhood]:
+    """Of the gateway and its own sensors, by position."""
+    survey, links = graph.survey, np.diff(graph.starts)
+    hops = graph.hops([graph.root]).tolist()
+    landmarks = np.array(graph.landmarks(), np.int64).reshape(-1, len(links)).T
+    # Sorted by head, the links give each node's possible parents in rising order, with its port at each.
+    order = np.lexsort((graph.tails, graph.heads))
+    parents = survey.nodes[graph.tails[order]].astype(np.uint32)
+    ports = (order - graph.starts[graph.tails[order]]).clip(max=0xFFFF).astype(np.uint16)
+    found = {}
+    for position in np.flatnonzero(graph.home).tolist():
+        own, count = slice(*graph.starts[position : position + 2]), int(links[position])
+        needy = min(_MOST_OFFERS, -(-_OFFERED_LINKS // int(links[graph.peers(position)].min(initial=99))))
+        found[position] = Neighbourhood(
+            row,
+            parents[own].tobytes(),
+            ports[own].tobytes(),
+            count,
+            needy * pages(count),
+            hops[position],
+            tuple(landmarks[position].tolist()),
+            float(survey.sample_uc[position]),
+        )
+    return found
+
+
+def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timeline) -> dict[int, Route]:
+    nodes, root = graph.survey.nodes.tolist(), graph.root
+    landmarks = frozenset(range(len(around[root].landmarks)))
+    routes = {root: Route(around[root].home, -1, 0, timeline.top, 0, spine=bool(landmarks))}
+    wear = {
+        position: growth.wear_of(0, each.sample_uc) + hash((position, 0)) % 16
+        for position, each in around.items()
+    }
+    queue = [(0, 0, root, landmarks)]
+    while queue:
+        step, _, position, landmarks = heappop(queue)
+        route, own = routes[position], around[position].landmarks
+        offer = Offer(
+            route.gateway, route.slot, route.ring, route.spine, wear=wear[position] * bool(route.ring)
+        )
+        requests = {
+            peer: Request(
+                port, timeline.child_slot(route.slot, port, route.spine), wear[peer], around[peer].landmarks
+            )
+            for port, peer in enumerate(graph.peers(position).tolist())
+            if peer in around and peer not in routes
+        }
+        joined: list[tuple[int, int, int, bool]] = []
+        exclusive = route.ring == 1 and bool(landmarks)
+        while landmarks and (choice := growth.successor(landmarks, own, route.ring, requests)):
+            peer, carried = choice
+            slot = max(0, route.slot - timeline.gap * (1 + len(joined)))
+            joined.append((peer, requests.pop(peer).port, slot, True))
+            heappush(queue, (step + 1, 0, peer, growth.unreached(carried, around[peer].landmarks)))
+            landmarks -= carried
+        if exclusive:
+            heappush(queue, (step + growth.REST_STEPS, 1, position, frozenset()))
+            requests = {}
+        for peer, request in requests.items():
+            joined.append((peer, request.port, request.slot, False))
+            heappush(
+                queue, (step + growth.delay_steps(wear[peer], offer, peer), wear[peer], peer, frozenset())
+            )
+        for peer, port, slot, spine in joined:
+            routes[peer] = Route(
+                route.gateway, nodes[position], port, slot, route.ring + 1, route.slot, route.ring, spine
+            )
+            route.children[nodes[peer]] = Child(port, slot, spine, Standing.NEW)
+    return routes

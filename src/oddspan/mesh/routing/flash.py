@@ -1,0 +1,11 @@
+"""What survives a reboot."""
+
+from msgspec import Struct
+
+from oddspan.mesh.mac.link import Route
+from oddspan.mesh.routing.offers import Neighbourhood
+
+
+class Flash(Struct, array_like=True):
+    around: Neighbourhood
+    route: Route

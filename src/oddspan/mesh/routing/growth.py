@@ -1,0 +1,233 @@
+"""Growing the next shift's tree, beside the one in use and a few steps a round.
+
+The gateway offers first. Whoever joins offers in turn, after a delay that grows with its wear, so tired sensors
+end up as leaves. The *spine* runs ahead without delay: each of its nodes appoints one of those who joined it
+to carry it on towards a far landmark. The gateway appoints its least worn neighbour, and that one takes no
+other child, so the rest of the gateway's neighbours have the shift off.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+from math import log2
+from typing import Final, NamedTuple
+
+from oddspan.mesh.mac.frames import JOIN, OFFER, RESTART
+from oddspan.mesh.mac.hopping import draw, frequency
+from oddspan.mesh.mac.link import Child, Link, Route
+from oddspan.mesh.radio import CHARGE, SEND, Steps
+from oddspan.mesh.routing import offers
+from oddspan.mesh.routing.offers import Neighbourhood, Offer, Request
+from oddspan.mesh.timeline import APPOINT_SLOTS
+
+WEAR_OCTAVE: Final = 1024
+"""Wear is a logarithm of the charge spent: this much more is twice as much."""
+HOP: Final = 8
+"""Distances to landmarks are in so many parts of a hop."""
+_NEAR_HOPS: Final = 2.5
+"""The spine ends this near to a landmark."""
+_PRIOR_ROUNDS: Final = 50
+_USUAL_UC: Final = 200
+"""Until much has been spent, wear rests on so many rounds of this charge and the sensor's own for sampling."""
+_OCTAVE_STEPS: Final = 9
+"""The delay of a sensor that has spent twice as much as its parent."""
+_OCTAVE_HOPS: Final = 3
+"""How far the spine goes round such a sensor."""
+_MOST_WEAR_STEPS: Final = 6
+_DELAY_STEPS: Final = 3
+"""The others wait for the spine to pass, or their branches would race it and grow deep."""
+REST_STEPS: Final = 14
+"""The gateway's neighbours offer only this late, for whoever has no other way."""
+_SPINE_TRIES: Final = 4
+_APPOINT_TRIES: Final = 2
+
+
+def wear_of(spent_uc: float, sample_uc: float) -> int:
+    return round(WEAR_OCTAVE * log2(spent_uc + _PRIOR_ROUNDS * (_USUAL_UC + sample_uc)))
+
+
+def delay_steps(wear: int, parent: Offer, salt: int) -> int:
+    """From joining to offering, for a sensor that is not on the spine."""
+    if parent.ring == 0 and parent.spine:
+        return REST_STEPS
+    tired = min(_MOST_WEAR_STEPS, max(0, round((wear - (parent.wear or wear)) * _OCTAVE_STEPS / WEAR_OCTAVE)))
+    return _DELAY_STEPS + tired + draw(2, salt)
+
+
+class Appointment(NamedTuple):
+    landmarks: frozenset[int]
+    slot: int
+
+    def encode(self) -> bytes:
+        return bytes((JOIN,)) + self.slot.to_bytes(2) + sum(1 << each for each in self.landmarks).to_bytes(2)
+
+    @staticmethod
+    def decode(payload: bytes) -> "Appointment":
+        mask = int.from_bytes(payload[3:5])
+        return Appointment(
+            frozenset(bit for bit in range(16) if mask >> bit & 1), int.from_bytes(payload[1:3])
+        )
+
+
+def successor(
+    landmarks: frozenset[int], own: tuple[int, ...], ring: int, requests: Mapping[int, Request]
+) -> tuple[int, frozenset[int]] | None:
+    """Who carries the spine on, and towards which of the landmarks. Up to ring 1, one carries them all."""
+    fit = {node: each for node, each in requests.items() if len(each.landmarks) == len(own) and each.wear}
+    if not fit:
+        return None
+    if ring < 2:
+        return min(fit, key=lambda node: fit[node].wear), landmarks
+    lead, least = max(landmarks, key=own.__getitem__), min(each.wear for each in fit.values())
+
+    def cost(node: int) -> float:
+        hops = fit[node].landmarks
+        tired = min(1, (fit[node].wear - least) / WEAR_OCTAVE)
+        return (
+            hops[lead]
+            + _OCTAVE_HOPS * HOP * tired
+            + sum(hops[each] for each in landmarks) / len(landmarks) / 4
+        )
+
+    node = min(fit, key=cost)
+    return node, frozenset(
+        each for each in landmarks if each == lead or fit[node].landmarks[each] < own[each]
+    )
+
+
+def unreached(landmarks: frozenset[int], own: tuple[int, ...]) -> frozenset[int]:
+    return frozenset(each for each in landmarks if each < len(own) and own[each] > _NEAR_HOPS * HOP)
+
+
+class Growth:
+    __slots__ = ("_around", "_landmarks", "_link", "_offers", "_tag", "_wear", "route")
+
+    def __init__(self, link: Link, around: Neighbourhood) -> None:
+        self._link, self._around = link, around
+        self.route: Route | None = None
+        """For the next shift, once it has joined."""
+        self._offers: list[int] = []
+        """The steps in which it will offer."""
+        self._landmarks: frozenset[int] = frozenset()
+        """Those for which it has yet to appoint a successor."""
+        self._wear, self._tag = 0, OFFER
+
+    def root(self) -> None:
+        """Begin at a gateway. Its slot never changes, so a neighbour that misses the growth keeps its place."""
+        route, around = self._link.route, self._around
+        self._landmarks = frozenset(range(len(around.landmarks)))
+        children = {
+            node: Child(child.port, child.slot, False, child.standing)
+            for node, child in route.children.items()
+        }
+        self.route = Route(
+            route.gateway, -1, 0, route.slot, 0, spine=bool(self._landmarks), children=children
+        )
+        self._offers = list(range(max(around.offers, _SPINE_TRIES)))
+
+    def take(self) -> Route | None:
+        """End the shift."""
+        route, self.route, self._offers, self._landmarks = self.route, None, [], frozenset()
+        return route
+
+    def grow(self, steps: Iterable[tuple[int, int]], joined: Callable[[], None] | None = None) -> Steps[None]:
+        """Take these steps, each in its slot of the round.
+
+        With `joined`, the tree is to replace the survey's within round 0, and that is called on joining it.
+        """
+        link, self._tag = self._link, OFFER if joined is None else RESTART
+        for step, slot in steps:
+            if link.base + slot < link.now:
+                self._offers = [each + (each >= step) for each in self._offers]
+            elif self.route is None:
+                if step >= self._around.hops - 1:
+                    yield from self._seek(step, link.base + slot)
+                    if joined and self.route:
+                        joined()
+            elif step in self._offers:
+                yield from self._offer(self.route, step, link.base + slot)
+
+    @property
+    def _step_slots(self) -> int:
+        """Up to the appointments. Where there is time, each request follows a probe, which poor links fail."""
+        timeline = self._link.timeline
+        return timeline.step_slots + timeline.ports * (self._tag == OFFER)
+
+    def _seek(self, step: int, slot: int) -> Steps[None]:
+        link, around, timeline = self._link, self._around, self._link.timeline
+        gateways = around.home, link.route.gateway
+        heard = [
+            each
+            for each in (yield from offers.hear_offers(link, slot, self._tag))
+            if each[1].gateway in gateways
+        ]
+        if not heard:
+            return
+        self._wear = wear_of((yield (CHARGE,)), around.sample_uc)
+        joined = yield from offers.join(
+            link, around, slot + timeline.offer_slots, heard, None, self._wear, self._tag == OFFER
+        )
+        if joined is None:
+            return
+        route, parent = joined
+        first = step + delay_steps(self._wear, parent, hash((link.node, link.base)))
+        count = around.offers
+        if self._tag == RESTART:
+            # There is no time to wait, and so many offer at once that some collide.
+            first, count = (
+                step
+                + (REST_STEPS // 2 if first >= step + REST_STEPS else 2 + (first - step > _DELAY_STEPS + 2)),
+                count + 1,
+            )
+        self._offers = list(range(first, first + count))
+        if parent.spine:
+            for frame in (
+                yield from offers.hear_all(link, route.parent, slot + self._step_slots, APPOINT_SLOTS)
+            ):
+                if frame[1] == route.parent and frame[2] == link.node and frame[3][:1] == bytes((JOIN,)):
+                    landmarks, route.slot = Appointment.decode(frame[3])
+                    route.spine, self._landmarks = True, unreached(landmarks, around.landmarks)
+            if route.spine:
+                self._offers = list(range(step + 1, step + 1 + max(around.offers, _SPINE_TRIES)))
+        if route.spine or not parent.exclusive:
+            self.route = route
+
+    def _offer(self, route: Route, step: int, slot: int) -> Steps[None]:
+        link, around = self._link, self._around
+        exclusive = route.ring == 1 and bool(self._landmarks)
+        page = step % around.pages
+        content = Offer(
+            route.gateway, route.slot, route.ring, route.spine, exclusive, self._wear, page, around.pages
+        )
+        place = draw(link.timeline.offer_slots, link.node, slot)
+        requests = yield from offers.offer(
+            link, slot, place, content, around.links, self._tag, self._tag == OFFER
+        )
+        if not exclusive:
+            offers.adopt(route, requests)
+        if self._landmarks:
+            yield from self._appoint(route, slot + self._step_slots, requests)
+            if exclusive and (not self._landmarks or step == self._offers[-1]):
+                self._landmarks = frozenset()
+                first = step + (REST_STEPS if self._tag == OFFER else 1)
+                self._offers = list(range(first, first + around.offers))
+            elif not self._landmarks and route.ring:
+                self._offers = self._offers[: max(around.offers, self._offers.index(step) + 1)]
+
+    def _appoint(self, route: Route, start: int, requests: dict[int, Request]) -> Steps[None]:
+        link = self._link
+        for first in range(start, min(start + APPOINT_SLOTS, link.end - 1), _APPOINT_TRIES):
+            choice = self._landmarks and successor(
+                self._landmarks, self._around.landmarks, route.ring, requests
+            )
+            if not choice or first < link.now:
+                return
+            node, landmarks = choice
+            forks = sum(child.aggregator for child in route.children.values())
+            appointment = Appointment(landmarks, max(0, route.slot - link.timeline.gap * (1 + forks)))
+            # It may have the appointment though no acknowledgement comes.
+            route.children[node] = Child(requests.pop(node).port, appointment.slot, aggregator=True)
+            for slot in range(first, first + _APPOINT_TRIES):
+                acknowledged = yield SEND, slot, frequency(link.node, slot), node, appointment.encode(), True
+                link.now = slot + 1
+                if acknowledged:
+                    self._landmarks -= landmarks
+                    break

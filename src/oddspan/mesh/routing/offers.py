@@ -1,0 +1,261 @@
+"""The one way to get a parent: hear its offer, ask to join, and be acknowledged.
+
+That is three frames over the link, two down and one up, so a link that is dead or poor in either direction is
+seldom taken. Only a node with a way to a gateway makes an offer, so no join can close a loop.
+"""
+
+from array import array
+from bisect import bisect_left
+from collections.abc import Callable
+from contextlib import suppress
+from functools import lru_cache
+from typing import Final, NamedTuple
+
+from msgspec import Struct
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
+from oddspan.mesh.mac.frames import JOIN, OFFER
+from oddspan.mesh.mac.hopping import EVERYONE, cells, frequency
+from oddspan.mesh.mac.link import Child, Link, Route
+from oddspan.mesh.radio import BROADCAST, LISTEN, SEND, TAKE_TIME, Frame, Steps
+from oddspan.mesh.timeline import MOST_PORTS, RETRY_SLOTS, Timeline
+
+_SHARED_PORTS: Final = 8
+"""Up to this many neighbours beyond MOST_PORTS share join slots. A node with more takes them in pages."""
+_MOST_NUMBER: Final = 1 << 16
+
+
+class Neighbourhood(Struct, frozen=True, array_like=True):
+    """What the installer tells a node of its surroundings."""
+
+    home: int
+    """The row of its nearest gateway."""
+    nodes: bytes
+    """Those that it may take as its parent: rising, 4 bytes each."""
+    ports: bytes
+    """Its port at each of them, 2 bytes each."""
+    links: int
+    """How many ports it has itself."""
+    offers: int
+    """How often it offers when a tree grows. Once is enough where its neighbours have many others."""
+    hops: int
+    """To its home, by the survey."""
+    landmarks: tuple[int, ...]
+    """Its distance to each of the far places that its home's spine runs to."""
+    sample_uc: float = 0
+
+    def port_at(self, node: int) -> int | None:
+        nodes = array("I", self.nodes)
+        place = bisect_left(nodes, node)
+        return array("H", self.ports)[place] if place < len(nodes) and nodes[place] == node else None
+
+    @property
+    def pages(self) -> int:
+        return pages(self.links)
+
+
+def pages(links: int) -> int:
+    return 1 if links <= MOST_PORTS + _SHARED_PORTS else -(-links // MOST_PORTS)
+
+
+class Offer(NamedTuple):
+    gateway: int
+    slot: int
+    ring: int
+    spine: bool = False
+    exclusive: bool = False
+    """Only those that it appoints to the spine become its children."""
+    wear: int = 0
+    page: int = 0
+    pages: int = 1
+    """It is meant for the ports whose remainder by `pages` is `page`."""
+    target: int | None = None
+    """In a rescue, the one sensor that may take it, if not any. In a beacon, a sign that a helper sends it."""
+    step_port: int = 0
+    """In a rescue, the sender's port at its own parent, from which its children work out when it replies."""
+
+    @staticmethod
+    def of(route: Route, target: int | None = None) -> "Offer":
+        return Offer(route.gateway, route.slot, route.ring, route.spine, target=target)
+
+    def encode(self, sender: int) -> bytes:
+        out = Writer()
+        out.number(self.gateway)
+        out.number(self.slot, 8)
+        out.number(self.ring, 3)
+        out.flag(self.spine)
+        out.flag(self.exclusive)
+        _write_wear(out, self.wear)
+        out.number(self.page)
+        out.number(self.pages - 1)
+        out.number(self.step_port)
+        out.flag(self.target is not None)
+        if self.target is not None:
+            out.signed(self.target - sender, 8)
+        return out.to_bytes()
+
+    @staticmethod
+    @lru_cache(maxsize=1024)
+    def decode(data: bytes, sender: int) -> "Offer":
+        source = Reader(data)
+        gateway, slot, ring = source.number(), source.number(8), source.number(3)
+        spine, exclusive, wear = source.flag(), source.flag(), _read_wear(source)
+        page, count, step_port = source.number(), source.number() + 1, source.number()
+        target = sender + source.signed(8) if source.flag() else None
+        if max(gateway, slot, ring) >= _MOST_NUMBER:
+            raise DecodeError("an offer is out of range")
+        return Offer(gateway, slot, ring, spine, exclusive, wear, page, count, target, step_port)
+
+
+class Request(NamedTuple):
+    port: int
+    slot: int
+    wear: int = 0
+    landmarks: tuple[int, ...] = ()
+    """These two only in reply to a spine's offer, for it to choose who carries the spine on."""
+
+    def encode(self) -> bytes:
+        out = Writer()
+        out.number(self.port, 4)
+        out.number(self.slot, 8)
+        _write_wear(out, self.wear)
+        if self.wear:
+            out.number(len(self.landmarks))
+            out.numbers(self.landmarks)
+        return bytes((JOIN,)) + out.to_bytes()
+
+    @staticmethod
+    def decode(payload: bytes) -> "Request":
+        source = Reader(payload[1:])
+        port, slot, wear = source.number(4), source.number(8), _read_wear(source)
+        if payload[0] != JOIN or max(port, slot) >= _MOST_NUMBER:
+            raise DecodeError("not a request to join")
+        return Request(port, slot, wear, tuple(source.numbers(source.number())) if wear else ())
+
+
+def _write_wear(out: Writer, wear: int) -> None:
+    out.flag(wear > 0)
+    if wear:
+        out.fixed(wear, 16)
+
+
+def _read_wear(source: Reader) -> int:
+    return source.fixed(16) if source.flag() else 0
+
+
+def offer(
+    link: Link, step: int, place: int, content: Offer, links: int, tag: int = OFFER, probed: bool = False
+) -> Steps[dict[int, Request]]:
+    """Make an offer in the step that begins in this slot. Returns the requests of those who joined."""
+    timeline = link.timeline
+    slot = step + place % timeline.offer_slots
+    if slot < link.now or step + timeline.step_slots + probed * timeline.ports > link.end:
+        return {}
+    yield SEND, slot, frequency(EVERYONE, slot), BROADCAST, bytes((tag,)) + content.encode(link.node), False
+    link.now = slot + 1
+    return (yield from admit(link, step + timeline.offer_slots, links, probed))
+
+
+def admit(link: Link, start: int, links: int, probed: bool = False) -> Steps[dict[int, Request]]:
+    """Listen for requests in the join slots that begin at `start`.
+
+    If `probed`, as many slots of probes come first, and it listens only for those whose probe it heard.
+    """
+    ports, requests = link.timeline.ports, {}
+    heard = yield from hear_all(link, link.node, start, min(links, ports))
+    if probed:
+        probes, heard, start = heard, [], start + ports
+        for probe in probes:
+            heard += yield from hear_all(link, link.node, probe[0] + ports, int(probe[2] == link.node))
+    for slot in sorted({start + ports + (frame[0] - start) % RETRY_SLOTS for frame in heard}):
+        heard += yield from hear_all(link, link.node, slot, 1)
+    for slot, sender, to, payload in heard:
+        if to == link.node and len(payload) > 1:
+            with suppress(DecodeError):
+                request = Request.decode(payload)
+                # One that had to ask twice may be on a poor link, and is the last choice for the spine.
+                shaky = request.wear and slot >= start + ports
+                requests[sender] = request._replace(wear=_MOST_NUMBER) if shaky else request
+    return requests
+
+
+def hear_all(link: Link, node: int, start: int, count: int) -> Steps[list[Frame]]:
+    """Every frame in these slots, on the frequencies of `node`."""
+    heard, stop = [], min(start + count, link.end)
+    while (slot := max(start, link.now)) < stop:
+        frame = yield LISTEN, slot, cells(node, slot, stop - slot)
+        link.now = frame[0] + 1 if frame else stop
+        if frame:
+            heard.append(frame)
+    return heard
+
+
+def hear_offers(link: Link, step: int, tag: int = OFFER) -> Steps[list[tuple[int, Offer]]]:
+    """With their senders."""
+    offers = []
+    for _, sender, _, payload in (yield from hear_all(link, EVERYONE, step, link.timeline.offer_slots)):
+        if payload and payload[0] == tag:
+            with suppress(DecodeError):
+                offers.append((sender, Offer.decode(payload[1:], sender)))
+    return offers
+
+
+def join(
+    link: Link,
+    around: Neighbourhood,
+    start: int,
+    offers: list[tuple[int, Offer]],
+    keep: Route | None,
+    wear: int = 0,
+    probed: bool = False,
+) -> Steps[tuple[Route, Offer] | None]:
+    """Ask one of these to be its parent, in the join slots that begin at `start`.
+
+    With `keep`, it brings that route's children along, and so keeps its slot and ring.
+    """
+    timeline, choices = link.timeline, []
+    for sender, content in offers:
+        port = around.port_at(sender)
+        if port is not None and port % content.pages == content.page:
+            choices.append((port // content.pages % timeline.ports, sender, port, content))
+    if not choices:
+        return None
+    # Trying a second parent would leave the first with a child that never reports, if only its ack was lost.
+    place, parent, port, content = min(choices, key=_preference(link))
+    route = _route_under(timeline, parent, port, content, keep)
+    request = Request(port, route.slot, *((wear, around.landmarks) if content.spine else ()))
+    if probed and link.now <= start + place < link.end:
+        yield SEND, start + place, frequency(parent, start + place), parent, bytes((JOIN,)), False
+        link.now = start + place + 1
+    start += probed * timeline.ports
+    for slot in start + place, start + timeline.ports + place % RETRY_SLOTS:
+        if link.now <= slot < link.end:
+            acknowledged = yield SEND, slot, frequency(parent, slot), parent, request.encode(), True
+            link.now = slot + 1
+            if acknowledged:
+                if not wear:  # The next shift's parent is not yet the one to keep time with.
+                    link.synced = slot
+                    yield (TAKE_TIME,)
+                return route, content
+    return None
+
+
+def _preference(link: Link) -> Callable[[tuple[int, int, int, Offer]], tuple[bool, bool, int]]:
+    """One that asks for this sensor, then the spine, then the least worn."""
+    return lambda choice: (choice[3].target is None, not choice[3].spine, choice[3].wear)
+
+
+def _route_under(timeline: Timeline, parent: int, port: int, content: Offer, keep: Route | None) -> Route:
+    if keep is None:
+        slot, ring = timeline.child_slot(content.slot, port, content.spine), content.ring + 1
+        return Route(content.gateway, parent, port, slot, ring, content.slot, content.ring)
+    children = {node: child for node, child in keep.children.items() if node != parent}
+    return Route(
+        content.gateway, parent, port, keep.slot, keep.ring, content.slot, content.ring, keep.spine, children
+    )
+
+
+def adopt(route: Route, requests: dict[int, Request]) -> None:
+    for node, request in requests.items():
+        route.children[node] = Child(request.port, request.slot)

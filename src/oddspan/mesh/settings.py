@@ -1,0 +1,19 @@
+"""What every node is told at installation."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+Protocol = Literal["detector", "classic", "packed", "raw"]
+
+
+class Settings(Struct, frozen=True):
+    protocol: Protocol
+    round_slots: int
+    channels: int
+    sensors: int
+    """The roster's length, which is also the first gateway's node number."""
+    burst_slots: float = 0
+    """The mean length of a link's bad spells, if the site gives one."""
+    first_plan: bytes = b""
+    """The query that round 0 answers unasked."""

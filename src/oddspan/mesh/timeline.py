@@ -1,0 +1,185 @@
+"""When things happen in a round. Every node of a site has the same timeline, fixed at installation.
+
+Slots here count from the start of the round. A node's *slot* is when it first reports; a gateway's is `top`.
+Whatever goes down the tree reaches a node `lag(slot)` after it leaves the gateway.
+"""
+
+from dataclasses import dataclass
+from math import ceil
+from typing import Final, Self
+
+from oddspan.mesh.radio import EXCHANGE_SLOTS
+from oddspan.mesh.settings import Settings
+from oddspan.site.survey import Extent
+
+PATIENCE_PERIODS: Final = 12
+"""Polls before a child counts as silent: 1 in 10,000 live ones at 30% loss. A dead one delays its path as long."""
+MOST_PORTS: Final = 24
+"""The neighbours that get a slot of their own to join in, and a bit of their own in a confirmation."""
+RETRY_SLOTS: Final = 4
+"""After the join slots, for those whose acknowledgement was lost."""
+APPOINT_SLOTS: Final = 6
+WAVE_REPEATS: Final = 3
+"""An aggregator's children take its silence for its death, so it repeats its wave."""
+SPINE_STRIDE: Final = 3
+"""Slots between the children of a spine node, whose reports can fill that many frames."""
+WINDOWS: Final = 3
+"""Chances of rescue in a round. Each costs every forwarder's child one idle listen."""
+SHIFT_ROUNDS: Final = 48
+"""Growing a tree costs a sensor about 1,500 µC. Longer shifts save on that, and wear the relays less evenly."""
+_PERIOD_SLOTS: Final = 12
+_POLLS_IN_A_SPELL: Final = 5
+_GAP_SLOTS: Final = 16
+"""Between a child's slot and its parent's: enough for one poll, so that most losses delay nobody else."""
+_SPINE_SLOTS: Final = 600
+"""A deeper spine gets narrower gaps."""
+_BEACON_SLOTS: Final = 32
+_TICK_SLOTS: Final = 3000
+"""Two clocks can part by the guard in 110 s, so this survives two lost ticks."""
+_GROWTH_ROUNDS: Final = 20
+"""A tree grows over about this many rounds, which keeps each one's bytes low."""
+_HURRIED_GAP_SLOTS: Final = 5
+
+
+def _hurry(slots: int, gap: int) -> int:
+    """What these slots of the standing pass shrink to, where little is sent."""
+    return slots * _HURRIED_GAP_SLOTS // max(gap, 2 * _HURRIED_GAP_SLOTS)
+
+
+@dataclass(frozen=True)
+class Timeline:
+    round_slots: int
+    period: int
+    """A node that is late, or that polls, does so this many slots after its last try."""
+    beat: int
+    """An aggregator listens for a call this often. It shares no factor with the period, so no clash recurs."""
+    gap: int
+    top: int
+    ports: int
+    offer_slots: int
+    windows: tuple[int, ...]
+    """When each wave leaves the gateway. Offers follow once it has reached the leaves."""
+    window_steps: int
+    ticks: tuple[int, ...]
+    """Further waves, in a long round, that only carry the time."""
+    beacon_slots: int
+    """How long a train of beacons stays on each of its two frequencies."""
+    rings: int
+    """The trains that fit before the round's last one."""
+    growth_steps: int
+    growth_pace: int
+    """Steps in a round."""
+    shift_rounds: int
+    restart_steps: int
+
+    @classmethod
+    def of(cls, settings: Settings, extent: Extent) -> Self:
+        slots, hops = settings.round_slots, extent.hops
+        period = max(3, min(_PERIOD_SLOTS, slots // 60))
+        period = max(period, min(round(settings.burst_slots / _POLLS_IN_A_SPELL), slots // 24))
+        ports = min(MOST_PORTS, max(extent.most_links, extent.gateway_links))
+        levels = ceil(1.25 * hops) + 1
+        gap = max(2, min(_GAP_SLOTS, min(_SPINE_SLOTS, slots // 5) // levels))
+        top = gap * levels + min(hops, 3) * (gap + ports // 2) + ports * SPINE_STRIDE
+        top = min(max(top, extent.gateway_links + 4 * gap), slots * 2 // 5)
+        offer_slots = max(3, min(48, max(extent.usual_links // 10, min(6, ports))))
+        step = offer_slots + ports + RETRY_SLOTS
+
+        beat = max(period + 1, min(2 * period, 2 * _PERIOD_SLOTS) - 1)
+        down, slack = _hurry(top, gap), 2 * PATIENCE_PERIODS * period + 3 * beat + period
+        spacing = 2 * down + step + ports + slack - 6 * period
+        first = max(top + period, min(top + slack, slots - down - 4 * step))
+        starts = range(first, slots - down - 2 * step, spacing)
+        window_steps = max(2, (spacing - down) // step - 1)
+
+        beacon_slots = max(4, min(_BEACON_SLOTS, slots // 16 & ~1))
+        train = 2 * beacon_slots + ports + RETRY_SLOTS
+        rings = max(0, min(levels + 3, (slots - top) // train - 2))
+        steps = ceil(2.5 * hops) + 24
+        pace = max(1, min(ceil(steps / _GROWTH_ROUNDS), slots // 5 // (step + ports + APPOINT_SLOTS)))
+        return cls(
+            round_slots=slots,
+            period=period,
+            beat=beat,
+            gap=gap,
+            top=top,
+            ports=ports,
+            offer_slots=offer_slots,
+            windows=tuple(starts[:WINDOWS]),
+            window_steps=window_steps,
+            ticks=tuple(range(_TICK_SLOTS + top, slots - _TICK_SLOTS // 3, _TICK_SLOTS)),
+            beacon_slots=beacon_slots,
+            rings=rings,
+            growth_steps=steps,
+            growth_pace=pace,
+            restart_steps=levels + 5,
+            shift_rounds=max(SHIFT_ROUNDS, 2 * ceil(steps / pace) + 4),
+        )
+
+    @property
+    def deadline(self) -> int:
+        """The gateway stops collecting here, which leaves time for its last Answer and the verdict."""
+        return self.round_slots - min(6 * EXCHANGE_SLOTS, self.round_slots // 6)
+
+    @property
+    def restart(self) -> range:
+        """In round 0, the steps in which a tree is grown at once if need be. The round starts again at their stop."""
+        start = self.top + (PATIENCE_PERIODS + 8) * self.period
+        length = self.step_slots + APPOINT_SLOTS
+        stop = start + self.restart_steps * length
+        return range(start, stop if stop + 3 * self.top < self.round_slots else start, length)
+
+    @property
+    def briefing(self) -> int:
+        """In a shift's last round, when the plan sets out along the next spine, whose nodes are free by then."""
+        return self.rescue_step(len(self.windows) - 1, 1) if self.windows else self.round_slots // 2
+
+    def lag(self, slot: int) -> int:
+        return _hurry(max(0, self.top - slot), self.gap)
+
+    def child_slot(self, parent_slot: int, port: int, on_spine: bool) -> int:
+        """Where time runs out, children share the first period, and their parents wait."""
+        if on_spine and port < MOST_PORTS:
+            slot = parent_slot - 2 * self.gap - SPINE_STRIDE * (port + 1)
+        else:
+            slot = parent_slot - self.gap - port - on_spine * (self.gap + (SPINE_STRIDE - 1) * MOST_PORTS + 3)
+        return slot if slot >= 0 else port % max(self.period, parent_slot)
+
+    @property
+    def join_slots(self) -> int:
+        return self.ports + RETRY_SLOTS
+
+    @property
+    def step_slots(self) -> int:
+        """Offers, then the requests to join."""
+        return self.offer_slots + self.join_slots
+
+    def rescue_step(self, window: int, step: int) -> int:
+        return self.windows[window] + self.lag(0) + WAVE_REPEATS + 1 + step * self.step_slots
+
+    def rescue_reply(self, window: int, slot: int) -> int:
+        """Few nodes reply, and briefly, so they need narrower gaps."""
+        return self.rescue_step(window, 1) + self.ports + _hurry(slot, self.gap)
+
+    @property
+    def train_slots(self) -> int:
+        return 2 * self.beacon_slots + self.join_slots
+
+    def train(self, ring: int | None = None) -> int:
+        """When the nodes of a ring pass the clock on; or without one, the round's last train."""
+        before_last = 0 if ring is None or not self.rings else self.rings - ring % self.rings
+        return self.round_slots - (1 + before_last) * self.train_slots
+
+    def growth(self, number: int) -> list[tuple[int, int]]:
+        """The steps of growth that fall in this round, each with its slot."""
+        rounds = ceil(self.growth_steps / self.growth_pace)
+        place = rounds - self.rounds_left(number)
+        if not 0 <= place < rounds:
+            return []
+        length = self.step_slots + self.ports + APPOINT_SLOTS
+        start = self.train() - self.growth_pace * length
+        return [(place * self.growth_pace + each, start + each * length) for each in range(self.growth_pace)]
+
+    def rounds_left(self, number: int) -> int:
+        """In this shift, after this round. The first shift is half as long, as its tree is only the survey's."""
+        return (self.shift_rounds // 2 - 1 - number) % self.shift_rounds
