@@ -1,24 +1,31 @@
 """Playing a small site with the real firmware, and holding every round against a centralized computation."""
 
-import random
-from contextlib import contextmanager
-from unittest.mock import patch
-
+import msgspec
 import numpy as np
 
 from oddspan.detect.exact import verdict
 from oddspan.detect.query import ChannelQuery
-from oddspan.mesh.child import Child
-from oddspan.mesh.routing.router import Router
+from oddspan.mesh.routing.flash import Flash
+from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.sim.world import settings_for
 from oddspan.site.model import Event
 from oddspan.station.decision import members
 
 
-def router_of(site, protocol="detector", gateway=0):
-    """The tree that the site is commissioned with."""
-    return Router(site.survey(gateway), settings_for(site, protocol))
+def routes_of(site, protocol="detector"):
+    """The first tree: the `Route` in the flash of each gateway, and of each sensor with a path to one."""
+    installer = Installer(site, settings_for(site, protocol), np.arange(site.sensors + site.gateways))
+    flash = installer.commission()
+    return {node: msgspec.msgpack.decode(data, type=Flash).route for node, data in flash.items() if data}
+
+
+def subtree(routes, node):
+    """The node and all below it, nearest first."""
+    found = [node]
+    for each in found:
+        found += routes[each].children
+    return found
 
 
 def event(site, number, second, action, a=-1, b=-1, value=0.0):
@@ -28,26 +35,6 @@ def event(site, number, second, action, a=-1, b=-1, value=0.0):
 def power(site, nodes, number, second, state):
     kinds = ((node, "sensor" if node < site.sensors else "gateway") for node in sorted(nodes))
     return [event(site, number, second, f"{kind}_{state}", node) for node, kind in kinds]
-
-
-@contextmanager
-def deaf_to_notice(site, seed, relays):
-    """So many of gateway 1's relays, each for over 1% of the site, miss every notice to go home.
-
-    Yields how many each has missed.
-    """
-    router, mind_home = router_of(site, gateway=1), Child._mind_home
-    large = [node for node in sorted(router.parent) if len(router.subtree(node)) > site.sensors // 100]
-    missed = dict.fromkeys(random.Random(seed).sample(large, relays), 0)
-
-    def mishear(child, mail):
-        if mail.notice is not None and child.node in missed:
-            missed[child.node] += 1
-        else:
-            mind_home(child, mail)
-
-    with patch.object(Child, "_mind_home", mishear):
-        yield missed
 
 
 def unreached(decision):
