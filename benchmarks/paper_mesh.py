@@ -109,7 +109,7 @@ class PaperMesh:
             PaperGateway(row, self.channel_of, self.home, branches) for row in range(self.home.max() + 1)
         ]
         self.settings = Settings(protocol, ROUND_SLOTS, len(channels), len(channel_of))
-        self.lockstep, self.round, self.wide = lockstep, 0, b""
+        self.lockstep, self.round = lockstep, 0
         self.conductor = self.station()
         self.conductor.lead(1, 0)
 
@@ -135,7 +135,6 @@ class PaperMesh:
                     self.conductor.receive(gateway.answer(word))
                 else:
                     gateway.finish(word.plan)
-                    self.wide = word.wide
             words, decided = self.conductor.drain()
             decisions += decided
         (decision,) = decisions

@@ -68,31 +68,17 @@ def test_no_plan_leaves_a_last_pass_to_name_most_of_the_readings():
     assert max(pulls[rounds // 2 :]) < 6 * FRAME_BYTES
 
 
-def test_the_wide_query_decides_a_round_that_lacks_half_of_its_readings_and_the_plan_does_not():
-    channels, channel_of, table = WORKLOADS["4 modes"](np.random.default_rng(7), 6000, 12)
+def test_a_round_that_lacks_half_of_its_readings_is_decided_by_one_more_pass():
+    channels, channel_of, table = WORKLOADS["4 modes"](np.random.default_rng(7), 6000, 11)
     mesh = PaperMesh(channels, channel_of)
-    for steps in table[:10]:
+    for steps in table[:-1]:
         mesh.play(steps)
-    (gateway,) = mesh.gateways
-    passes = []
 
     def lose_half(gateway, ask):
         gateway.heard -= set(range(0, 6000, 2))
 
-    for plan, steps in zip((gateway.plan, mesh.wide), table[10:], strict=True):
-        gateway.plan = plan
-        decision = mesh.play(steps, lose_half)
-        (verdict,), (truth,) = decision.channels, mesh.truth(steps, decision)
-        assert verdict.top == truth.top
-        assert [entry[:3] for entry in verdict.threshold] == [entry[:3] for entry in truth.threshold]
-        passes.append(len(gateway.bill.up))
-    assert passes[0] > passes[1] == 1
-
-
-@pytest.mark.parametrize("workload", ["uniform", "jumping"])
-def test_there_is_no_wide_query_where_it_would_name_most_readings(workload):
-    channels, channel_of, table = WORKLOADS[workload](np.random.default_rng(7), 6000, 16)
-    mesh = PaperMesh(channels, channel_of)
-    for steps in table:
-        mesh.play(steps)
-    assert mesh.wide == b""
+    decision = mesh.play(table[-1], lose_half)
+    (verdict,), (truth,) = decision.channels, mesh.truth(table[-1], decision)
+    assert verdict.top == truth.top
+    assert [entry[:3] for entry in verdict.threshold] == [entry[:3] for entry in truth.threshold]
+    assert len(mesh.gateways[0].bill.up) == 2

@@ -108,7 +108,7 @@ def test_a_gateway_that_is_always_slow_is_waited_for_from_its_second_round():
     assert [decision.status for decision in rounds] == ["partial", "complete", "complete"]
 
 
-def mend(mesh, lost, done_slot):
+def mend(mesh, lost, done_slot, **more):
     """A round in which gateway 2 answers without some sensors, then with them once it has mended."""
     gateway, early = mesh.gateways[2], []
 
@@ -118,7 +118,7 @@ def mend(mesh, lost, done_slot):
         gateway.heard |= set(lost)
         gateway.slot = done_slot
 
-    return paced(mesh, before=before, early=early)[0]
+    return paced(mesh, before=before, early=early, **more)[0]
 
 
 def test_a_late_repair_is_waited_for_while_the_answers_in_hand_decide():
@@ -149,26 +149,13 @@ def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
     assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
 
 
-def test_the_other_gateways_answer_the_wide_query_while_one_mends_with_it():
-    mesh = three_gateways()
-    wide = paced(mesh)[1][-1][2].wide
-    mesh.begin(STEPS)
-    *others, mender = mesh.gateways
+def test_a_repair_that_leaves_time_for_a_pass_is_refined_with_the_other_gateways():
+    mesh = warm()
     for gateway in mesh.gateways:
-        gateway.plan = Query((blind(mesh.channels[0]),)).encode()
-        answer = gateway.answer()
-        mesh.conductor.receive(replace(answer, mending=True, ready=wide) if gateway is mender else answer)
-    words, decisions = mesh.conductor.drain()
-    assert (asked(words), decisions, {word.queries[-1] for _, _, word in words}) == ([0, 1], [], {wide})
-    for gateway, (_, _, ask) in zip(others, words, strict=True):
-        mesh.conductor.receive(gateway.answer(ask))
-    mender.slot = 2900
-    mesh.conductor.receive(replace(mender.answer(), ready=wide))
-    ((row, _, ask),), _ = mesh.conductor.drain()
-    assert (row, ask.queries[-1]) == (2, wide)
-    mesh.conductor.receive(replace(mender.answer(ask), slot=2910))
-    (decision,) = mesh.conductor.drain()[1]
-    assert (decision.status, decision.channels) == ("complete", mesh.truth(STEPS, decision))
+        gateway.plan = next(iter(gateway.known))
+    decision = mend(mesh, range(2 * EACH, 3 * EACH, 2), 1400)
+    assert (decision.status, decision.covered) == ("complete", 3 * EACH)
+    assert len(decision.explanation.passes) > 1
 
 
 def test_the_answer_before_a_repair_stands_if_the_one_after_it_cannot_be_settled():
@@ -185,25 +172,14 @@ def test_the_answer_before_a_repair_stands_if_the_one_after_it_cannot_be_settled
     assert (decision.status, decision.covered) == ("partial", 40)
 
 
-@pytest.mark.parametrize("outcome", ["mended", "spoilt", "silent"])
-def test_a_repair_that_was_put_off_is_made_once_the_round_is_decided_and_risks_nothing(outcome):
-    mesh = warm()
-    gateway = mesh.gateways[2]
-
-    def answers(each, ask):
-        if ask is not None and ask.mend:
-            each.heard |= {1500}
-        return not (ask and ask.mend and outcome == "silent")
-
+def test_a_repair_that_spoils_its_gateways_answer_costs_only_the_sensors_that_it_sought():
     def alter(answer):
-        if answer.gateway == 2 and not answer.missing and outcome == "spoilt":
-            return replace(answer, queries=[], summaries=[], last=True)
-        return replace(answer, hopeful=bool(answer.missing))
+        spoilt = answer.gateway == 2 and not answer.mending
+        return replace(answer, queries=[], summaries=[], last=True) if spoilt else answer
 
-    decision, said = paced(mesh, answers, before=lambda: gateway.heard.discard(1500), alter=alter)
-    assert [row for row, _, word in said if isinstance(word, Ask) and word.mend] == [2]
-    assert decision.status == ("complete" if outcome == "mended" else "partial")
-    assert decision.covered == len(STEPS) - (outcome != "mended") and decision.decided_slot < ROUND_SLOTS
+    decision = mend(warm(), [1500], 2000, alter=alter)
+    assert (decision.status, decision.unreached) == ("partial", [(1500, 1501)])
+    assert decision.decided_slot < ROUND_SLOTS
 
 
 @pytest.mark.parametrize("noticed", [False, True])
@@ -305,8 +281,7 @@ def test_a_new_leader_finishes_the_round_that_it_overheard_and_keeps_the_plan():
     heir.lead(5, 0)
     words, decisions = heir.drain()
     assert [decision.status for decision in decisions] == ["refused", "complete", "complete"]
-    assert [word for _, _, word in words] == [Finish(2, 5, plan, wide=words[0][2].wide)] * 3
-    assert Query.decode(words[0][2].wide).lanes
+    assert [word for _, _, word in words] == [Finish(2, 5, plan, unreached=[])] * 3
 
 
 def test_a_new_leader_carries_on_from_a_pass_that_reached_only_some_gateways():
@@ -325,32 +300,28 @@ def test_a_new_leader_carries_on_from_a_pass_that_reached_only_some_gateways():
     ]
 
 
-def test_sensors_that_stay_unreached_are_offered_to_other_gateways_ever_less_often():
-    mesh, offered = warm(), {}
-    for missed in range(1, 24):
+def told_unreached(said):
+    return {row: word.unreached for row, _, word in said if isinstance(word, Finish)}
+
+
+def test_unreached_sensors_are_named_to_their_home_and_its_neighbours_until_they_are_covered():
+    mesh, lost = warm(), [(7, 8), (9, 10)]
+    for _ in range(3):
         _, said = paced(mesh, before=lambda: mesh.gateways[0].heard.difference_update([7, 9]))
-        offered |= {
-            (missed, row): word.adopt for row, _, word in said if isinstance(word, Finish) and word.adopt
-        }
-    standing = {start + age for start in (2, 4, 8, 16) for age in range(5)}
-    assert offered == {(missed, row): [7, 9] for missed in standing for row in (1, 2)}
+        assert told_unreached(said) == {0: lost, 1: lost, 2: []}
+    assert told_unreached(paced(mesh)[1]) == {0: [], 1: [], 2: []}
 
 
-def finishes(said, name):
-    return {
-        row: getattr(word, name) for row, _, word in said if isinstance(word, Finish) and getattr(word, name)
-    }
-
-
-def test_a_silent_gateways_sensors_are_offered_after_four_rounds_and_only_until_it_answers():
+def test_a_silent_gateways_sensors_are_named_to_its_neighbours_at_once_less_their_guests():
     mesh = warm()
-    silent = [paced(mesh, answers=lambda gateway, ask: gateway is not mesh.gateways[0])[1] for _ in range(5)]
-    offer = {row: list(range(EACH)) for row in (1, 2)}
-    assert [finishes(said, "adopt") for said in silent] == [{}, {}, {}, offer, offer]
-    for _ in range(6):
-        decision, said = paced(mesh, before=lambda: mesh.gateways[0].heard.difference_update([7, 9]))
-        assert list(members(decision.unreached)) == [7, 9]
-        assert not finishes(said, "adopt")
+    _, said = paced(mesh, lambda gateway, ask: gateway.row, lambda: mesh.gateways[1].heard.update([3, 4]))
+    assert told_unreached(said) == {1: [(0, 3), (5, EACH)], 2: []}
+    assert told_unreached(paced(mesh)[1]) == {0: [], 1: [], 2: []}
+
+
+def test_a_refused_round_tells_the_gateways_nothing_of_who_is_unreached():
+    decision, said = paced(warm(), alter=lambda answer: replace(answer, summaries=[b""]))
+    assert (decision.status, told_unreached(said)) == ("refused", dict.fromkeys(range(3)))
 
 
 def test_the_explanation_holds_every_reading_and_shows_outliers_as_pulled():
