@@ -1,22 +1,18 @@
 """What the outage of a gateway, a region or scattered sensors costs, and how soon the mesh is whole again.
 
-    python -m benchmarks.outages [--seed N] [--rules]
+    python -m benchmarks.outages [--seed N] [--jobs 8]
 
 The site is three spans of the built-in bridge, with 2,000 sensors each. Every verdict is checked.
-`--rules` also plays the rules for telling a region from scattered failures that lost.
 """
 
 import argparse
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from itertools import pairwise, product
+from itertools import pairwise
 from pathlib import Path
-from unittest.mock import patch
 
-from benchmarks.alternatives.outage_rules import RULES
 from benchmarks.tables import print_table
-from oddspan.mesh import outage, upkeep
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -34,17 +30,15 @@ CASES = {
 }
 
 
-def play_case(folder, seed, case, rule):
+def play_case(folder, seed, case):
     site, (choose, away) = load_site(folder), CASES[case]
     nodes, end = set(choose(site)), START + (away or 0)
     events = power(site, nodes, START, 6, "off") + (power(site, nodes, end, 6, "on") if away else [])
-    with patch.object(upkeep, "is_region", RULES.get(rule, outage.is_region)):
-        decisions = played(site, *events, seed=seed, rounds=end + AFTER + 1).decisions
+    decisions = played(site, *events, seed=seed, rounds=end + AFTER + 1).decisions
     lost = [unreached(decision) - (set() if away else nodes) for decision in decisions]
     whole = (count for count, each in enumerate(lost[end + 1 :], 1) if len(each) <= site.sensors // 100)
     return {
         "without power": case,
-        "rule": rule,
         "unreached at its end": len(lost[end]) if away else "",
         "rounds until 99%": next(whole, f"over {AFTER}"),
         "worst relapse": max(len(now - before) for before, now in pairwise(lost[end + 1 :])),
@@ -56,12 +50,11 @@ def play_case(folder, seed, case, rule):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=601, help="of the bridge, and of the losses")
-    parser.add_argument("--rules", action="store_true")
+    parser.add_argument("--jobs", type=int)
     options = parser.parse_args()
-    cases, rules = zip(*product(CASES, ["survey", *(RULES if options.rules else ())]), strict=True)
-    with tempfile.TemporaryDirectory() as scratch, ProcessPoolExecutor() as pool:
+    with tempfile.TemporaryDirectory() as scratch, ProcessPoolExecutor(options.jobs) as pool:
         write_generated(folder := Path(scratch, "bridge"), Bridge(3, 2000, None, options.seed))
-        print_table(list(pool.map(partial(play_case, folder, options.seed), cases, rules)))
+        print_table(list(pool.map(partial(play_case, folder, options.seed), CASES)))
 
 
 if __name__ == "__main__":

@@ -36,6 +36,9 @@ PURPOSES = {
     "summaries": "#56b4e9",
     "calls": "#e69f00",
     "polls": "#d55e00",
+    "waves": "#f0e442",
+    "rescue": "#000000",
+    "routes": "#009e73",
     "clock": "#cc79a7",
     "ack": "#bbbbbb",
 }

@@ -1,35 +1,32 @@
 """Coverage over many seeds, while relays near the gateway reboot and every link turns bad twice.
 
-    python -m benchmarks.reboots [--seeds 32] [--first-seed 0] [--spans 1] [--rules]
+    python -m benchmarks.reboots [--seeds 32] [--first-seed 0] [--spans 1] [--jobs 8]
 
 The site is the built-in bridge, with 6,000 sensors. Every verdict is checked. Coverage is of the sensors that
-had power all round, and a round that is not exact counts as nothing. `--rules` adds the rules that lost.
+had power all round, and a round that is not exact counts as nothing.
 """
 
 import argparse
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 import numpy as np
 
-from benchmarks.alternatives.repair_rules import RULES
 from benchmarks.tables import print_table
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import event, played, router_of, unreached
+from tests.mesh.scenes import event, played, routes_of, subtree, unreached
 
 SENSORS, ROUNDS, WARMUP = 6000, 120, 20
 
 
 def faults(site, rng):
     """The events, and for each round the sensors that lack power in some of it."""
-    routers = [router_of(site, gateway=row) for row in range(site.gateways)]
-    sizes = {node: len(router.subtree(node)) for router in routers for node in router.parent}
+    routes = routes_of(site)
+    sizes = {node: len(subtree(routes, node)) for node in routes if node < site.sensors}
     odds = np.array(list(sizes.values())) / sum(sizes.values())
     events, off = [], [set() for _ in range(ROUNDS + 9)]
     for node in rng.choice(list(sizes), ROUNDS, replace=False, p=odds).tolist():
@@ -45,8 +42,8 @@ def faults(site, rng):
     return events, off
 
 
-def play_seed(spans, rule, seed):
-    with tempfile.TemporaryDirectory() as scratch, patch.object(*RULES[rule]) if rule else nullcontext():
+def play_seed(spans, seed):
+    with tempfile.TemporaryDirectory() as scratch:
         write_generated(folder := Path(scratch, "bridge"), Bridge(spans, SENSORS // spans, None, seed))
         site = load_site(folder)
         events, off = faults(site, np.random.default_rng(seed))
@@ -67,25 +64,20 @@ def main():
     parser.add_argument("--seeds", type=int, default=32)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--spans", type=int, default=1, help="each has a gateway")
-    parser.add_argument("--rules", action="store_true")
+    parser.add_argument("--jobs", type=int)
     options = parser.parse_args()
-    seeds, rows = range(options.first_seed, options.first_seed + options.seeds), []
-    with ProcessPoolExecutor() as pool:
-        for rule in [None, *(RULES if options.rules else ())]:
-            results = pool.map(partial(play_seed, options.spans, rule), seeds)
-            coverage, inexact, share, p99_s = np.array(list(results)).T
-            rows.append(
-                {
-                    "rule": rule or "as built",
-                    "mean coverage": f"{coverage.mean():.5f}",
-                    "least": f"{coverage.min():.5f}",
-                    "seeds below 0.995": int((coverage < 0.995).sum()),
-                    "rounds not exact": int(inexact.sum()),
-                    "share of raw": f"{share.mean():.2%}",
-                    "p99, s": f"{p99_s.mean():.1f}",
-                }
-            )
-    print_table(rows)
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        coverage, inexact, share, p99_s = np.array(list(pool.map(partial(play_seed, options.spans), seeds))).T
+    row = {
+        "mean coverage": f"{coverage.mean():.5f}",
+        "least": f"{coverage.min():.5f}",
+        "seeds below 0.999": int((coverage < 0.999).sum()),
+        "rounds not exact": int(inexact.sum()),
+        "share of raw": f"{share.mean():.2%}",
+        "p99, s": f"{p99_s.mean():.1f}",
+    }
+    print_table([row])
 
 
 if __name__ == "__main__":
