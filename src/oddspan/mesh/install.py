@@ -4,6 +4,7 @@ import msgspec
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.baselines import classic, raw
+from oddspan.mesh.baselines.packed import firmware as packed
 from oddspan.mesh.collect.relay import Counts, Digest
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.gateway.gateway import Gateway
@@ -22,6 +23,8 @@ class Kit:
     def __init__(self, settings: Settings, extent: Extent) -> None:
         self.settings = settings
         self.timeline = Timeline.of(settings, extent)
+        if settings.protocol == "packed":
+            self.timeline = packed.stretch(self.timeline)
         self._kinds = Kinds(settings.channels)
         self._digest: Digest = (classic.Counts if settings.protocol == "classic" else Counts)(self._kinds)
 
@@ -39,14 +42,14 @@ class Kit:
             return _Unrouted()
         if self.settings.protocol == "raw":
             return raw.boot_sensor(node, channel, flash, self.settings)
-        return Sensor(
+        return (packed.PackedSensor if self.settings.protocol == "packed" else Sensor)(
             node, channel, _read(flash), self.timeline, self._kinds, self._digest, self.settings.first_plan
         )
 
     def boot_gateway(self, survey: Survey, flash: bytes) -> Firmware:
         if self.settings.protocol == "raw":
             return raw.boot_gateway(survey, flash, self.settings)
-        return Gateway(
+        return (packed.PackedGateway if self.settings.protocol == "packed" else Gateway)(
             paper.Graph(survey), _read(flash), self.timeline, self._kinds, self.settings.first_plan
         )
 

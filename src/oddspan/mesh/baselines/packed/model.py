@@ -1,0 +1,106 @@
+"""What an aggregator and its gateway both expect of the aggregator's next readings.
+
+A reading is expected at its own running mean, plus its own gain times the *swing*: how far the sensors of its
+channel just before it in the roster are from their means. So a lorry or a cloud is paid for once, not by each
+sensor. Means, gains and spreads are learnt from the readings coded, and all in integers, so both ends agree.
+"""
+
+from collections.abc import Iterable
+from typing import Final
+
+from msgspec import Struct
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.baselines.packed.ranges import SPREAD_UNIT, Coder
+from oddspan.mesh.collect.values import Values
+
+_PARTS: Final = SPREAD_UNIT
+"""Means and swings are in so many parts of a step."""
+_UNIT_GAIN: Final = 64
+_MOST_GAIN: Final = 4 * _UNIT_GAIN
+_MEAN_ROUNDS: Final = 3
+"""A longer mean is less noisy, and lags further behind a drift."""
+_GAIN_ROUNDS: Final = 24
+_SPREAD_ROUNDS: Final = 24
+_SWING_SENSORS: Final = 3
+_LANE_SENSORS: Final = 16
+_FIRST_SPREAD: Final = 256 * SPREAD_UNIT
+_LIMIT: Final = 1 << 31
+_GAIN_DOUBT: Final = 12
+"""A gain moves freely once its swings have this many times the power of the noise."""
+_LANE_VOTES: Final = 8
+"""The channel's spread counts for so many of a sensor's own rounds."""
+
+
+class Track(Struct, array_like=True):
+    """Of one sensor."""
+
+    mean: int
+    rounds: int = 1
+    gain: int = _UNIT_GAIN
+    power: int = 0
+    """The usual size of the swings that the gain rests on."""
+    spread: int = 0
+
+
+Model = dict[int, Track]
+"""By key."""
+
+
+class _Lane:
+    """What one block's sensors of one channel have shown so far."""
+
+    __slots__ = ("known", "last", "new", "new_spread", "spread", "swing", "weight")
+
+    def __init__(self) -> None:
+        self.swing = self.weight = self.known = self.new = self.last = 0
+        self.spread, self.new_spread = 16 * SPREAD_UNIT, _FIRST_SPREAD
+
+    def code_new(self, coder: Coder, value: int) -> int:
+        error = coder.near_zero(value - self.last, self.new_spread)
+        value, self.new = self.last + error, min(self.new + 1, _LANE_SENSORS)
+        self.new_spread += (abs(error) * SPREAD_UNIT - self.new_spread) // (self.new + 1)
+        self.last += error // self.new
+        return value
+
+    def code(self, coder: Coder, value: int, track: Track) -> int:
+        swing, gain, rounds = self.swing, track.gain, track.rounds
+        expected = track.mean + swing * gain // _UNIT_GAIN
+        guess = (expected + _PARTS // 2) // _PARTS
+        own = min(rounds - 1, _SPREAD_ROUNDS)
+        spread = (own * track.spread + _LANE_VOTES * self.spread) // (own + _LANE_VOTES)
+        wide = spread * (4, 2, 1)[min(self.known, 2)]
+        value = guess + coder.near_zero(value - guess, wide)
+        error = value * _PARTS - expected
+
+        self.known += 1
+        self.weight += gain * gain - self.weight // _SWING_SENSORS
+        self.swing += error * gain * _UNIT_GAIN // (self.weight + _UNIT_GAIN)
+        if self.known > 1:
+            size = min(abs(error), 4 * spread + _PARTS)
+            self.spread += (size - self.spread) // min(self.known, _LANE_SENSORS)
+            track.spread += (size - track.spread) // (own + 1)
+            track.power += swing * swing - track.power // _GAIN_ROUNDS
+            gain += error * swing * _UNIT_GAIN // (track.power + _GAIN_DOUBT * spread * spread + 1)
+            track.gain = max(-_MOST_GAIN, min(gain, _MOST_GAIN))
+        else:
+            track.spread = track.spread or spread
+        track.rounds = min(rounds + 1, _SPREAD_ROUNDS + 1)
+        track.mean += (value * _PARTS - track.mean) // min(rounds + 1, _MEAN_ROUNDS)
+        return value
+
+
+def code(coder: Coder, model: Model, keys: Iterable[int], values: Values, kinds: int) -> tuple[Values, Model]:
+    """Write these keys' values, or read them. Returns them, and the next model, which takes over this one's tracks."""
+    lanes, coded, after = [_Lane() for _ in range(kinds)], {}, {}
+    for key in sorted(keys):
+        lane, value = lanes[key % kinds], values.get(key, 0)
+        if track := model.get(key):
+            value = lane.code(coder, value, track)
+        else:
+            value = lane.code_new(coder, value)
+            track = Track(value * _PARTS)
+        if not -_LIMIT <= value < _LIMIT:
+            raise DecodeError("a value is beyond 32 bits")
+        coded[key], after[key] = value, track
+    return coded, after
