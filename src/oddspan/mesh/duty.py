@@ -279,9 +279,7 @@ class Duty:
         held, relay.named = relay.named, {}
         for errand in errands:
             if errand.helper == link.node:
-                feeds += yield from self._recruit(
-                    window, 0, errand.place, None if errand.open else errand.target
-                )
+                feeds += yield from self._recruit(window, 0, errand.place, errand.target, errand.open)
         if self._owed:
             relay.named |= held
         yield from self._reply(
@@ -289,13 +287,15 @@ class Duty:
         )
         relay.named |= held
 
-    def _recruit(self, window: int, step: int, place: int, target: int | None) -> Steps[list[Feed]]:
+    def _recruit(
+        self, window: int, step: int, place: int, target: int | None, is_open: bool
+    ) -> Steps[list[Feed]]:
         link = self._link
-        content = Offer.of(link.route, target)._replace(spine=False, step_port=link.route.port)
+        content = Offer.of(link.route, target)._replace(spine=False, step_port=link.route.port, open=is_open)
         slot = link.origin + link.timeline.rescue_step(window, step)
         requests = yield from offers.offer(link, slot, place, content, self._memory.around.links)
         offers.adopt(link.route, requests)
-        return recruits(link, window, step + (target is None), requests)
+        return recruits(link, window, step + is_open, requests)
 
     def _seek(self, window: int) -> Steps[None]:
         link, memory, timeline = self._link, self._memory, self._link.timeline
@@ -314,14 +314,14 @@ class Duty:
         else:
             return
         link.route, parent = joined
-        spreads, self.reach = parent.target is None, Reach.OPEN
+        spreads, self.reach = parent.open, Reach.OPEN
         memory.sent = memory.known = None
         memory.under_aggregator, self._called, self._due = False, True, None
         self._relay.reports.pop(link.route.parent, None)
         held = self._relay.named
         self._relay.named = held.copy() if self._owed else {}
         place = draw(timeline.offer_slots, link.node, slot)
-        feeds = (yield from self._recruit(window, step + 1, place, None)) if spreads else []
+        feeds = (yield from self._recruit(window, step + 1, place, None, True)) if spreads else []
         cell = (
             link.origin + timeline.rescue_step(window, step + 1 + spreads) + link.route.port % timeline.ports
         )
@@ -335,7 +335,7 @@ class Duty:
         self._relay.named |= held
 
     def _accepts(self, sender: int, offer: Offer) -> bool:
-        if offer.target is not None:
+        if offer.target == self._link.node or not offer.open:
             return offer.target == self._link.node
         if self.reach == Reach.UNSURE:
             return len(self._relay.named) >= _WEIGHTY_VALUES

@@ -91,6 +91,8 @@ class Sensor:
                 yield from self._round(reading)
             elif beacons.error_slots(link) > _BLIND_ERROR_SLOTS:
                 yield from self._rejoin((yield from beacons.scan_blindly(link)))
+            elif (yield from self._knock(reading)):
+                yield from self._wake(0)
             elif beacon := (yield from beacons.scan_in_time(link)):
                 yield from self._rejoin(beacon)
 
@@ -113,7 +115,7 @@ class Sensor:
 
     def _round(self, reading: int | None) -> Steps[None]:
         link, relay, timeline = self.link, self.relay, self.link.timeline
-        kind, value = (relay.kinds.blank, 0) if reading is None else (self._channel, reading)
+        kind, value = self._entry(reading)
         feeds = relay.open({link.node * relay.kinds.count + kind: value})
         if link.route.spine or relay.plan:
             duty: Duty | None = Duty(link, relay, self.memory).aggregate(feeds, None)
@@ -209,19 +211,34 @@ class Sensor:
         self._rested = max(self._rested, number) + _TRAIN_ROUNDS
         return True
 
+    def _knock(self, reading: int | None) -> Steps[bool]:
+        """A lost sensor still sends its own report, in case its parent can hear it after all."""
+        link = self.link
+        own = values.encode_own(*self._entry(reading), self.relay.kinds.count)
+        receipt = yield from uplink.report(
+            link, STANDING_PASS, link.base + link.route.slot, [own], link.end, True, 0
+        )
+        return receipt.confirmed
+
+    def _entry(self, reading: int | None) -> tuple[int, int]:
+        """The kind and the value to report."""
+        return (self.relay.kinds.blank, 0) if reading is None else (self._channel, reading)
+
     def _rejoin(self, beacon: Beacon) -> Steps[None]:
         """Join the sender of a beacon, and pass the clock on to its own children."""
-        link, memory, timeline = self.link, self.memory, self.link.timeline
+        link = self.link
         keep = link.route if link.route.has_children else None
-        joined = yield from offers.join(link, memory.around, beacon.join_slot, [beacon[:2]], keep)
-        self.misses = 0 if joined else LOST_MISSES // 2
-        memory.sent = memory.known = None
+        joined = yield from offers.join(link, self.memory.around, beacon.join_slot, [beacon[:2]], keep)
+        link.route = joined[0] if joined else link.route
+        yield from self._wake(0 if joined else LOST_MISSES // 2)
+
+    def _wake(self, misses: int) -> Steps[None]:
+        link, memory = self.link, self.memory
+        self.misses, memory.sent, memory.known = misses, None, None
         self._growth.take()
-        if joined:
-            link.route = joined[0]
-        if keep:
+        if link.route.has_children:
             link.route.doubt_children()
             self._ringing = link.round + _WOKEN_ROUNDS
-            start = link.base + timeline.train(link.route.ring)
+            start = link.base + link.timeline.train(link.route.ring)
             if start >= link.now and self._may_train():
                 yield from beacons.train(link, start, memory.around.links)

@@ -37,6 +37,8 @@ MOST_PLANLESS: Final = 400
 """An aggregator without the plan forwards up to this many values. More wait for a query."""
 MOST_NAMED: Final = 1500
 """With what else a sensor holds, more would overflow its 16 KiB. The rest are dropped, and so are unreached."""
+_POLLS: Final = (0, 4, 4, PATIENCE_PERIODS, PATIENCE_PERIODS)
+"""By the child's standing."""
 _WAVED_PATIENCE_PERIODS: Final = 5
 """A wave is not acknowledged, so the child may not know that it owes a reply."""
 
@@ -103,9 +105,7 @@ class Relay:
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
         self.lost_a_child, base = False, self.link.origin
         return [
-            Feed(
-                node, child.port, base + child.slot, PATIENCE_PERIODS * bool(child.standing), child.aggregator
-            )
+            Feed(node, child.port, base + child.slot, _POLLS[child.standing], child.aggregator)
             for node, child in self.link.route.children.items()
         ]
 
@@ -115,7 +115,7 @@ class Relay:
             child, named = children[feed.node], self._absorb(feed)
             if named is None:
                 self.lost_a_child |= child.standing == Standing.PROVEN and not feed.heard
-                child.standing = child.standing if feed.heard else Standing.LAPSED
+                child.standing = child.standing if feed.heard else child.standing.after_silence()
             else:
                 self.forwarded[feed.node] = named
                 child.standing, child.aggregator = Standing.PROVEN, bool(feed.tag & AGGREGATOR)

@@ -244,7 +244,7 @@ class Gateway:
         feeds += relay.waved(window, relay.errands_below(errands))
         for errand in errands:
             if errand.helper == link.node:
-                content = Offer.of(link.route, None if errand.open else errand.target)._replace(spine=False)
+                content = Offer.of(link.route, errand.target)._replace(spine=False, open=errand.open)
                 slot = link.origin + timeline.rescue_step(window, 0)
                 requests = yield from offers.offer(link, slot, errand.place, content, self._around.links)
                 offers.adopt(link.route, requests)
@@ -329,6 +329,6 @@ class Gateway:
     def _train(self, start: int) -> Steps[None]:
         link = self.link
         if link.base + start >= link.now and any(
-            not child.standing or not self._calls for child in link.route.children.values()
+            child.standing != Standing.PROVEN or not self._calls for child in link.route.children.values()
         ):
             yield from beacons.train(link, link.base + start, self._around.links)

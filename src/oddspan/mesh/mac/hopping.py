@@ -22,9 +22,9 @@ def cells(node: int, first: int, count: int, stride: int = 1) -> list[int]:
 
 
 def beacon_frequencies(node: int) -> tuple[int, int]:
-    """They cannot hop, as a scanner does not know the slot. Half the band apart, few jammers take both."""
+    """They cannot hop, as a scanner does not know the slot. They lie far apart, as jammers take bands."""
     first = frequency(node, 0)
-    return first, (first + FREQUENCIES // 2) % FREQUENCIES
+    return first, (first + FREQUENCIES // 4 + draw(FREQUENCIES // 2 + 1, node)) % FREQUENCIES
 
 
 def draw(choices: int, *salt: int) -> int:

@@ -11,10 +11,16 @@ class Standing(IntEnum):
     """What a parent knows of a child."""
 
     LAPSED = 0
-    """It was silent when last awaited. It is listened for once a round, and never polled."""
-    NEW = 1
+    """It has been silent for some rounds. It is listened for once a round, and never polled."""
+    FADING = 1
+    SILENT = 2
+    """It was silent when last awaited. In this state and the next it still gets a few polls."""
+    NEW = 3
     """It has asked to join, and may have joined another."""
-    PROVEN = 2
+    PROVEN = 4
+
+    def after_silence(self) -> "Standing":
+        return Standing(max(0, self - (2 if self >= Standing.NEW else 1)))
 
 
 class Child(Struct, array_like=True):
@@ -43,7 +49,7 @@ class Route(Struct, array_like=True):
 
     @property
     def has_children(self) -> bool:
-        return any(child.standing for child in self.children.values())
+        return any(child.standing >= Standing.NEW for child in self.children.values())
 
     def doubt_children(self) -> None:
         """They may have found other parents, so their silence would say nothing of their clocks."""

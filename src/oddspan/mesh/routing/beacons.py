@@ -54,18 +54,22 @@ def scan_in_time(link: Link) -> Steps[Beacon | None]:
     """One round's search by a sensor whose clock is nearly right. It scans only when a train could come."""
     timeline, route, length = link.timeline, link.route, link.timeline.beacon_slots
     spread = error_slots(link) // (length // 2)
-    last = route.parent if link.round % 2 and route.parent >= 0 else EVERYONE
-    for start, sender in (timeline.train(route.parent_ring), route.parent), (timeline.train(), last):
-        looks = sorted(
-            (link.base + start + half * length + length // 2 + shift * length // 2 - half, frequency)
-            for half, frequency in enumerate(beacon_frequencies(sender))
-            for shift in range(-spread, spread + 1)
-        )
-        for slot, frequency in looks:
-            if link.now <= slot < link.end:
-                delay, link.now = slot - link.now, slot + 1
-                if beacon := (yield from _look(link, delay, [frequency])):
-                    return beacon
+    trains = (
+        (timeline.train(route.parent_ring), route.parent),
+        (timeline.train(), route.parent),
+        (timeline.train(), EVERYONE),
+    )
+    looks = sorted(
+        (link.base + start + half * length + (1 + shift) * length // 2 - (sender < 0), frequency)
+        for start, sender in trains
+        for half, frequency in enumerate(beacon_frequencies(sender))
+        for shift in range(-spread, spread + 1)
+    )
+    for slot, frequency in looks:
+        if link.now <= slot < link.end:
+            delay, link.now = slot - link.now, slot + 1
+            if beacon := (yield from _look(link, delay, [frequency])):
+                return beacon
     return None
 
 

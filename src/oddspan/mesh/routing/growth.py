@@ -98,7 +98,17 @@ def unreached(landmarks: frozenset[int], own: tuple[int, ...]) -> frozenset[int]
 
 
 class Growth:
-    __slots__ = ("_around", "_landmarks", "_link", "_offers", "_tag", "_wear", "route")
+    __slots__ = (
+        "_around",
+        "_failures",
+        "_landmarks",
+        "_lenient",
+        "_link",
+        "_offers",
+        "_tag",
+        "_wear",
+        "route",
+    )
 
     def __init__(self, link: Link, around: Neighbourhood) -> None:
         self._link, self._around = link, around
@@ -109,6 +119,10 @@ class Growth:
         self._landmarks: frozenset[int] = frozenset()
         """Those for which it has yet to appoint a successor."""
         self._wear, self._tag = 0, OFFER
+        self._failures = 0
+        """Its requests to join this tree that came to nothing."""
+        self._lenient = 0
+        """From this step on, its offers do not insist on probes."""
 
     def root(self) -> None:
         """Begin at a gateway. Its slot never changes, so a neighbour that misses the growth keeps its place."""
@@ -121,11 +135,12 @@ class Growth:
         self.route = Route(
             route.gateway, -1, 0, route.slot, 0, spine=bool(self._landmarks), children=children
         )
-        self._offers = list(range(max(around.offers, _SPINE_TRIES)))
+        self._offers, self._lenient = list(range(max(around.offers, _SPINE_TRIES))), 0
 
     def take(self) -> Route | None:
         """End the shift."""
         route, self.route, self._offers, self._landmarks = self.route, None, [], frozenset()
+        self._failures = 0
         return route
 
     def grow(self, steps: Iterable[tuple[int, int]], joined: Callable[[], None] | None = None) -> Steps[None]:
@@ -166,6 +181,7 @@ class Growth:
             link, around, slot + timeline.offer_slots, heard, None, self._wear, self._tag == OFFER
         )
         if joined is None:
+            self._failures += 1
             return
         route, parent = joined
         first = step + delay_steps(self._wear, parent, hash((link.node, link.base)))
@@ -177,7 +193,12 @@ class Growth:
                 + (REST_STEPS // 2 if first >= step + REST_STEPS else 2 + (first - step > _DELAY_STEPS + 2)),
                 count + 1,
             )
-        self._offers = list(range(first, first + count))
+        self._offers, self._lenient = list(range(first, first + count)), first + count
+        if self._failures:
+            # Links are poor here, so its neighbours may need more chances, and without probes.
+            self._offers += [
+                first + count + each * (_DELAY_STEPS if self._tag == OFFER else 1) for each in (1, 2)
+            ]
         if parent.spine:
             for frame in (
                 yield from offers.hear_all(link, route.parent, slot + self._step_slots, APPOINT_SLOTS)
@@ -186,6 +207,7 @@ class Growth:
                     landmarks, route.slot = Appointment.decode(frame[3])
                     route.spine, self._landmarks = True, unreached(landmarks, around.landmarks)
             if route.spine:
+                self._lenient = step + _SPINE_TRIES
                 self._offers = list(range(step + 1, step + 1 + max(around.offers, _SPINE_TRIES)))
         if route.spine or not parent.exclusive:
             self.route = route
@@ -198,9 +220,8 @@ class Growth:
             route.gateway, route.slot, route.ring, route.spine, exclusive, self._wear, page, around.pages
         )
         place = draw(link.timeline.offer_slots, link.node, slot)
-        requests = yield from offers.offer(
-            link, slot, place, content, around.links, self._tag, self._tag == OFFER
-        )
+        probes = step < self._lenient if self._tag == OFFER else None
+        requests = yield from offers.offer(link, slot, place, content, around.links, self._tag, probes)
         if not exclusive:
             offers.adopt(route, requests)
         if self._landmarks:

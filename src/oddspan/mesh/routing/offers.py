@@ -71,9 +71,11 @@ class Offer(NamedTuple):
     pages: int = 1
     """It is meant for the ports whose remainder by `pages` is `page`."""
     target: int | None = None
-    """In a rescue, the one sensor that may take it, if not any. In a beacon, a sign that a helper sends it."""
+    """The sensor that the gateway lacks, if a helper sends it."""
     step_port: int = 0
     """In a rescue, the sender's port at its own parent, from which its children work out when it replies."""
+    open: bool = True
+    """Others than the target may take it too, and whoever does passes it on."""
 
     @staticmethod
     def of(route: Route, target: int | None = None) -> "Offer":
@@ -90,6 +92,7 @@ class Offer(NamedTuple):
         out.number(self.page)
         out.number(self.pages - 1)
         out.number(self.step_port)
+        out.flag(self.open)
         out.flag(self.target is not None)
         if self.target is not None:
             out.signed(self.target - sender, 8)
@@ -102,10 +105,11 @@ class Offer(NamedTuple):
         gateway, slot, ring = source.number(), source.number(8), source.number(3)
         spine, exclusive, wear = source.flag(), source.flag(), _read_wear(source)
         page, count, step_port = source.number(), source.number() + 1, source.number()
+        is_open = source.flag()
         target = sender + source.signed(8) if source.flag() else None
         if max(gateway, slot, ring) >= _MOST_NUMBER:
             raise DecodeError("an offer is out of range")
-        return Offer(gateway, slot, ring, spine, exclusive, wear, page, count, target, step_port)
+        return Offer(gateway, slot, ring, spine, exclusive, wear, page, count, target, step_port, is_open)
 
 
 class Request(NamedTuple):
@@ -145,28 +149,36 @@ def _read_wear(source: Reader) -> int:
 
 
 def offer(
-    link: Link, step: int, place: int, content: Offer, links: int, tag: int = OFFER, probed: bool = False
+    link: Link,
+    step: int,
+    place: int,
+    content: Offer,
+    links: int,
+    tag: int = OFFER,
+    probes: bool | None = None,
 ) -> Steps[dict[int, Request]]:
     """Make an offer in the step that begins in this slot. Returns the requests of those who joined."""
     timeline = link.timeline
     slot = step + place % timeline.offer_slots
-    if slot < link.now or step + timeline.step_slots + probed * timeline.ports > link.end:
+    if slot < link.now or step + timeline.step_slots + (probes is not None) * timeline.ports > link.end:
         return {}
     yield SEND, slot, frequency(EVERYONE, slot), BROADCAST, bytes((tag,)) + content.encode(link.node), False
     link.now = slot + 1
-    return (yield from admit(link, step + timeline.offer_slots, links, probed))
+    return (yield from admit(link, step + timeline.offer_slots, links, probes))
 
 
-def admit(link: Link, start: int, links: int, probed: bool = False) -> Steps[dict[int, Request]]:
+def admit(link: Link, start: int, links: int, probes: bool | None = None) -> Steps[dict[int, Request]]:
     """Listen for requests in the join slots that begin at `start`.
 
-    If `probed`, as many slots of probes come first, and it listens only for those whose probe it heard.
+    Unless `probes` is None, as many slots of probes come first. If it is true, only those who get a probe through
+    are listened for.
     """
     ports, requests = link.timeline.ports, {}
-    heard = yield from hear_all(link, link.node, start, min(links, ports))
-    if probed:
-        probes, heard, start = heard, [], start + ports
-        for probe in probes:
+    heard = yield from hear_all(link, link.node, start + ports * (probes is False), min(links, ports))
+    start += ports * (probes is not None)
+    if probes:
+        probed, heard = heard, []
+        for probe in probed:
             heard += yield from hear_all(link, link.node, probe[0] + ports, int(probe[2] == link.node))
     for slot in sorted({start + ports + (frame[0] - start) % RETRY_SLOTS for frame in heard}):
         heard += yield from hear_all(link, link.node, slot, 1)
@@ -243,7 +255,7 @@ def join(
 
 def _preference(link: Link) -> Callable[[tuple[int, int, int, Offer]], tuple[bool, bool, int]]:
     """One that asks for this sensor, then the spine, then the least worn."""
-    return lambda choice: (choice[3].target is None, not choice[3].spine, choice[3].wear)
+    return lambda choice: (choice[3].target != link.node, not choice[3].spine, choice[3].wear)
 
 
 def _route_under(timeline: Timeline, parent: int, port: int, content: Offer, keep: Route | None) -> Route:
