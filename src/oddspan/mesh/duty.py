@@ -11,7 +11,18 @@ from typing import Final, Self
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values, waves
-from oddspan.mesh.collect.messages import NOBODY, Call, Contributors, Errand, Purpose, Wave, Way
+from oddspan.mesh.collect.messages import (
+    NOBODY,
+    Call,
+    Contributors,
+    Errand,
+    Means,
+    Purpose,
+    Wave,
+    Way,
+    errands_for,
+    replied,
+)
 from oddspan.mesh.collect.relay import Digest, Relay
 from oddspan.mesh.mac import downlink, frames, uplink
 from oddspan.mesh.mac.frames import AGGREGATOR, RESCUE_PASS, STANDING_PASS
@@ -148,6 +159,7 @@ class Duty:
         self._listening, self._due, self._called = None, None, True
         self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent
         relay.named = {}
+        self._note_beacon(call.errands)
         if self._pass:
             self.jobs.stop(self._pass)
         self._pass = None
@@ -163,7 +175,6 @@ class Duty:
                 self._await_call(link.now)
                 return
             self._done, self._errands[None] = True, call.errands
-            self._note_beacon(call.errands)
             if call.plan and call.queries:
                 relay.plan = call.plan, call.queries[0]
 
@@ -221,19 +232,18 @@ class Duty:
                 wave = self._wave_of_calls(window)
             else:
                 wave = yield from self._wave_of_parent(start, wave)
-            errands = relay.errands_below(wave.errands)
-            news = self._aggregator or errands or wave.way == Way.ADRIFT
+            passed = [errand for own in relay.errands_below(wave.errands).values() for errand in own]
+            news = self._aggregator or passed or wave.way == Way.ADRIFT
             if news and link.route.children.keys() - relay.reports.keys():
-                passed = Wave(wave.way, [errand for own in errands.values() for errand in own])
-                yield from waves.send(link, start, passed, WAVE_REPEATS)
+                yield from waves.send(link, start, Wave(wave.way, passed), WAVE_REPEATS)
             if wave.way in (Way.CUT, Way.ADRIFT):
                 link.route.doubt_children()
+            self._note_beacon(wave.errands)
             if wave.way == Way.DONE:
-                self._note_beacon(wave.errands)
                 return
             if self.reach != Reach.OPEN:
                 yield from self._seek(window)
-            elif not self._aggregator and (errands or any(each.helper == link.node for each in wave.errands)):
+            elif not self._aggregator and replied(passed + errands_for(wave.errands, [link.node])):
                 yield from self._help(window, wave.errands, [])
             wave = None
 
@@ -264,9 +274,9 @@ class Duty:
         return Wave(Way.ADRIFT if self.reach == Reach.ADRIFT else Way.OPEN)
 
     def _note_beacon(self, errands: list[Errand]) -> None:
-        self.beacon_for = next(
-            (each.target for each in errands if each.helper == self._link.node), self.beacon_for
-        )
+        for errand in errands:
+            if errand.helper == self._link.node and errand.means == Means.BEACONS:
+                self.beacon_for = errand.target
 
     def _rescue_cells(self, window: int) -> Callable[[int], int]:
         link = self._link
@@ -275,11 +285,13 @@ class Duty:
     def _help(self, window: int, errands: list[Errand], feeds: list[Feed]) -> Steps[None]:
         """Run its own errand, if it has one, and pass on whatever the errands below it bring in."""
         link, relay, cell_of = self._link, self._relay, self._rescue_cells(window)
-        feeds = feeds + relay.waved(window, relay.errands_below(errands))
+        feeds = feeds + relay.waved(window, errands)
         held, relay.named = relay.named, {}
         for errand in errands:
-            if errand.helper == link.node:
-                feeds += yield from self._recruit(window, 0, errand.place, errand.target, errand.open)
+            if errand.helper == link.node and errand.means != Means.BEACONS:
+                feeds += yield from self._recruit(
+                    window, 0, errand.place, errand.target, errand.means == Means.OPEN_OFFER
+                )
         if self._owed:
             relay.named |= held
         yield from self._reply(
@@ -307,7 +319,7 @@ class Duty:
             heard = [each for each in (yield from offers.hear_offers(link, slot)) if self._accepts(*each)]
             if self.reach == Reach.OPEN:
                 return
-            keep = link.route if link.route.has_children else None
+            keep = link.route if link.route.children else None
             joined = yield from offers.join(link, memory.around, slot + timeline.offer_slots, heard, keep)
             if joined:
                 break

@@ -176,7 +176,7 @@ class Sensor:
         link, timeline = self.link, self.link.timeline
         for start in timeline.ticks:
             if (yield from waves.hear(link, start, 1)) or not self.misses:
-                yield from waves.send(link, start, Wave(Way.OPEN), int(link.route.has_children))
+                yield from waves.send(link, start, Wave(Way.OPEN), int(bool(link.route.children)))
         if steps := timeline.growth(link.round):
             yield from self._growth.grow(steps)
 
@@ -227,7 +227,7 @@ class Sensor:
     def _rejoin(self, beacon: Beacon) -> Steps[None]:
         """Join the sender of a beacon, and pass the clock on to its own children."""
         link = self.link
-        keep = link.route if link.route.has_children else None
+        keep = link.route if link.route.children else None
         joined = yield from offers.join(link, self.memory.around, beacon.join_slot, [beacon[:2]], keep)
         link.route = joined[0] if joined else link.route
         yield from self._wake(0 if joined else LOST_MISSES // 2)
@@ -236,7 +236,7 @@ class Sensor:
         link, memory = self.link, self.memory
         self.misses, memory.sent, memory.known = misses, None, None
         self._growth.take()
-        if link.route.has_children:
+        if link.route.children:
             link.route.doubt_children()
             self._ringing = link.round + _WOKEN_ROUNDS
             start = link.base + link.timeline.train(link.route.ring)

@@ -84,6 +84,14 @@ def _read_plan_id(source: Reader, number: int) -> PlanId | None:
     return (source.number(), number - source.signed(4)) if source.flag() else None
 
 
+class Means(IntEnum):
+    OFFER = 0
+    """For the target alone."""
+    OPEN_OFFER = 1
+    """So many are missing that any of them may take it, and pass it on."""
+    BEACONS = 2
+
+
 class Errand(NamedTuple):
     """The gateway asks `helper` to reach its neighbour `target`."""
 
@@ -91,8 +99,12 @@ class Errand(NamedTuple):
     target: int
     place: int
     """Which of the offer slots to use, so that one target's helpers do not collide."""
-    open: bool = False
-    """So many are missing that anyone may take the offer, and pass it on."""
+    means: Means = Means.OFFER
+
+
+def replied(errands: list[Errand]) -> bool:
+    """Whether any of them may bring something back."""
+    return any(errand.means != Means.BEACONS for errand in errands)
 
 
 def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
@@ -102,15 +114,15 @@ def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
 def _write_errands(out: Writer, errands: list[Errand]) -> None:
     errands = sorted(errands)
     out.rising(errand.helper for errand in errands)
-    for helper, target, place, is_open in errands:
+    for helper, target, place, means in errands:
         out.signed(target - helper, 8)
         out.number(place, 1)
-        out.flag(is_open)
+        out.number(means)
 
 
 def _read_errands(source: Reader) -> list[Errand]:
     return [
-        Errand(helper, helper + source.signed(8), source.number(1), source.flag())
+        Errand(helper, helper + source.signed(8), source.number(1), Means(min(2, source.number())))
         for helper in source.rising()
     ]
 
@@ -123,7 +135,7 @@ class Purpose(IntEnum):
     HOLD = 2
     """Nothing to do yet, but the way to the gateway is open."""
     FINAL = 3
-    """The round is over. Keep this plan, if there is one. The helpers send beacons."""
+    """The round is over. Keep this plan, if there is one."""
 
 
 class Call(NamedTuple):
@@ -183,7 +195,6 @@ class Way(IntEnum):
 class Wave(NamedTuple):
     way: Way
     errands: list[Errand] = []
-    """Offers if the way is OPEN, and beacons if it is DONE."""
 
     def encode(self) -> bytes:
         """Errands that do not fit one frame are left out."""

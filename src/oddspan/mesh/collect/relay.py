@@ -7,7 +7,6 @@ Nothing is counted twice, because:
 3. Every summary comes with its contributors, and two that share one are never merged.
 """
 
-from collections.abc import Iterable
 from typing import Final, Protocol
 
 from oddspan.detect.query import Query
@@ -22,6 +21,7 @@ from oddspan.mesh.collect.messages import (
     Purpose,
     Report,
     errands_for,
+    replied,
 )
 from oddspan.mesh.collect.values import Kinds, Values
 from oddspan.mesh.mac import downlink, frames
@@ -221,11 +221,11 @@ class Relay:
         )
         return {node: own for node, own in found.items() if own}
 
-    def waved(self, window: int, nodes: Iterable[int]) -> list[Feed]:
+    def waved(self, window: int, errands: list[Errand]) -> list[Feed]:
         """The forwarders that will reply in a window, if they hear its wave."""
         link, feeds = self.link, []
-        for node in nodes:
-            if child := link.route.children.get(node):
+        for node, own in self.errands_below(errands).items():
+            if replied(own) and (child := link.route.children.get(node)):
                 cell = link.origin + link.timeline.rescue_reply(window, child.slot)
                 feeds.append(Feed(node, child.port, cell, _WAVED_PATIENCE_PERIODS))
         return feeds

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.collect.messages import Errand
+from oddspan.mesh.collect.messages import Errand, Means
 from oddspan.mesh.routing.commission import Graph
 
 OFFERED_ROUNDS: Final = 6
@@ -57,19 +57,20 @@ class Absence:
 
     def offers(self, targets: Collection[int], heard: Set[int], salt: int) -> list[Errand]:
         errands = self._errands(sorted(targets), heard, _HELPERS, _MOST_ERRANDS, Random(salt))
-        return [errand._replace(open=len(targets) * _HELPERS > _MOST_ERRANDS) for errand in errands]
+        means = Means.OPEN_OFFER if len(targets) * _HELPERS > _MOST_ERRANDS else Means.OFFER
+        return [errand._replace(means=means) for errand in errands]
 
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:
         due = sorted(
             each
             for each, since in self._since.items()
-            if since < number and (number + each) % _BEACON_ROUNDS == 0
+            if since < number and each not in heard and (number + each) % _BEACON_ROUNDS == 0
         )
         recent = [each for each in due if number - self._since[each] < _RECENT_ROUNDS]
         rng = Random(number)
         errands = self._errands(recent, heard, 1, 3 * _MOST_TRAINS, rng)
         errands += self._errands(sorted({*due} - {*recent}), heard, 1, _MOST_TRAINS, rng)
-        return list({errand.helper: errand for errand in errands}.values())
+        return list({errand.helper: errand._replace(means=Means.BEACONS) for errand in errands}.values())
 
     def _errands(
         self, targets: list[int], heard: Set[int], each: int, most: int, rng: Random

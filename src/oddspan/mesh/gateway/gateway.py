@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import waves
-from oddspan.mesh.collect.messages import FIRST_PLAN, Call, Errand, Purpose, Wave, Way
+from oddspan.mesh.collect.messages import FIRST_PLAN, Call, Errand, Means, Purpose, Wave, Way, errands_for
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import recruits
@@ -239,16 +239,18 @@ class Gateway:
 
     def _rescue(self, errands: list[Errand]) -> Steps[None]:
         link, relay, timeline, window = self.link, self.relay, self.link.timeline, self._window
+        errands = list({each.helper: each for each in (*errands, *self._beacons())}.values())
         self._errands[window], self._window, self._rescues = errands, window + 1, self._rescues + 1
         feeds = self._call(Call(Purpose.RESCUE, window, errands=errands))
-        feeds += relay.waved(window, relay.errands_below(errands))
+        feeds += relay.waved(window, errands)
         for errand in errands:
-            if errand.helper == link.node:
-                content = Offer.of(link.route, errand.target)._replace(spine=False, open=errand.open)
+            if errand.helper == link.node and errand.means != Means.BEACONS:
+                is_open = errand.means == Means.OPEN_OFFER
+                content = Offer.of(link.route, errand.target)._replace(spine=False, open=is_open)
                 slot = link.origin + timeline.rescue_step(window, 0)
                 requests = yield from offers.offer(link, slot, errand.place, content, self._around.links)
                 offers.adopt(link.route, requests)
-                feeds += recruits(link, window, int(errand.open), requests)
+                feeds += recruits(link, window, int(is_open), requests)
         yield from self._gather(RESCUE_PASS, link.origin + timeline.rescue_reply(window, timeline.top), feeds)
         if relay.absorb_rescued(feeds):
             self._short = self._stale = True
@@ -282,8 +284,13 @@ class Gateway:
             relay.plan = (self._row, link.round), finish.plan
         heard = self.files.heard(self.files.latest)
         self.absence.close_round(link.round, heard, finish.unreached if finish else None)
-        self._errands[None] = self.absence.beacons(heard, link.round)
+        self._errands[None] = self._beacons()
         self._call(self._final(changed or self._stale, self._errands[None]))
+
+    def _beacons(self) -> list[Errand]:
+        """The round's errands for beacons, unless they have gone out with an earlier call."""
+        heard = self.files.heard(self.files.latest)
+        return [] if self._errands else self.absence.beacons(heard, self.link.round)
 
     def _final(self, with_plan: bool, errands: list[Errand]) -> Call:
         plan = self.relay.plan if with_plan else None
@@ -302,7 +309,7 @@ class Gateway:
             wave = Wave(
                 Way.DONE if done else Way.OPEN, [errand for own in errands.values() for errand in own]
             )
-            yield from waves.send(link, start, wave, WAVE_REPEATS if link.route.has_children else 0)
+            yield from waves.send(link, start, wave, WAVE_REPEATS if link.route.children else 0)
             if done:
                 return
 
@@ -320,7 +327,8 @@ class Gateway:
             self._growth.root()
         yield from self._growth.grow(steps)
         yield PAUSE, link.base + timeline.train()
-        target = next((each.target for each in self._errands.get(None, ()) if each.helper == link.node), None)
+        own = errands_for([each for sent in self._errands.values() for each in sent], [link.node])
+        target = next((each.target for each in own if each.means == Means.BEACONS), None)
         if target is not None:
             yield from beacons.train(link, link.base + timeline.train(), self._around.links, target)
         elif self._calling >= link.round:

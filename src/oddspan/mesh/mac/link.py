@@ -47,10 +47,6 @@ class Route(Struct, array_like=True):
     spine: bool = False
     children: dict[int, Child] = {}
 
-    @property
-    def has_children(self) -> bool:
-        return any(child.standing >= Standing.NEW for child in self.children.values())
-
     def doubt_children(self) -> None:
         """They may have found other parents, so their silence would say nothing of their clocks."""
         for child in self.children.values():

@@ -29,7 +29,7 @@ _USUAL_UC: Final = 200
 """Until much has been spent, wear rests on so many rounds of this charge and the sensor's own for sampling."""
 _OCTAVE_STEPS: Final = 9
 """The delay of a sensor that has spent twice as much as its parent."""
-_OCTAVE_HOPS: Final = 3
+_OCTAVE_HOPS: Final = 1.25
 """How far the spine goes round such a sensor."""
 _MOST_WEAR_STEPS: Final = 6
 _DELAY_STEPS: Final = 3
