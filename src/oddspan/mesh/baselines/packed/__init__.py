@@ -1,1 +1,1 @@
-"""The `packed` baseline: every reading goes to the gateway, in as few bits as can be, by the detector's mesh."""
+"""The `packed` baseline: the detector's mesh carries every reading to the gateway, in few bits."""

@@ -2,7 +2,7 @@
 
 No reference can give a wrong value, because:
 
-1. An aggregator numbers the blocks that it makes in a round, so a sender, a round and an edition name one model.
+1. An aggregator numbers its blocks within a round, so a sender, a round and an edition name one model.
 2. A block that rests on a model names it, and the gateway opens the block only if it holds that very model.
 """
 

@@ -91,7 +91,7 @@ class _Lane:
 
 
 def code(coder: Coder, model: Model, keys: Iterable[int], values: Values, kinds: int) -> tuple[Values, Model]:
-    """Write these keys' values, or read them. Returns them, and the next model, which takes over this one's tracks."""
+    """Write these keys' values, or read them. Returns them and the next model, which uses this one up."""
     lanes, coded, after = [_Lane() for _ in range(kinds)], {}, {}
     for key in sorted(keys):
         lane, value = lanes[key % kinds], values.get(key, 0)

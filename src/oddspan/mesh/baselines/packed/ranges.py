@@ -22,7 +22,7 @@ SPREAD_UNIT: Final = 16
 
 @cache
 def _starts(spread: int) -> list[int]:
-    """Where each symbol's share begins. The curve is Student's t with 15 degrees, as a spread is only a guess."""
+    """Where each symbol's share begins. The curve is Student's t, as a spread is only a guess."""
     scale = 15 * 3 * (spread + 2) ** 2 // (2 * SPREAD_UNIT)
     shares = [
         (1 << 20) * scale**8 // (scale + SPREAD_UNIT * error**2) ** 8 + 4
