@@ -91,7 +91,8 @@ def describe(passed):
     median, p90, p99 = (recoveries[int(share * len(passed))] for share in (0.5, 0.9, 0.99))
     print(f"{len(passed):,} seeds passed, with {statuses.total():,} saved rounds: {listed(statuses)}")
     print(f"rounds with more than one query: {sum(result.refined_rounds for result in passed):,}")
-    print(f"seeds with a trunk of 3 levels or more: {sum(result.trunk_height >= 3 for result in passed):,}")
+    print(f"seeds with aggregators 3 hops out: {sum(result.aggregator_rings >= 3 for result in passed):,}")
+    print(f"changes of shift: {sum(result.shifts - 1 for result in passed):,}")
     print(f"rounds to recover: median {median}, p90 {p90}, p99 {p99}, most {recoveries[-1]}")
     print(f"faults and mendings: {listed(faults)}")
 

@@ -30,6 +30,7 @@ def write_site(
     positions=None,
     round_seconds=30,
     burst_slots=None,
+    capacity_mah=None,
 ) -> Site:
     """`readings` is rounds by sensors, NaN for none. A link is (a, b) or (a, b, loss).
 
@@ -45,6 +46,8 @@ def write_site(
     lines = ['name = "Test site"', f"round_seconds = {round_seconds}"]
     if burst_slots:
         lines += ["[radio]", f"burst_slots = {burst_slots}"]
+    if capacity_mah:
+        lines += ["[battery]", f"capacity_mah = {capacity_mah}"]
     for name, query in channels.items():
         lines.append(f"[channels.{json.dumps(name)}]")
         settings = {"resolution": 1, **query}.items()

@@ -15,8 +15,9 @@ class HostFaults:
         self._hosts = [host_name(index) for index in range(world.scenario.hosts)]
         self._stations = world.stations.names
         kinds = [
-            self.kill_host, self.pause_host, self.roll_back_host, self.isolate_host, self.cut_off_station,
-            self.cut_wire_one_way, self.split_brain, self.slow_network, self.total_blackout,
+            self.kill_host, self.pause_host, self.roll_back_host, self.empty_host, self.isolate_host,
+            self.cut_off_station, self.cut_wire_one_way, self.split_brain, self.slow_network,
+            self.total_blackout,
         ]  # fmt: skip
         chosen = self._random.sample(kinds, self._random.randint(2, len(kinds)))
         self._kinds = chosen + [self.heal_hosts] * (1 + len(chosen) // 2)
@@ -37,11 +38,10 @@ class HostFaults:
             endpoint.paused = True
 
     def roll_back_host(self, host, station):
-        """To any earlier checkpoint, or to none."""
-        self._world.kill_host(host, quietly=True)
-        shelf = self._world.shelves[host]
-        shelf.save(self._random.choice([None, self._random.choice(shelf.history)]))
-        self._world.start_host(host)
+        self._restart_from(host, self._random.choice(self._world.shelves[host].history))
+
+    def empty_host(self, host, station):
+        self._restart_from(host, None)
 
     def isolate_host(self, host, station):
         self._cut([host], [*self._hosts, *self._stations])
@@ -71,6 +71,11 @@ class HostFaults:
 
     def heal_hosts(self, host, station):
         self._world.heal_hosts()
+
+    def _restart_from(self, host, checkpoint):
+        self._world.kill_host(host, quietly=True)
+        self._world.shelves[host].save(checkpoint)
+        self._world.start_host(host)
 
     def _cut(self, some, others):
         self._world.network.cuts |= {pair for a in some for b in others for pair in ((a, b), (b, a))}

@@ -3,19 +3,15 @@
 Most need a fault to show, and none breaks a rule of the medium.
 """
 
-from contextlib import contextmanager
-from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
-from msgspec import structs
-
 from oddspan.cluster.hostlink import Heard
 from oddspan.cluster.hostpaced import PacedHost
-from oddspan.mesh.absence import Absence
-from oddspan.mesh.census import Census
-from oddspan.mesh.link import LinkLayer
-from oddspan.mesh.relay import Relay
+from oddspan.mesh.collect.messages import Contributors, Report
+from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.gateway.absence import Absence
+from oddspan.mesh.gateway.files import Files
 from oddspan.station import replica_keeper
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Case
@@ -24,63 +20,83 @@ from tests.harness.stations import Stations
 from tests.soak import simulation
 
 
-@contextmanager
 def double_count():
-    """A summary that had to be sent again is added twice."""
-    settle, take_reply, repeated = LinkLayer.settle, Relay._take_reply, {}
+    """The gateway adds a named value to a summary that has already counted it."""
+    answer = Files.answer
 
-    def noting_polls(relay, link, accept):
-        repeated[link.child] = link.polls > 0
-        return settle(relay, link, accept)
+    def adding(files, file, queries):
+        return answer(files, file._replace(contributors=file.contributors._replace(sensors=set())), queries)
 
-    def twice(relay, child, body, queries, outcome):
-        take_reply(relay, child, body, queries, outcome)
-        if repeated.get(child) and child in relay.limbs:
-            for below in outcome.summaries or ():
-                below.append(below[-1])
-
-    with patch.object(LinkLayer, "settle", noting_polls), patch.object(Relay, "_take_reply", twice):
-        yield
+    return patch.object(Files, "answer", adding)
 
 
-def counted_under_both_parents():
-    """The gateway misses that a subtree which changed parent in mid-round is held in two places."""
-    walk = Census._walk
-    return patch.object(
-        Census, "_walk", lambda census: (found := walk(census)) and replace(found, repeats={})
-    )
+def mixed_files():
+    """The gateway takes the summaries of different passes to be of the same readings."""
+    add = Files.add
+
+    def mixing(files, contributors, queries, parts):
+        before = files.latest.summaries
+        add(files, contributors, queries, parts)
+        files.latest.summaries.update(before | files.latest.summaries)
+
+    return patch.object(Files, "add", mixing)
 
 
 def counted_by_both_gateways():
     return patch.object(Roster, "doubles", lambda roster, answers, fixed=(): {})
 
 
-def old_plan_merged():
-    """A plan's version number is one bit long, and wraps."""
-    return patch.object(Relay, "stamp", property(lambda relay: relay.plan and (0, relay.plan[1] % 2)))
+def stale_plan_merged():
+    """An aggregator takes each child's summary for an answer to its own plan."""
+    merged = Relay.merged
+
+    def trusting(relay, queries):
+        for node, report in relay.reports.items():
+            if report and report.plan and relay.plan:
+                relay.reports[node] = report._replace(plan=relay.plan[0])
+        return merged(relay, queries)
+
+    return patch.object(Relay, "merged", trusting)
+
+
+def stale_contributors():
+    """A parent keeps a child's last contributors, if the new ones are fewer."""
+    decode = Report.decode
+
+    def keeping(data, sender, origin, number, last):
+        report = decode(data, sender, origin, number, last)
+        return (
+            report._replace(contributors=last)
+            if last and report.contributors.sensors < last.sensors
+            else report
+        )
+
+    return patch.object(Report, "decode", staticmethod(keeping))
 
 
 def dropped_subtree():
-    """A relay lists every limb as counted, also one that it did not hear."""
-    summarize = Relay.summarize
+    """An aggregator lists the contributors of a summary that it had to leave out."""
+    merged = Relay.merged
 
-    def all_limbs(relay, queries, outcome):
-        summaries, roll = summarize(relay, queries, outcome)
-        return summaries, structs.replace(roll, limbs=frozenset(relay.route.limbs))
+    def listing(relay, queries):
+        report, parts = merged(relay, queries)
+        lists = [each.contributors for each in (report, *relay.reports.values()) if each]
+        everyone = Contributors(*(frozenset().union(*sets) for sets in zip(*lists, strict=True)))
+        return report._replace(contributors=everyone), parts
 
-    return patch.object(Relay, "summarize", all_limbs)
+    return patch.object(Relay, "merged", listing)
 
 
 def silence_means_unchanged():
-    """A relay fills in a silent twig's values from the round before. The counts still add up."""
-    gather = Relay.gather
+    """A relay fills in a silent child's values from the round before. The counts still add up."""
+    open_round = Relay.open
 
-    def filling_in(relay, busy):
-        on_time = yield from gather(relay, busy)
-        relay.parts = relay.before | relay.parts
-        return on_time
+    def filling_in(relay, own):
+        for named in relay.forwarded.values():
+            own = named | own
+        return open_round(relay, own)
 
-    return patch.object(Relay, "gather", filling_in)
+    return patch.object(Relay, "open", filling_in)
 
 
 def always_certain():
@@ -98,7 +114,7 @@ def always_certain():
 
 def gives_up_on_the_absent():
     """Every verdict stays right, but the mesh never recovers."""
-    return patch.object(Absence, "retry_due", lambda absence, round_: None)
+    return patch.object(Absence, "beacons", lambda absence, heard, number: [])
 
 
 def replayed_slots():
@@ -130,9 +146,10 @@ def vote_before_catching_up():
 
 BUGS = [
     double_count,
-    counted_under_both_parents,
+    mixed_files,
     counted_by_both_gateways,
-    old_plan_merged,
+    stale_plan_merged,
+    stale_contributors,
     dropped_subtree,
     silence_means_unchanged,
     always_certain,

@@ -2,14 +2,17 @@
 
 import random
 from contextlib import ExitStack, contextmanager
-from functools import partial
 from unittest.mock import patch
 
 import numpy as np
 
 from oddspan.detect import cost, plan, refine
-from oddspan.mesh.routing import build, charge, router
+from oddspan.mesh import timeline
+from oddspan.mesh.collect import relay
+from oddspan.mesh.gateway import absence
+from oddspan.mesh.routing import commission
 from tests.sites import random_mesh, write_site
+from tests.soak.mesh_faults import MeshFaults
 
 RECOVERY_ROUNDS = 150
 """After the last fault, rounds must be complete again within this many."""
@@ -17,7 +20,7 @@ _MOST_HOPS = 14
 
 
 class Scenario:
-    """Faults fall in the first `stormy_rounds`. At their end every node has power and every link is whole."""
+    """Faults fall in the first `stormy_rounds`. Then every node has power and a sound way to a gateway."""
 
     def __init__(self, seed, **fixed):
         """`fixed` overrules what the seed draws."""
@@ -27,7 +30,8 @@ class Scenario:
         self.sensors = rng.randint(2, 20) if rng.random() < 0.1 else rng.randint(40, 150)
         self.gateways = min(self.sensors, rng.choice([1, 1, 2, 2, 3]))
         self.protocol = rng.choice(["detector"] * 8 + ["classic", "packed"])
-        self.value_cost = rng.choice([1, 10, 10, 20, 20, 40])
+        self.scale = rng.choice([1, 4, 10, 10, 20, 40])
+        """Each sensor stands for so many."""
         self.byte_cost = rng.choice([1, 8, 30, 30, 100])
         self.loss = rng.choice([0, 0.02, 0.05, 0.05, 0.1, 0.15])
         self.burst_slots = rng.choice([None, None, None, 4, 20])
@@ -42,18 +46,26 @@ class Scenario:
         """How many begin in a round, on average. So for the cluster's."""
         self.process_faults = rng.choice([0, 0.1, 0.3, 1, 2])
         self.stormy_rounds = 25 if self.speed <= 1 else rng.randint(20, 80)
+        self.short_shifts = rng.random() < 0.5
+        self.wrong_survey = rng.choice([0, 0, 0, 0.05, 0.2, 0.5])
+        """The share of the links that are worse than surveyed from the start."""
+        self.lasting = rng.random() < 0.4
+        """Links that turn bad may stay so."""
+        self.capacity_mah = rng.choice([None] * 9 + [0.03])
         vars(self).update(fixed)
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
         self.positions, self.links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
         self.readings = _readings(self)
-        self.faults = _MeshFaults(self)
+        self.faults = MeshFaults(self)
 
     def __str__(self):
         return (
             f"seed {self.seed}: {self.protocol}, {self.shape} of {self.sensors} with degree {self.degree}, "
-            f"gateways {self.gateways}, costs {self.value_cost} and {self.byte_cost}, loss {self.loss}, "
-            f"bursts {self.burst_slots}, {self.round_seconds} s; stations {self.stations}, "
+            f"gateways {self.gateways}, scale {self.scale}, byte cost {self.byte_cost}, loss {self.loss}, "
+            f"bursts {self.burst_slots}, {self.round_seconds} s, short shifts {self.short_shifts}, "
+            f"wrong survey {self.wrong_survey}, lasting {self.lasting}, battery {self.capacity_mah}; "
+            f"stations {self.stations}, "
             f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
             f"{self.mesh_faults} mesh and {self.process_faults} cluster faults each"
         )
@@ -73,27 +85,32 @@ class Scenario:
             positions=self.positions,
             round_seconds=self.round_seconds,
             burst_slots=self.burst_slots,
+            capacity_mah=self.capacity_mah,
         )
 
     @contextmanager
     def as_if_large(self):
         """Small meshes would ship every value to the gateway and decide in one pass.
 
-        So the router prices a value as `value_cost` of them, and lays a trunk. The planner prices a byte as
-        `byte_cost` of them, and counts and refines. Only prices change, and no verdict may depend on those.
+        So the firmware's limits shrink by `scale`, which gives spines and aggregators. The planner prices a
+        byte as `byte_cost` of them, and counts and refines. No verdict may depend on any of these numbers.
         """
+        limits = [
+            (relay, "MOST_FORWARDED", self.scale, 2),
+            (relay, "MOST_PLANLESS", self.scale, 2),
+            (commission, "LEAST_SPINE_SENSORS", self.scale, 2),
+            (commission, "_SPINE_REACH_HOPS", self.scale, 2),
+            (absence, "_MOST_ERRANDS", self.scale, 24),
+            (plan, "_BLIND_NAMES", self.byte_cost, 1),
+            (plan, "_BLIND_CELLS", self.byte_cost, 8),
+        ]
+        if self.short_shifts:
+            limits += [(timeline, "SHIFT_ROUNDS", 4, 1), (timeline, "_GROWTH_ROUNDS", 4, 1)]
         with ExitStack() as patches:
-            patches.enter_context(patch.object(charge, "VALUE_BYTES", charge.VALUE_BYTES * self.value_cost))
-            crowd = max(5, build.CROWD // self.value_cost)
-            patches.enter_context(patch.object(router, "build", partial(build.build, crowd=crowd)))
+            for module, name, factor, least in limits:
+                patches.enter_context(patch.object(module, name, max(least, getattr(module, name) // factor)))
             for module in plan, refine:
                 patches.enter_context(patch.object(module, "PASS_UC", cost.PASS_UC / self.byte_cost))
-            patches.enter_context(
-                patch.object(plan, "_BLIND_NAMES", max(1, plan._BLIND_NAMES // self.byte_cost))
-            )
-            patches.enter_context(
-                patch.object(plan, "_BLIND_CELLS", max(8, plan._BLIND_CELLS // self.byte_cost))
-            )
             yield
 
 
@@ -129,101 +146,3 @@ def _readings(scenario):
                 values[when, who] = rng.choice([-(2**31), 2**31 - 1], values[when, who].shape)
     coarseness = rng.choice([1, 1, 1, 5, 40])
     return (np.rint(values / coarseness) * coarseness).clip(-(2**31), 2**31 - 1)
-
-
-class _MeshFaults:
-    """Each seed leaves out some kinds of fault, so that the others go deeper."""
-
-    def __init__(self, scenario):
-        self.events = []
-        """(slot, action, a, b, value), in the order in which they apply."""
-        self.kinds = []
-        self._scenario = scenario
-        self._random = rng = random.Random(f"mesh faults {scenario.seed}")
-        self._round_slots = 100 * scenario.round_seconds
-        self._calm = scenario.stormy_rounds * self._round_slots
-        kinds = [
-            self.sensor_off, self.relay_off, self.region_off, self.mass_reboot, self.gateway_off,
-            self.blackout, self.bad_link, self.bad_node, self.bad_mesh, self.cut_in_two,
-        ]  # fmt: skip
-        kinds = rng.sample(kinds, rng.randint(2, len(kinds))) + [self.sensor_off] * rng.randint(0, 3)
-        for _ in range(round(scenario.mesh_faults * scenario.stormy_rounds)):
-            kind = rng.choice(kinds)
-            kind(*self._spell())
-            self.kinds.append(kind.__name__)
-        self.events.sort(key=lambda event: event[0])
-
-    def powered(self, number):
-        """Which sensors have power at second 0 of a round."""
-        power = np.ones(self._scenario.sensors, bool)
-        for slot, action, node, *_ in self.events:
-            if slot <= number * self._round_slots and action.startswith("sensor"):
-                power[node] = action == "sensor_on"
-        return power
-
-    def _spell(self):
-        """Most start while the radios are busiest, and last from one slot to tens of rounds."""
-        rng, slots = self._random, self._round_slots
-        start = rng.randrange(self._scenario.stormy_rounds) * slots
-        start += rng.choice([0, *(rng.randrange(span) for span in (150, 500, 500, 1200, slots, slots))])
-        length = 1 + rng.randrange(rng.choice([20, 300, slots, slots, 3 * slots, 8 * slots, 30 * slots]))
-        return start, min(start + length, self._calm)
-
-    def _off(self, start, stop, nodes, spread=0):
-        for node in nodes:
-            kind = "sensor" if node < self._scenario.sensors else "gateway"
-            self.events.append((start, f"{kind}_off", node))
-            self.events.append((min(stop + self._random.randint(0, spread), self._calm), f"{kind}_on", node))
-
-    def _lossy(self, start, stop, pairs, losses=(0.3, 0.5, 0.8, 1, 1)):
-        loss = self._random.choice(losses)
-        for a, b in pairs:
-            self.events.append((start, "link_loss", a, b, loss))
-            self.events.append((stop, "link_loss", a, b, self._scenario.loss))
-
-    def _nearest(self, node, count):
-        positions = self._scenario.positions
-        gaps = np.linalg.norm(positions[: self._scenario.sensors] - positions[node], axis=1)
-        return np.argsort(gaps, kind="stable")[:count].tolist()
-
-    def _sensor(self):
-        return self._random.randrange(self._scenario.sensors)
-
-    def _gateway(self):
-        return self._scenario.sensors + self._random.randrange(self._scenario.gateways)
-
-    def sensor_off(self, start, stop):
-        self._off(start, stop, [self._sensor()])
-
-    def relay_off(self, start, stop):
-        self._off(start, stop, [self._random.choice(self._nearest(self._gateway(), 8))])
-
-    def region_off(self, start, stop):
-        self._off(start, stop, self._nearest(self._sensor(), self._random.randint(2, 25)), spread=500)
-
-    def mass_reboot(self, start, stop):
-        share = self._random.choice([0.2, 0.6, 1])
-        sensors = [sensor for sensor in range(self._scenario.sensors) if self._random.random() < share]
-        self._off(start, stop, sensors, spread=self._random.choice([0, self._round_slots]))
-
-    def gateway_off(self, start, stop):
-        self._off(start, stop, [self._gateway()])
-
-    def blackout(self, start, stop):
-        self._off(start, stop, range(self._scenario.sensors + self._scenario.gateways))
-
-    def bad_link(self, start, stop):
-        links = self._scenario.links
-        self._lossy(start, stop, self._random.sample(links, min(len(links), self._random.choice([1, 3, 20]))))
-
-    def bad_node(self, start, stop):
-        node = self._gateway() if self._random.random() < 0.2 else self._sensor()
-        self._lossy(start, stop, [(node, None)])
-
-    def bad_mesh(self, start, stop):
-        self._lossy(start, stop, [(None, None)], losses=(0.2, 0.3, 0.4, 0.6, 1))
-
-    def cut_in_two(self, start, stop):
-        x = self._scenario.positions[:, 0]
-        cut = x[self._sensor()]
-        self._lossy(start, stop, [(a, b) for a, b in self._scenario.links if (x[a] < cut) != (x[b] < cut)])

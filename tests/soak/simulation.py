@@ -17,7 +17,8 @@ from unittest.mock import patch
 import msgspec
 
 from oddspan.cluster.config import Cluster, Hosts, Station, host_index, host_name
-from oddspan.mesh.routing.router import Router
+from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.timeline import Timeline
 from oddspan.sim.world import settings_for
 from oddspan.station.decision import Decision
 from oddspan.station.evidence import Court, Report
@@ -42,7 +43,10 @@ class Result:
     statuses: Counter
     faults: Counter
     recovery_rounds: int
-    trunk_height: int
+    aggregator_rings: int
+    """How far from a gateway a sensor made a summary."""
+    shifts: int
+    """How many were begun."""
     refined_rounds: int
     """Those that took more than the standing query."""
     digest: bytes
@@ -218,7 +222,13 @@ def simulate(seed, tell=lambda line: None, **fixed):
     """Raises BrokenPromise, or whatever the product raised. `tell` gets a line for each event."""
     scenario = Scenario(seed, **fixed)
     tell(str(scenario))
-    with tempfile.TemporaryDirectory() as folder, scenario.as_if_large(), honest_gateways(), _quiet():
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        scenario.as_if_large(),
+        honest_gateways(),
+        _aggregators() as rings,
+        _quiet(),
+    ):
         site = scenario.write(folder)
         world = World(scenario, site, tell)
         with simulated_time(world.now_s):
@@ -227,17 +237,29 @@ def simulate(seed, tell=lambda line: None, **fixed):
                 recovery_rounds = world.recover()
             finally:
                 world.close()
-        routers = [
-            Router(site.survey(row), settings_for(site, scenario.protocol)) for row in range(site.gateways)
-        ]
+        timeline = Timeline.of(settings_for(site, scenario.protocol), site.extent)
     return Result(
         Counter(decision.status for decision in world.saved),
         faults,
         recovery_rounds,
-        max(router.trunk_height for router in routers),
+        max(rings, default=0),
+        1 + sum(not timeline.rounds_left(decision.round) for decision in world.saved),
         sum(len(decision.explanation.passes) > 1 for decision in world.saved),
         world.stations.rounds[-1].digest,
     )
+
+
+@contextmanager
+def _aggregators():
+    """Yields the rings in which summaries are made."""
+    merged, rings = Relay.merged, set()
+
+    def noting(relay, queries):
+        rings.add(relay.link.route.ring)
+        return merged(relay, queries)
+
+    with patch.object(Relay, "merged", noting):
+        yield rings
 
 
 @contextmanager

@@ -9,7 +9,7 @@ from tests.soak import planted
 from tests.soak.simulation import simulate
 
 QUICK = {"stormy_rounds": 16, "speed": 10, "round_seconds": 30}
-MESH_ONLY = {"protocol": "detector", "shape": "strip", "sensors": 50, "value_cost": 20, "loss": 0.05}
+MESH_ONLY = {"protocol": "detector", "shape": "strip", "sensors": 50, "scale": 20, "loss": 0.05}
 MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "process_faults": 0}
 CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "process_faults": 3}
 
@@ -19,7 +19,7 @@ def test_random_faults_break_no_promise_and_rounds_become_complete_again():
     statuses = sum((result.statuses for result in results), Counter())
     assert min(statuses[status] for status in ("complete", "partial", "refused")) >= 10
     assert len({kind for result in results for kind in result.faults}) >= 20
-    assert sum(result.trunk_height >= 3 for result in results) >= 5
+    assert sum(result.aggregator_rings >= 3 for result in results) >= 5
     assert sum(result.refined_rounds for result in results) >= 20
 
 

@@ -1,0 +1,191 @@
+"""The faults of a mesh, drawn from a seed as a site's events."""
+
+import random
+
+import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import dijkstra
+
+from oddspan.mesh.radio import FREQUENCIES
+
+_BATTERY_ROUNDS = 2
+"""Once the faults are over, small batteries are changed this often."""
+
+
+class MeshFaults:
+    """Each seed leaves out some kinds of fault, so that the others go deeper."""
+
+    def __init__(self, scenario):
+        self.events = []
+        """(slot, action, a, b, value, frequencies), in the order in which they apply."""
+        self.kinds = []
+        self._scenario = scenario
+        self._random = rng = random.Random(f"mesh faults {scenario.seed}")
+        self._round_slots = 100 * scenario.round_seconds
+        self._calm = scenario.stormy_rounds * self._round_slots
+        self._spare = self._spare_links() if scenario.lasting else set()
+        if scenario.wrong_survey:
+            self._wrong_survey()
+        kinds = [
+            self.sensor_off, self.relay_off, self.region_off, self.mass_reboot, self.gateway_off,
+            self.blackout, self.bad_link, self.bad_node, self.bad_mesh, self.cut_in_two,
+            self.one_way_link, self.bad_frequencies, self.gateway_links, self.moving_dead_zone,
+            self.brownouts, self.battery_change,
+        ]  # fmt: skip
+        kinds = rng.sample(kinds, rng.randint(2, len(kinds))) + [self.sensor_off] * rng.randint(0, 3)
+        for _ in range(round(scenario.mesh_faults * scenario.stormy_rounds)):
+            kind = rng.choice(kinds)
+            kind(*self._spell())
+            self.kinds.append(kind.__name__)
+        if scenario.capacity_mah:
+            self._keep_batteries_full()
+        self.events.sort(key=lambda event: event[0])
+
+    def powered(self, number):
+        """Which sensors have power at second 0 of a round."""
+        power = np.ones(self._scenario.sensors, bool)
+        for slot, action, node, *_ in self.events:
+            if slot > number * self._round_slots:
+                break
+            if action.startswith("sensor"):
+                power[node] = action == "sensor_on"
+        return power
+
+    def _spell(self):
+        """Most start while the radios are busiest, and last from one slot to tens of rounds."""
+        rng, slots = self._random, self._round_slots
+        start = rng.randrange(self._scenario.stormy_rounds) * slots
+        start += rng.choice([0, *(rng.randrange(span) for span in (150, 500, 500, 1200, slots, slots))])
+        length = 1 + rng.randrange(rng.choice([20, 300, slots, slots, 3 * slots, 8 * slots, 30 * slots]))
+        return start, min(start + length, self._calm)
+
+    def _off(self, start, stop, nodes, spread=0):
+        for node in nodes:
+            kind = "sensor" if node < self._scenario.sensors else "gateway"
+            self.events.append((start, f"{kind}_off", node))
+            self.events.append((min(stop + self._random.randint(0, spread), self._calm), f"{kind}_on", node))
+
+    def _spare_links(self):
+        """Those outside a random forest that leaves each sensor a way to a gateway."""
+        scenario = self._scenario
+        size, costs = (
+            scenario.sensors + scenario.gateways,
+            [self._random.uniform(1, 3) for _ in scenario.links],
+        )
+        graph = coo_array((costs, np.array(scenario.links, np.int32).T), (size, size))
+        via = dijkstra(graph, False, range(scenario.sensors, size), True, min_only=True)[1]
+        return {(a, b) for a, b in scenario.links if via[a] != b and via[b] != a}
+
+    def _lossy(self, start, stop, pairs, losses=(0.3, 0.5, 0.8, 1, 1), action="link_loss", frequencies=()):
+        """If the scenario allows it, half of the spells never end on the spare links."""
+        loss, lasts = self._random.choice(losses), self._random.random() < 0.5
+        for a, b in pairs:
+            self.events.append((start, action, a, b, loss, frequencies))
+            if not (lasts and self._spare.intersection([(a, b), (b, a)])):
+                self.events.append(
+                    (stop, action, a, b, 0 if frequencies else self._scenario.loss, frequencies)
+                )
+
+    def _wrong_survey(self):
+        for link in self._scenario.links:
+            if self._random.random() < self._scenario.wrong_survey:
+                fault = self._random.choice([self._lossy, self._lossy, self._one_way, self._on_frequencies])
+                fault(0, self._calm, [link])
+        self.kinds.append("wrong_survey")
+
+    def _keep_batteries_full(self):
+        for number in range(self._scenario.stormy_rounds, self._scenario.rounds, _BATTERY_ROUNDS):
+            slot = number * self._round_slots
+            self.events += [(slot, "battery_change", sensor) for sensor in range(self._scenario.sensors)]
+        self.kinds.append("small_batteries")
+
+    def _one_way(self, start, stop, pairs):
+        self._lossy(start, stop, [self._random.sample(pair, 2) for pair in pairs], action="one_way_loss")
+
+    def _on_frequencies(self, start, stop, pairs):
+        first, count = self._random.randrange(FREQUENCIES), self._random.choice([1, 4, 4, 8, 12])
+        frequencies = [(first + each) % FREQUENCIES for each in range(count)]
+        self._lossy(start, stop, pairs, action="frequency_loss", frequencies=frequencies)
+
+    def _some_links(self):
+        links = self._scenario.links
+        return self._random.sample(links, min(len(links), self._random.choice([1, 3, 20])))
+
+    def _nearest(self, node, count):
+        positions = self._scenario.positions
+        gaps = np.linalg.norm(positions[: self._scenario.sensors] - positions[node], axis=1)
+        return np.argsort(gaps, kind="stable")[:count].tolist()
+
+    def _sensor(self):
+        return self._random.randrange(self._scenario.sensors)
+
+    def _gateway(self):
+        return self._scenario.sensors + self._random.randrange(self._scenario.gateways)
+
+    def sensor_off(self, start, stop):
+        self._off(start, stop, [self._sensor()])
+
+    def relay_off(self, start, stop):
+        self._off(start, stop, [self._random.choice(self._nearest(self._gateway(), 8))])
+
+    def region_off(self, start, stop):
+        self._off(start, stop, self._nearest(self._sensor(), self._random.randint(2, 25)), spread=500)
+
+    def mass_reboot(self, start, stop):
+        share = self._random.choice([0.2, 0.6, 1])
+        sensors = [sensor for sensor in range(self._scenario.sensors) if self._random.random() < share]
+        self._off(start, stop, sensors, spread=self._random.choice([0, self._round_slots]))
+
+    def gateway_off(self, start, stop):
+        self._off(start, stop, [self._gateway()])
+
+    def blackout(self, start, stop):
+        self._off(start, stop, range(self._scenario.sensors + self._scenario.gateways))
+
+    def bad_link(self, start, stop):
+        self._lossy(start, stop, self._some_links())
+
+    def one_way_link(self, start, stop):
+        self._one_way(start, stop, self._some_links())
+
+    def bad_frequencies(self, start, stop):
+        pairs = self._random.choice([self._some_links(), [(self._gateway(), None)], [(None, None)]])
+        self._on_frequencies(start, stop, pairs)
+
+    def gateway_links(self, start, stop):
+        gateway = self._gateway()
+        links = [link for link in self._scenario.links if gateway in link]
+        self._lossy(start, stop, self._random.sample(links, -(-len(links) * 2 // 3)), losses=(1,))
+
+    def moving_dead_zone(self, start, stop):
+        """Its sensors keep their power. It goes along the mesh, a few sensors at each step."""
+        order = np.argsort(self._scenario.positions[: self._scenario.sensors, 0], kind="stable").tolist()
+        path, size = order[self._random.randrange(len(order)) :: 4][:12], self._random.randint(2, 15)
+        times = np.linspace(start, stop, len(path) + 1).astype(int).tolist()
+        for centre, begin, end in zip(path, times, times[1:], strict=False):
+            self._lossy(begin, end, [(node, None) for node in self._nearest(centre, size)], losses=(1,))
+
+    def brownouts(self, start, stop):
+        """The same few sensors reboot again and again, for up to 20 rounds."""
+        rng, slots = self._random, self._round_slots
+        sensors = self._nearest(rng.choice([self._sensor(), self._gateway()]), rng.choice([1, 1, 4]))
+        stop, gap = min(start + rng.randint(2, 20) * slots, self._calm), rng.choice([slots // 2, 2 * slots])
+        while start < stop:
+            self._off(start, start + 1 + rng.randrange(gap // 4), sensors)
+            start += gap // 4 + 1 + rng.randrange(gap)
+
+    def battery_change(self, start, stop):
+        sensors = self._nearest(self._sensor(), self._random.choice([1, 10, 150]))
+        self.events += [(start, "battery_change", sensor) for sensor in sensors]
+
+    def bad_node(self, start, stop):
+        node = self._gateway() if self._random.random() < 0.2 else self._sensor()
+        self._lossy(start, stop, [(node, None)])
+
+    def bad_mesh(self, start, stop):
+        self._lossy(start, stop, [(None, None)], losses=(0.2, 0.3, 0.4, 0.6, 1))
+
+    def cut_in_two(self, start, stop):
+        x = self._scenario.positions[:, 0]
+        cut = x[self._sensor()]
+        self._lossy(start, stop, [(a, b) for a, b in self._scenario.links if (x[a] < cut) != (x[b] < cut)])
