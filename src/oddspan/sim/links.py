@@ -11,6 +11,7 @@ frequency loses beyond its direction's loss is drawn for each frame.
 
 from array import array
 from bisect import bisect_left
+from collections.abc import Collection, Iterable, Sequence
 from math import ceil
 from typing import Final
 
@@ -48,14 +49,12 @@ class Links:
     ) -> None:
         self._seed = _mix(seed + _GOLDEN & _MASK)
         self._burst_slots = burst_slots
-        self.peers: dict[int, tuple[int, ...]] = {}
+        self.peers: dict[int, Sequence[int]] = {}
         self._first_way: dict[int, int] = {}
         senders, listeners = np.concatenate([a, b]), np.concatenate([b, a])
         order = np.lexsort((listeners, senders))
         nodes, starts = np.unique(senders[order], return_index=True)
-        # One int object for each node, shared by every tuple that names it: 8 bytes a link in place of 40.
-        numbers = np.array(nodes.tolist(), object)
-        peers = numbers[np.searchsorted(nodes, listeners[order])]
+        peers = array("i", listeners[order].astype(np.int32).tobytes())
         losses = np.tile(np.asarray(loss, np.float32), 2)[order]
         self._loss = array("f", losses.tobytes())
         self._floors = array("f")
@@ -63,16 +62,16 @@ class Links:
         self._common_limit = self._limit() if (losses == losses[:1]).all() else None
         """While all links are alike, a draw below this loses a frame. That saves looking the link up."""
         bounds = [*starts.tolist(), len(order)]
-        for node, start, stop in zip(numbers, bounds, bounds[1:], strict=False):
-            self.peers[node] = tuple(peers[start:stop])
+        for node, start, stop in zip(nodes.tolist(), bounds, bounds[1:], strict=False):
+            self.peers[node] = peers[start:stop]
             self._first_way[node] = start
 
-    def among(self, sender: int, radios: set[int]) -> set[int]:
+    def among(self, sender: int, radios: Collection[int]) -> Iterable[int]:
         """Those of `radios` that have a link to `sender`."""
         peers = self.peers.get(sender, ())
         if 10 * len(radios) >= len(peers):
-            return radios.intersection(peers)
-        return {radio for radio in radios if peers[bisect_left(peers, radio, 0, len(peers) - 1)] == radio}
+            return filter(radios.__contains__, peers)
+        return [radio for radio in radios if peers[bisect_left(peers, radio, 0, len(peers) - 1)] == radio]
 
     def spares(self, sender: int, listener: int, slot: int, frequency: int) -> bool:
         link = (sender << 32 | listener) * 0xD1342543DE82EF95 + self._seed

@@ -23,8 +23,6 @@ class Node:
         "clock_offset",
         "depth",
         "drift",
-        "entered",
-        "entered_before",
         "firmware",
         "flash",
         "has_clock",
@@ -69,9 +67,6 @@ class Node:
         """The cells of its LISTEN that are paid for, or the slot up to which its SCAN is."""
         self.tuned = 0
         """How many cells of its LISTEN senders can find it in, or the slot after its SCAN's last."""
-        self.entered: object = None
-        """The cells of a recent LISTEN from a round's start, in all of which senders can still find it."""
-        self.entered_before: object = None
 
     def refuse(self, fault: str) -> FirmwareError:
         return FirmwareError(f"node {self.number} {fault}: {self.step!r:.300}")

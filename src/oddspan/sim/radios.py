@@ -1,10 +1,9 @@
 """Radios: taking each step that firmware asks for, within the rules, and charging for it.
 
-Work follows frames, not slots. A listener leaves its number in each cell of the round that it will listen in,
-and a scanner on its frequency. A sender looks up its own cell, and asks those whom it finds there whether
-they are listening now. Numbers stay where they are for some rounds, so a node that listens in the same cells
-every round has nothing to enter. Cells in which nothing was heard are charged in one sum, when the step ends
-or the round does.
+Work follows frames, not slots. A listener leaves its number and frequency in each slot that it will listen in,
+and a scanner its number on its frequency. A sender looks for its neighbours there. A LISTEN that ends early
+leaves its later entries behind, so those who are found are asked whether they still listen. Cells in which
+nothing was heard are charged in one sum, when the step ends or the round does.
 
 A SEND or LISTEN takes place in the slot that it names, whatever the clock's error, which only decides who
 hears whom. A SCAN really moves, so after one the firmware's count of slots may differ from the medium's.
@@ -38,8 +37,6 @@ from oddspan.sim.node import ENDS, SENDS, WAKES, Agenda, Node
 
 TUNED_CELLS: Final = 16
 """A long LISTEN is entered this many cells at a time, as most end early."""
-SWEEP_ROUNDS: Final = 16
-"""How often the cells are cleared of old listeners. More often costs time, and less often memory."""
 
 
 class Radios:
@@ -60,10 +57,10 @@ class Radios:
         self._border = border
         self._meters = meters
         self._round_slots = round_slots
-        self._round_cells = round_slots * FREQUENCIES
         self._trace = tracer
         self._purpose = purpose
-        self._listeners: defaultdict[int, set[int]] = defaultdict(set)
+        self._listeners: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        """By slot, each listener's frequency."""
         self._scanners: list[set[int]] = [set() for _ in range(FREQUENCIES)]
 
     def resume(self, node: Node, result: object, earliest: int, heard_error: float | None = None) -> None:
@@ -87,14 +84,14 @@ class Radios:
             _, base, cells = step
             if not cells:
                 raise node.refuse("listens in no cell")
-            last = base + (cells[-1] >> 4)
-            if base + (cells[0] >> 4) < earliest:
+            last = base + (cells[0] >> 4)
+            if last < earliest:
                 raise node.refuse(f"listens before slot {earliest}")
-            node.charged, node.tuned = 0, len(cells)
-            if node.tuned == 1:
-                self._listeners[((base << 4) + cells[0]) % self._round_cells].add(node.number)
-            elif base % self._round_slots or (cells is not node.entered and cells is not node.entered_before):
-                node.tuned = 0
+            if len(cells) == 1:
+                node.charged, node.tuned = 0, 1
+                self._listeners[last][node.number] = cells[0] & 15
+            else:
+                node.charged = node.tuned = 0
                 last = self._tune(node)
             node.queue = queue = self.agenda[last][ENDS]
             queue[node] = None
@@ -182,17 +179,15 @@ class Radios:
     def _tune(self, node: Node) -> int:
         """Enter the next cells of a LISTEN. Returns the slot of the last."""
         _, base, cells = node.step
-        listeners, number, first, round_cells = self._listeners, node.number, base << 4, self._round_cells
-        taken = cells[node.tuned - 1] | 15 if node.tuned else cells[0] - 1
-        for cell in cells[node.tuned : node.tuned + TUNED_CELLS]:
-            if cell <= taken:
+        listeners, number, tuned = self._listeners, node.number, node.tuned
+        last: int = base + (cells[tuned - 1] >> 4) if tuned else -1
+        cells = cells[tuned : tuned + TUNED_CELLS]
+        for cell in cells:
+            if (slot := base + (cell >> 4)) <= last:
                 raise node.refuse("listens twice in one slot, or out of order")
-            taken = cell | 15
-            listeners[(first + cell) % round_cells].add(number)
-        node.tuned = min(node.tuned + TUNED_CELLS, len(cells))
-        if len(cells) <= TUNED_CELLS and type(cells) is tuple and not first % round_cells:
-            node.entered, node.entered_before = cells, node.entered
-        return int(base + (taken >> 4))
+            listeners[slot][number], last = cell & 15, slot
+        node.tuned = tuned + len(cells)
+        return last
 
     def _watch_cells(self, node: Node, first: int) -> None:
         _, base, cells = node.step
@@ -272,17 +267,18 @@ class Radios:
 
     def hear(self, slot: int, frames: list[Transmission]) -> dict[int, float]:
         """The second half of a slot. Returns each acknowledging clock's error, by sender on this host."""
-        links, nodes, listeners, scanners = self._links, self._nodes, self._listeners, self._scanners
+        links, nodes, scanners = self._links, self._nodes, self._scanners
+        listeners = self._listeners.pop(slot, {})
         offered: dict[Node, Transmission | None] = {}
         for frame in frames:
-            cell = slot << 4 | frame[1]
-            if entered := listeners.get(cell % self._round_cells):
-                for number in links.among(frame[2], entered):
+            frequency = frame[1]
+            for number in links.among(frame[2], listeners):
+                if listeners[number] == frequency:
                     node = nodes[number]
                     step = node.step
-                    if step[0] == LISTEN and cell - (step[1] << 4) in step[2]:
+                    if step[0] == LISTEN and (slot - step[1] << 4) + frequency in step[2]:
                         offered[node] = None if node in offered else frame
-            if scanning := scanners[frame[1]]:
+            if scanning := scanners[frequency]:
                 for number in links.among(frame[2], scanning):
                     node = nodes[number]
                     offered[node] = None if node in offered else frame
@@ -369,12 +365,6 @@ class Radios:
     def turn_round(self) -> meter.Airtime:
         """Returns the airtime of the round that is over."""
         airtime, self.airtime = self.airtime, meter.Airtime(self.airtime.round + 1)
-        if self.airtime.round % SWEEP_ROUNDS == 0:
-            self._listeners.clear()
-            for node in self._nodes.values():
-                node.entered = node.entered_before = None
-                if node.step[0] == LISTEN:
-                    _, base, cells = node.step
-                    for cell in cells[node.charged : node.tuned]:
-                        self._listeners[((base << 4) + cell) % self._round_cells].add(node.number)
+        for slot in [slot for slot in self._listeners if slot < self.airtime.round * self._round_slots]:
+            del self._listeners[slot]
         return airtime
