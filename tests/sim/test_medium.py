@@ -68,8 +68,8 @@ def test_bursts_have_the_stated_length_and_the_same_mean_loss(loss, burst_slots)
 
 def test_a_node_with_hundreds_of_links_finds_just_its_own_among_a_few_radios():
     links = Links(np.zeros(300, int), np.arange(2, 602, 2), np.zeros(300))
-    assert links.among(0, {1, 2, 7, 300, 600, 601}) == {2, 300, 600}
-    assert links.among(999, {1}) == set()
+    assert sorted(links.among(0, {1, 2, 7, 300, 600, 601})) == [2, 300, 600]
+    assert list(links.among(999, {1})) == []
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ branch's share of them goes through the real encoder, and the real bounds say wh
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Final, NamedTuple
 
@@ -56,6 +56,7 @@ class Scene:
     finding: Finding
     readings: int
     mesh: Mesh
+    _sent: dict[Lane, bytes] = field(default_factory=dict, init=False, compare=False, repr=False)
 
     @cached_property
     def counts(self) -> Ints:
@@ -98,7 +99,9 @@ class Scene:
 
     def sent(self, lane: Lane) -> bytes:
         """The busiest branch's likely summary."""
-        return encode_summary(Query((lane,)), [summarize_lane(lane, self.branch)])
+        if lane not in self._sent:
+            self._sent[lane] = encode_summary(Query((lane,)), [summarize_lane(lane, self.branch)])
+        return self._sent[lane]
 
     def pass_uc(self, lane: Lane) -> float:
         """The cost of a lane's bytes down and up."""

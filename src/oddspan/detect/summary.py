@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import accumulate, chain, repeat
-from operator import sub
+from operator import itemgetter, sub
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -23,6 +23,7 @@ _MAX_NUMBER: Final = 2**31
 """No count or sensor number reaches this."""
 _RUNS_ABOVE: Final = 2.5
 """Above this many readings for each occupied cell, counts are shorter than one gap for each reading."""
+_VALUE: Final = itemgetter(1)
 
 
 class Tally(NamedTuple):
@@ -58,13 +59,23 @@ def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
     lows, zones = lane.lookup
     counts: list[dict[int, int]] = [{}, {}, {}]
     names = []
-    for sensor, value in readings if zones else ():
-        low, high, kind, width, base = zones[bisect_right(lows, value) - 1]
+    # Readings crowd into few cells, so the walk goes from cell to cell.
+    ordered = sorted(readings, key=_VALUE) if zones else []
+    values, start = list(map(_VALUE, ordered)), 0
+    while start < len(values):
+        value = values[start]
+        row = bisect_right(lows, value)
+        low, high, kind, width, base = zones[row - 1]
         if low <= value <= high:
-            cell = base + (value - low) // width
-            counts[kind][cell] = counts[kind].get(cell, 0) + 1
+            place = (value - low) // width
+            last = low + place * width + width - 1
+            stop = bisect_right(values, last if last < high else high, start)
+            counts[kind][base + place] = stop - start
             if kind == NAMES:
-                names.append((cell, sensor))
+                names += [(base + place, sensor) for sensor, _ in ordered[start:stop]]
+            start = stop
+        else:
+            start = bisect_left(values, lows[row], start) if row < len(lows) else len(values)
     first = []
     if lane.first and lane.among:
         starts = [low for low, _ in lane.among]
