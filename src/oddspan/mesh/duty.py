@@ -37,8 +37,8 @@ from oddspan.mesh.timeline import PATIENCE_PERIODS, WAVE_REPEATS
 
 _CUT_STEPS: Final = 2
 """The children of an aggregator that is cut off listen only this long: enough to let an offer in to it."""
-_POOR_LOSS: Final = 0.3
-_LOSS_ROUNDS: Final = 12
+_POOR_LOSS: Final = 0.24
+_LOSS_ROUNDS: Final = 4
 _WEIGHTY_VALUES: Final = 8
 """With so many values, a sensor in doubt takes any offer: they are too many for the gateway to name each often."""
 _OVERDUE_PERIODS: Final = PATIENCE_PERIODS + 6
@@ -92,7 +92,7 @@ class Duty:
         """The gateway wants a train of beacons from it, for this sensor."""
         self._owed = reach != Reach.OPEN
         """Whether the values that it named may be lost, unless it sends them again."""
-        self._aggregator = self._done = False
+        self._aggregator = self._done = self._joined = False
         self._called = False
         """Whether a call has come since the last window."""
         self._due: int | None = None
@@ -106,7 +106,10 @@ class Duty:
 
     @property
     def misses(self) -> int:
-        return {Reach.OPEN: 0, Reach.UNSURE: 1}.get(self.reach, 2)
+        """What this round adds to its rounds out of touch: more where it is sure of that."""
+        if self._aggregator:
+            return 0 if self._tag or self._joined else 2
+        return 0 if self._link.synced >= self._link.base else 1 + (self.reach == Reach.ADRIFT)
 
     def forward(self, window: int, wave: Wave | None) -> Self:
         """Attend the windows from this one on, of which it may already have the wave."""
@@ -325,7 +328,7 @@ class Duty:
                 break
         else:
             return
-        link.route, parent = joined
+        (link.route, parent), self._joined = joined, True
         spreads, self.reach = parent.open, Reach.OPEN
         memory.sent = memory.known = None
         memory.under_aggregator, self._called, self._due = False, True, None

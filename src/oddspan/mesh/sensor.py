@@ -30,8 +30,10 @@ LOST_MISSES: Final = 6
 """A round in doubt is one miss, and a round known to be cut off is two. By this many the clock is unsafe."""
 CALLING_ROUNDS: Final = 9
 """How long a parent sends beacons for a child that has fallen silent. After that the gateway's helpers do."""
-_WOKEN_ROUNDS: Final = 2
-"""The same for a sensor that has just found the clock, as its children may have lost it too."""
+_REBOOTED_ROUNDS: Final = 2
+"""The same after a reboot. Its children have most likely moved on, unless they rebooted too."""
+_UNEASY_MISSES: Final = 2
+"""From this many on, it looks for beacons besides its usual round."""
 _TRAIN_ROUNDS: Final = 8
 _MOST_TRAINS: Final = 12
 """A train costs 2,000 µC. A sensor sends one in so many rounds, and can save up so many."""
@@ -80,7 +82,7 @@ class Sensor:
     def run(self, slot: int | None) -> Steps[None]:
         link = self.link
         if slot is None:
-            yield from self._rejoin((yield from beacons.scan_blindly(link)))
+            yield from self._rejoin((yield from beacons.scan_blindly(link)), _REBOOTED_ROUNDS)
         while True:
             start = link.end
             reading = yield SAMPLE, start
@@ -92,7 +94,7 @@ class Sensor:
             elif beacons.error_slots(link) > _BLIND_ERROR_SLOTS:
                 yield from self._rejoin((yield from beacons.scan_blindly(link)))
             elif (yield from self._knock(reading)):
-                yield from self._wake(0)
+                yield from self._wake(0, CALLING_ROUNDS)
             elif beacon := (yield from beacons.scan_in_time(link)):
                 yield from self._rejoin(beacon)
 
@@ -187,6 +189,8 @@ class Sensor:
             self._move(route)
             if route.spine:
                 yield from Duty(link, self.relay, self.memory).await_plan().jobs.run(link)
+        if self.misses >= _UNEASY_MISSES and (beacon := (yield from beacons.scan_in_time(link))):
+            yield from self._rejoin(beacon)
         calling = self._calling >= number and not self.misses and self._misses_a_child()
         start = link.base + timeline.train()
         if (calling or beacon_for is not None) and start >= link.now and self._may_train():
@@ -224,21 +228,20 @@ class Sensor:
         """The kind and the value to report."""
         return (self.relay.kinds.blank, 0) if reading is None else (self._channel, reading)
 
-    def _rejoin(self, beacon: Beacon) -> Steps[None]:
+    def _rejoin(self, beacon: Beacon, rounds: int = CALLING_ROUNDS) -> Steps[None]:
         """Join the sender of a beacon, and pass the clock on to its own children."""
         link = self.link
         keep = link.route if link.route.children else None
         joined = yield from offers.join(link, self.memory.around, beacon.join_slot, [beacon[:2]], keep)
         link.route = joined[0] if joined else link.route
-        yield from self._wake(0 if joined else LOST_MISSES // 2)
+        yield from self._wake(0 if joined else LOST_MISSES // 2, rounds)
 
-    def _wake(self, misses: int) -> Steps[None]:
+    def _wake(self, misses: int, rounds: int) -> Steps[None]:
         link, memory = self.link, self.memory
         self.misses, memory.sent, memory.known = misses, None, None
-        self._growth.take()
         if link.route.children:
             link.route.doubt_children()
-            self._ringing = link.round + _WOKEN_ROUNDS
+            self._ringing, self._calling = link.round + 1, link.round + rounds
             start = link.base + link.timeline.train(link.route.ring)
             if start >= link.now and self._may_train():
                 yield from beacons.train(link, start, memory.around.links)

@@ -16,6 +16,7 @@ PlanId = tuple[int, int]
 """The row of the gateway that issued a plan, and the round. A gateway issues at most one in a round."""
 FIRST_PLAN: Final = (0, -1)
 """The one that the installer gives the first spine, which needs no knowledge of the readings."""
+_MOST_CONTRIBUTORS: Final = 1 << 20
 
 
 class Contributors(NamedTuple):
@@ -42,6 +43,8 @@ class Report(NamedTuple):
     """Readings are kept here or below that the summaries lack. A query would bring them in."""
     earliest: int
     """The earliest first slot among those aggregators, which says how long a pass takes."""
+    slot: int
+    """The sender's own. Its parent cannot be sure whether an appointment to the spine got through."""
 
     def encode(self, sender: int, origin: int, number: int, known: Contributors | None) -> bytes:
         """`known` are the contributors that the parent is sure to hold from the last report."""
@@ -49,11 +52,12 @@ class Report(NamedTuple):
         out.blob(values.encode(self.named, origin))
         out.flag(known is not None)
         for now, before in zip(self.contributors, known or NOBODY, strict=True):
-            out.rising(() if now is before else now ^ before, sender)
+            _write_set(out, now ^ before, sender)
         _write_plan_id(out, self.plan, number)
         out.flag(self.stale)
         out.flag(self.short)
         out.number(self.earliest, 6)
+        out.number(self.slot - self.earliest, 6)
         out.number(len(self.summaries))
         for summary in self.summaries:
             out.blob(summary)
@@ -66,11 +70,30 @@ class Report(NamedTuple):
         known = last if source.flag() else NOBODY
         if known is None:
             raise DecodeError("a report refers to contributors that its parent has lost")
-        sets = [before ^ set(change) if (change := source.rising(sender)) else before for before in known]
+        sets = [before ^ change if (change := _read_set(source, sender)) else before for before in known]
         plan, stale, short = _read_plan_id(source, number), source.flag(), source.flag()
-        earliest, count = source.number(6), source.number()
+        earliest = source.number(6)
+        slot, count = earliest + source.number(6), source.number()
         summaries = [source.blob() for _ in range(count)]
-        return Report(named, Contributors(*sets), summaries, plan, stale, short, earliest)
+        return Report(named, Contributors(*sets), summaries, plan, stale, short, earliest, slot)
+
+
+def _write_set(out: Writer, members: frozenset[int], origin: int) -> None:
+    """A branch tends to hold whole stretches of the roster, and then their edges are the shorter list."""
+    edges = members ^ {member + 1 for member in members}
+    out.flag(len(edges) < len(members))
+    out.rising(edges if len(edges) < len(members) else members, origin)
+
+
+def _read_set(source: Reader, origin: int) -> set[int]:
+    by_edges, listed = source.flag(), source.rising(origin)
+    if not by_edges:
+        return set(listed)
+    if sum(listed[1::2]) - sum(listed[::2]) > _MOST_CONTRIBUTORS or len(listed) % 2:
+        raise DecodeError("a list of contributors is out of range")
+    return {
+        member for start, stop in zip(listed[::2], listed[1::2], strict=True) for member in range(start, stop)
+    }
 
 
 def _write_plan_id(out: Writer, plan: PlanId | None, number: int) -> None:

@@ -143,6 +143,8 @@ class Relay:
             elif feed.tag & AGGREGATOR and feed.tag & frames.PASS != RESCUE_PASS:
                 report = Report.decode(feed.body, node, node * kinds, self.link.round, self.listed.get(node))
                 self.reports[node], self.listed[node], named = report, report.contributors, report.named
+                if child := self.link.route.children.get(node):
+                    child.slot = report.slot
             else:
                 named = values.decode(feed.body, node * kinds)
         except DecodeError:
@@ -182,7 +184,9 @@ class Relay:
             elif theirs.sensors:
                 short = True
         earliest = min([self.link.route.slot, *(report.earliest for report in reports)])
-        return Report(self.named, Contributors(sensors, blank), [], plan, stale, short, earliest), parts
+        return Report(
+            self.named, Contributors(sensors, blank), [], plan, stale, short, earliest, self.link.route.slot
+        ), parts
 
     def below(self, child: int) -> set[int]:
         report = self.reports.get(child)

@@ -197,7 +197,8 @@ class Gateway:
             link, number | AGGREGATOR, cell, feeds, link.base + link.timeline.deadline
         )
         yield from uplink.close(link, number | AGGREGATOR, closing, feeds)
-        self._overrun = self._overrun if number == RESCUE_PASS else closing - cell
+        # A standing pass also waits for forwarders, and for the dead.
+        self._overrun = (closing - cell) // (1 if STANDING_PASS < number < RESCUE_PASS else 4)
 
     def _next_query(self, queries: list[bytes]) -> Call:
         """Replies begin when the call will have reached the furthest aggregator."""

@@ -29,4 +29,5 @@ def beacon_frequencies(node: int) -> tuple[int, int]:
 
 def draw(choices: int, *salt: int) -> int:
     """A number below `choices` that looks random, and depends on `salt` alone."""
-    return (hash(salt) >> 16) % choices
+    word = hash(salt)
+    return ((word ^ word >> 29) * 0xBF58476D1CE4E5B9 >> 40 & 0xFFFFFFFF) % choices

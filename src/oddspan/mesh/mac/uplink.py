@@ -24,8 +24,9 @@ LONG_PATIENCE_PERIODS: Final = PATIENCE_PERIODS * 5 // 3
 """For a child that has been heard in this pass, or whose call may be late."""
 CONFIRM_BYTES: Final = MOST_PORTS // 8
 _LONGEST_PROMISE_SLOTS: Final = 48
-"""A parent that misses a promise polls in vain until it is up."""
+"""A promise spares the parent its listens, but the report must then wait for it."""
 _HOPEFUL_POLLS: Final = 4
+_MOST_DOUBLED: Final = 6
 _MOST_POLLED: Final = 30
 _ENTRY_BYTES: Final = 3
 _TURN: Final = attrgetter("cell", "polls")
@@ -139,11 +140,13 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
                 promised = _promise(
                     cell, period, pending.values(), polled >= _HOPEFUL_POLLS and bool(lacking), limit
                 )
-            elif not lacking:
-                cell += period
-                continue
             head = bytes((POLL | flags,)) + confirmations(feeds) + bytes(((promised - cell) // period,))
-            wanted = _wanted(lacking)
+            wanted = _wanted(lacking, polled > 1)
+            # A child that is still gathering hears no poll, so its own cell must stay its own.
+            for feed in sorted(pending.values(), key=_TURN):
+                if feed.assembly is None and 0 < feed.cell - cell <= len(wanted):
+                    wanted.insert(feed.cell - cell - 1, (feed, 0))
+            del wanted[_MOST_POLLED:]
             entries = b"".join(feed.port.to_bytes(2) + bytes((part,)) for feed, part in wanted)
             to = link.route.parent if link.route.parent >= 0 else BROADCAST
             yield SEND, cell, frequency(link.node, cell), to, head + entries, False
@@ -153,11 +156,15 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
         cell += period
 
 
-def _wanted(lacking: list[Feed]) -> list[tuple[Feed, int]]:
-    """The parts that one poll asks for. It spends one of each such child's polls."""
+def _wanted(lacking: list[Feed], again: bool) -> list[tuple[Feed, int]]:
+    """The parts that one poll asks for. It spends one of each such child's polls.
+
+    Once polls have failed the link is poor, so it asks for each part twice.
+    """
     wanted = [
         (feed, part) for feed in lacking for part in (feed.assembly.lacking() if feed.assembly else [0])
     ]
+    wanted += wanted[: max(0, _MOST_DOUBLED - len(wanted)) * again]
     for feed in {feed: None for feed, _ in wanted[:_MOST_POLLED]}:
         feed.polls -= 1
     return wanted[:_MOST_POLLED]

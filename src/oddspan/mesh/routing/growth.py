@@ -72,6 +72,7 @@ def successor(
 ) -> tuple[int, frozenset[int]] | None:
     """Who carries the spine on, and towards which of the landmarks. Up to ring 1, one carries them all."""
     fit = {node: each for node, each in requests.items() if len(each.landmarks) == len(own) and each.wear}
+    fit = {node: each for node, each in fit.items() if not each.repeated} or fit
     if not fit:
         return None
     if ring < 2:

@@ -17,7 +17,7 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.mac.frames import JOIN, OFFER
 from oddspan.mesh.mac.hopping import EVERYONE, cells, frequency
-from oddspan.mesh.mac.link import Child, Link, Route
+from oddspan.mesh.mac.link import Child, Link, Route, Standing
 from oddspan.mesh.radio import BROADCAST, LISTEN, SEND, TAKE_TIME, Frame, Steps
 from oddspan.mesh.timeline import MOST_PORTS, RETRY_SLOTS, Timeline
 
@@ -118,6 +118,8 @@ class Request(NamedTuple):
     wear: int = 0
     landmarks: tuple[int, ...] = ()
     """These two only in reply to a spine's offer, for it to choose who carries the spine on."""
+    repeated: bool = False
+    """Not sent: the parent heard it in a retry slot. The link may be poor, and the child may have gone elsewhere."""
 
     def encode(self) -> bytes:
         out = Writer()
@@ -185,10 +187,7 @@ def admit(link: Link, start: int, links: int, probes: bool | None = None) -> Ste
     for slot, sender, to, payload in heard:
         if to == link.node and len(payload) > 1:
             with suppress(DecodeError):
-                request = Request.decode(payload)
-                # One that had to ask twice may be on a poor link, and is the last choice for the spine.
-                shaky = request.wear and slot >= start + ports
-                requests[sender] = request._replace(wear=_MOST_NUMBER) if shaky else request
+                requests[sender] = Request.decode(payload)._replace(repeated=slot >= start + ports)
     return requests
 
 
@@ -270,4 +269,6 @@ def _route_under(timeline: Timeline, parent: int, port: int, content: Offer, kee
 
 def adopt(route: Route, requests: dict[int, Request]) -> None:
     for node, request in requests.items():
-        route.children[node] = Child(request.port, request.slot)
+        route.children[node] = Child(
+            request.port, request.slot, False, Standing.SILENT if request.repeated else Standing.NEW
+        )
