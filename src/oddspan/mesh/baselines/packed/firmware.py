@@ -132,7 +132,7 @@ class Unpacker(Relay):
         lacks = any(report.short or report.contributors.sensors - heard for report in reports)
         self.owed = lacks and (queries is None or len(self._opened) + len(self._unreadable) > seen)
         earliest = min([self.link.route.slot, *(report.earliest for report in reports)])
-        return Report(self.named, NOBODY, [], None, False, self.owed, earliest), []
+        return Report(self.named, NOBODY, [], None, False, self.owed, earliest, self.link.route.slot), []
 
     def _unpack(self, block: Block) -> None:
         values = None
