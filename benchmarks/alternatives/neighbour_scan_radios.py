@@ -1,9 +1,7 @@
-"""Radios without an index of cells: a LISTEN leaves nothing behind, and each sender asks all its neighbours.
+"""Radios without an index for a LISTEN of several cells: each sender asks all its neighbours.
 
 For timing only (journal/simulator-speed.md): it does not check the order of a LISTEN's cells.
 """
-
-from collections import defaultdict
 
 from oddspan.mesh.radio import LISTEN
 from oddspan.sim import radios
@@ -16,11 +14,10 @@ class Radios(radios.Radios):
         return base + (cells[-1] >> 4)
 
     def hear(self, slot, frames):
-        nodes, self._listeners = self._nodes, defaultdict(set)
+        nodes, listeners = self._nodes, self._listeners[slot]
         for _, frequency, sender, *_ in frames:
-            cell = slot << 4 | frequency
             for peer in self._links.peers[sender]:
                 step = nodes[peer].step
-                if step[0] == LISTEN and cell - (step[1] << 4) in step[2]:
-                    self._listeners[cell % self._round_cells].add(peer)
+                if step[0] == LISTEN and (slot - step[1] << 4) + frequency in step[2]:
+                    listeners[peer] = frequency
         return super().hear(slot, frames)

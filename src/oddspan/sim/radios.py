@@ -1,9 +1,9 @@
 """Radios: taking each step that firmware asks for, within the rules, and charging for it.
 
-Work follows frames, not slots. A listener leaves its number and frequency in each slot that it will listen in,
-and a scanner its number on its frequency. A sender looks for its neighbours there. A LISTEN that ends early
-leaves its later entries behind, so those who are found are asked whether they still listen. Cells in which
-nothing was heard are charged in one sum, when the step ends or the round does.
+Work follows frames, not slots. A listener leaves its number and frequency in each slot that it will listen
+in, and a scanner its number on its frequency. A sender looks for its neighbours there. A LISTEN that ends
+early leaves its later entries behind, so those who are found are asked whether they still listen. Cells in
+which nothing was heard are charged in one sum, when the step ends or the round does.
 
 A SEND or LISTEN takes place in the slot that it names, whatever the clock's error, which only decides who
 hears whom. A SCAN really moves, so after one the firmware's count of slots may differ from the medium's.
