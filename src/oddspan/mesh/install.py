@@ -1,20 +1,46 @@
 """Putting firmware on nodes: their first flash, and each boot from flash."""
 
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
 import msgspec
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.baselines import classic, raw
 from oddspan.mesh.baselines.packed import firmware as packed
+from oddspan.mesh.baselines.packed import rotation
 from oddspan.mesh.collect.relay import Counts, Digest
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.mac.link import Route
 from oddspan.mesh.radio import Firmware, Steps
 from oddspan.mesh.routing import commission as paper
 from oddspan.mesh.routing.flash import Flash
+from oddspan.mesh.routing.offers import Neighbourhood
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.timeline import Timeline
 from oddspan.site.survey import Extent, Survey
+
+
+class _Parts(NamedTuple):
+    """The detector's, unless a baseline brings its own. `raw` shares none of them."""
+
+    sensor: type[Sensor] = Sensor
+    gateway: type[Gateway] = Gateway
+    digest: Callable[[Kinds], Digest] = Counts
+    fit: Callable[[Timeline], Timeline] = lambda timeline: timeline
+    first_tree: Callable[[paper.Graph, dict[int, Neighbourhood], Timeline], dict[int, Route]] = (
+        paper.first_tree
+    )
+
+
+_BASELINES: Final = {
+    "classic": _Parts(digest=classic.Counts),
+    "packed": _Parts(
+        packed.PackedSensor, packed.PackedGateway, Counts, rotation.stretch, rotation.first_tree
+    ),
+}
 
 
 class Kit:
@@ -22,11 +48,10 @@ class Kit:
 
     def __init__(self, settings: Settings, extent: Extent) -> None:
         self.settings = settings
-        self.timeline = Timeline.of(settings, extent)
-        if settings.protocol == "packed":
-            self.timeline = packed.stretch(self.timeline)
+        self._parts = _BASELINES.get(settings.protocol, _Parts())
+        self.timeline = self._parts.fit(Timeline.of(settings, extent))
         self._kinds = Kinds(settings.channels)
-        self._digest: Digest = (classic.Counts if settings.protocol == "classic" else Counts)(self._kinds)
+        self._digest = self._parts.digest(self._kinds)
 
     def commission(self, survey: Survey) -> dict[int, bytes]:
         """What the installer writes to a gateway and its own sensors, from the survey."""
@@ -34,7 +59,7 @@ class Kit:
             return raw.commission(survey, self.settings)
         graph = paper.Graph(survey)
         around = paper.neighbourhoods(graph, survey.gateway - self.settings.sensors)
-        routes = paper.first_tree(graph, around, self.timeline)
+        routes = self._parts.first_tree(graph, around, self.timeline)
         return {int(survey.nodes[at]): msgspec.msgpack.encode(Flash(around[at], routes[at])) for at in routes}
 
     def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
@@ -42,14 +67,14 @@ class Kit:
             return _Unrouted()
         if self.settings.protocol == "raw":
             return raw.boot_sensor(node, channel, flash, self.settings)
-        return (packed.PackedSensor if self.settings.protocol == "packed" else Sensor)(
+        return self._parts.sensor(
             node, channel, _read(flash), self.timeline, self._kinds, self._digest, self.settings.first_plan
         )
 
     def boot_gateway(self, survey: Survey, flash: bytes) -> Firmware:
         if self.settings.protocol == "raw":
             return raw.boot_gateway(survey, flash, self.settings)
-        return (packed.PackedGateway if self.settings.protocol == "packed" else Gateway)(
+        return self._parts.gateway(
             paper.Graph(survey), _read(flash), self.timeline, self._kinds, self.settings.first_plan
         )
 

@@ -5,7 +5,6 @@ answers every query. It asks the mesh again only for blocks that it lacks or can
 """
 
 from contextlib import suppress
-from dataclasses import replace as with_fields
 from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
@@ -14,6 +13,7 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.baselines.packed import blocks
 from oddspan.mesh.baselines.packed.blocks import Block, Chain
+from oddspan.mesh.baselines.packed.rotation import Spines
 from oddspan.mesh.collect.messages import FIRST_PLAN, NOBODY, Call, Purpose, Report
 from oddspan.mesh.collect.relay import MOST_FORWARDED, Relay
 from oddspan.mesh.collect.values import Kinds, Values
@@ -22,24 +22,12 @@ from oddspan.mesh.mac.jobs import Jobs
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.mac.uplink import Feed
 from oddspan.mesh.sensor import Sensor
-from oddspan.mesh.timeline import Timeline
 from oddspan.mesh.wire import Answer
 
-MOST_REPORT_BYTES: Final = 13000
+MOST_REPORT_BYTES: Final = 10_000
 """Blocks beyond this wait for the gateway to ask again, as more would overflow a sensor's 16 KiB."""
 _PLAN: Final = FIRST_PLAN, b""
 """Every aggregator always holds the same plan: send everything."""
-_STRETCH: Final = 2
-
-
-def stretch(timeline: Timeline) -> Timeline:
-    """Reports of many frames need wider gaps between a child's slot and its parent's."""
-    top = min(timeline.top * _STRETCH, max(timeline.top, timeline.round_slots * 2 // 5))
-    last = timeline.round_slots - timeline.lag(0) - 2 * timeline.step_slots
-    windows = tuple(
-        start + top - timeline.top for start in timeline.windows if start + top - timeline.top < last
-    )
-    return with_fields(timeline, top=top, gap=timeline.gap * top // timeline.top, windows=windows)
 
 
 class Wants(NamedTuple):
@@ -160,6 +148,7 @@ class PackedSensor(Sensor):
 class PackedGateway(Gateway):
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
+        self._growth = Spines(self.link, self._around, len(self.absence.own))
         self._unpacker = Unpacker(self.link, self.relay.kinds)
         self._unpacker.plan, self.relay = self.relay.plan, self._unpacker
 
