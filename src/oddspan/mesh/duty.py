@@ -88,8 +88,8 @@ class Duty:
         self._link, self._relay, self._memory = link, relay, memory
         self.jobs = Jobs()
         self.reach = reach
-        self.beacon_for: int | None = None
-        """The gateway wants a train of beacons from it, for this sensor."""
+        self.beacons: Errand | None = None
+        """The gateway wants a train of beacons from it."""
         self._owed = reach != Reach.OPEN
         """Whether the values that it named may be lost, unless it sends them again."""
         self._aggregator = self._done = self._joined = False
@@ -278,8 +278,8 @@ class Duty:
 
     def _note_beacon(self, errands: list[Errand]) -> None:
         for errand in errands:
-            if errand.helper == self._link.node and errand.means == Means.BEACONS:
-                self.beacon_for = errand.target
+            if errand.helper == self._link.node and errand.means >= Means.BEACONS:
+                self.beacons = errand
 
     def _rescue_cells(self, window: int) -> Callable[[int], int]:
         link = self._link
@@ -291,7 +291,7 @@ class Duty:
         feeds = feeds + relay.waved(window, errands)
         held, relay.named = relay.named, {}
         for errand in errands:
-            if errand.helper == link.node and errand.means != Means.BEACONS:
+            if errand.helper == link.node and errand.means < Means.BEACONS:
                 feeds += yield from self._recruit(
                     window, 0, errand.place, errand.target, errand.means == Means.OPEN_OFFER
                 )

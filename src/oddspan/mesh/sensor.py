@@ -9,7 +9,7 @@ from typing import Final
 import msgspec
 
 from oddspan.mesh.collect import values, waves
-from oddspan.mesh.collect.messages import FIRST_PLAN, Wave, Way
+from oddspan.mesh.collect.messages import FIRST_PLAN, Errand, Means, Wave, Way
 from oddspan.mesh.collect.relay import Digest, Relay
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import Duty, Memory, Reach
@@ -29,7 +29,7 @@ from oddspan.mesh.timeline import PATIENCE_PERIODS, Timeline
 LOST_MISSES: Final = 6
 """A round in doubt is one miss, and a round known to be cut off is two. By this many the clock is unsafe."""
 CALLING_ROUNDS: Final = 9
-"""How long a parent sends beacons for a child that has fallen silent. After that the gateway's helpers do."""
+"""How long a sensor that has found the clock sends beacons for its children, which lost it too."""
 _REBOOTED_ROUNDS: Final = 2
 """The same after a reboot. Its children have most likely moved on, unless they rebooted too."""
 _UNEASY_MISSES: Final = 2
@@ -132,9 +132,7 @@ class Sensor:
         else:
             yield from self._grow()
         self.misses = self.misses + duty.misses if duty and duty.misses else 0
-        if relay.lost_a_child:
-            self._calling = link.round + CALLING_ROUNDS - 1
-        yield from self._upkeep(duty.beacon_for if duty else None)
+        yield from self._upkeep(duty.beacons if duty else None)
 
     def _forward(self, feeds: list[Feed], own: bytes) -> Steps[Duty | None]:
         """Gather and pass on values. Returns what else the round asks of it, if anything."""
@@ -145,7 +143,7 @@ class Sensor:
             relay.absorb_standing(feeds)
         if relay.reports or len(relay.named) > memory.digest.most_forwarded:
             return Duty(link, relay, memory).aggregate(feeds, cell)
-        if relay.forwarded:
+        if len(relay.named) > 1 or relay.forwarded:
             named = values.encode(relay.named, link.node * relay.kinds.count)
             payloads = frames.report_frames(STANDING_PASS, uplink.confirmations(feeds) + named)
         parent_cell = link.origin + link.route.parent_slot
@@ -182,7 +180,7 @@ class Sensor:
         if steps := timeline.growth(link.round):
             yield from self._growth.grow(steps)
 
-    def _upkeep(self, beacon_for: int | None) -> Steps[None]:
+    def _upkeep(self, errand: Errand | None) -> Steps[None]:
         """The end of the round: the change of shift, and beacons for the missing."""
         link, timeline, number = self.link, self.link.timeline, self.link.round
         if not timeline.rounds_left(number) and (route := self._growth.take()):
@@ -193,8 +191,9 @@ class Sensor:
             yield from self._rejoin(beacon)
         calling = self._calling >= number and not self.misses and self._misses_a_child()
         start = link.base + timeline.train()
-        if (calling or beacon_for is not None) and start >= link.now and self._may_train():
-            yield from beacons.train(link, start, self.memory.around.links, None if calling else beacon_for)
+        if (calling or errand) and start >= link.now and self._may_train():
+            target = errand.target if errand and errand.means == Means.BEACONS and not calling else None
+            yield from beacons.train(link, start, self.memory.around.links, target)
 
     def _move(self, route: Route) -> None:
         """Take its place in a new tree."""
@@ -204,9 +203,7 @@ class Sensor:
         self.relay.listed = {}
 
     def _misses_a_child(self) -> bool:
-        """After a change of shift its children are new, so the one that it missed is no longer among them."""
-        children = self.link.route.children.values()
-        return any(child.standing != Standing.PROVEN for child in children) or not children
+        return any(child.standing != Standing.PROVEN for child in self.link.route.children.values())
 
     def _may_train(self) -> bool:
         number = self.link.round

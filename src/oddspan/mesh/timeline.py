@@ -36,7 +36,7 @@ _SPINE_SLOTS: Final = 600
 _BEACON_SLOTS: Final = 32
 _TICK_SLOTS: Final = 3000
 """Two clocks can part by the guard in 110 s, so this survives two lost ticks."""
-_GROWTH_ROUNDS: Final = 20
+_GROWTH_ROUNDS: Final = 27
 """A tree grows over about this many rounds, which keeps each one's bytes low."""
 _HURRIED_GAP_SLOTS: Final = 5
 
@@ -86,8 +86,8 @@ class Timeline:
         step = offer_slots + ports + RETRY_SLOTS
 
         beat = max(period + 1, min(2 * period, 2 * _PERIOD_SLOTS) - 1)
-        down, slack = _hurry(top, gap), 2 * PATIENCE_PERIODS * period + 3 * beat + period
-        spacing = 2 * down + step + ports + slack - 6 * period
+        down, slack = _hurry(top, gap), (2 * PATIENCE_PERIODS + 9) * period + 3 * beat
+        spacing = 2 * down + step + ports + slack - 16 * period
         first = max(top + period, min(top + slack, slots - down - 4 * step))
         starts = range(first, slots - down - 2 * step, spacing)
         window_steps = max(2, (spacing - down) // step - 1)
@@ -112,8 +112,8 @@ class Timeline:
             rings=rings,
             growth_steps=steps,
             growth_pace=pace,
-            restart_steps=levels + 5,
-            shift_rounds=max(SHIFT_ROUNDS, 2 * ceil(steps / pace) + 4),
+            restart_steps=levels + 4,
+            shift_rounds=max(SHIFT_ROUNDS, ceil(steps / pace) + 4),
         )
 
     @property
@@ -124,7 +124,7 @@ class Timeline:
     @property
     def restart(self) -> range:
         """In round 0, the steps in which a tree is grown at once if need be. The round starts again at their stop."""
-        start = self.top + (PATIENCE_PERIODS + 8) * self.period
+        start = self.top + (PATIENCE_PERIODS + 6) * self.period
         length = self.step_slots + APPOINT_SLOTS
         stop = start + self.restart_steps * length
         return range(start, stop if stop + 3 * self.top < self.round_slots else start, length)
@@ -181,5 +181,5 @@ class Timeline:
         return [(place * self.growth_pace + each, start + each * length) for each in range(self.growth_pace)]
 
     def rounds_left(self, number: int) -> int:
-        """In this shift, after this round. The first shift is half as long, as its tree is only the survey's."""
-        return (self.shift_rounds // 2 - 1 - number) % self.shift_rounds
+        """In this shift, after this round. The first shift ends as soon as it can, as its tree is only the survey's."""
+        return (ceil(self.growth_steps / self.growth_pace) + 2 - number) % self.shift_rounds

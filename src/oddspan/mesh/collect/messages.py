@@ -113,6 +113,8 @@ class Means(IntEnum):
     OPEN_OFFER = 1
     """So many are missing that any of them may take it, and pass it on."""
     BEACONS = 2
+    PARENTS_BEACONS = 3
+    """From the target's last parent, on the frequencies that a sensor scans first."""
 
 
 class Errand(NamedTuple):
@@ -127,7 +129,7 @@ class Errand(NamedTuple):
 
 def replied(errands: list[Errand]) -> bool:
     """Whether any of them may bring something back."""
-    return any(errand.means != Means.BEACONS for errand in errands)
+    return any(errand.means < Means.BEACONS for errand in errands)
 
 
 def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
@@ -145,7 +147,7 @@ def _write_errands(out: Writer, errands: list[Errand]) -> None:
 
 def _read_errands(source: Reader) -> list[Errand]:
     return [
-        Errand(helper, helper + source.signed(8), source.number(1), Means(min(2, source.number())))
+        Errand(helper, helper + source.signed(8), source.number(1), Means(min(3, source.number())))
         for helper in source.rising()
     ]
 

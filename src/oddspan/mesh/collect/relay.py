@@ -76,7 +76,6 @@ class Relay:
         "kinds",
         "link",
         "listed",
-        "lost_a_child",
         "named",
         "plan",
         "reports",
@@ -97,13 +96,11 @@ class Relay:
         """What each child listed last, in any round."""
         self.calls: list[Job] = []
         """The deliveries under way."""
-        self.lost_a_child = False
-        """A proven child fell silent in this round."""
 
     def open(self, own: Values) -> list[Feed]:
         """Begin a round. Returns the children to await."""
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
-        self.lost_a_child, base = False, self.link.origin
+        base = self.link.origin
         return [
             Feed(node, child.port, base + child.slot, _POLLS[child.standing], child.aggregator)
             for node, child in self.link.route.children.items()
@@ -114,7 +111,8 @@ class Relay:
         for feed in feeds:
             child, named = children[feed.node], self._absorb(feed)
             if named is None:
-                self.lost_a_child |= child.standing == Standing.PROVEN and not feed.heard
+                if child.standing == Standing.PROVEN:
+                    self.named[feed.node * self.kinds.count + self.kinds.note] = self.link.node - feed.node
                 child.standing = child.standing if feed.heard else child.standing.after_silence()
             else:
                 self.forwarded[feed.node] = named
@@ -156,9 +154,9 @@ class Relay:
 
     def keep(self) -> None:
         """Count the readings that it holds, from now on, instead of passing them on."""
-        count, charge = self.kinds.count, self.kinds.charge
+        count, note = self.kinds.count, self.kinds.note
         self.kept = self.named
-        self.named = {key: self.kept.pop(key) for key in list(self.kept) if key % count == charge}
+        self.named = {key: self.kept.pop(key) for key in list(self.kept) if key % count == note}
 
     def merged(self, queries: list[bytes] | None) -> tuple[Report, list[list[bytes]]]:
         """Its report, less the summaries, and the children's summaries that belong in it.

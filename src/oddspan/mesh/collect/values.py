@@ -22,14 +22,19 @@ class Kinds:
         self.channels = channels
         self.blank = channels
         """The sensor has no reading in this round."""
-        self.charge = channels + 1
-        """Not a reading: the charge that the sensor has spent."""
+        self.note = channels + 1
+        """Not a reading: the sensor's parent has not heard it. The value is the parent's number less its own."""
         self.count = channels + 2
 
     def sensors(self, values: Values) -> set[int]:
         """Those that these values account for."""
-        count, charge = self.count, self.charge
-        return {key // count for key in values if key % count != charge}
+        count, note = self.count, self.note
+        return {key // count for key in values if key % count != note}
+
+    def silent(self, values: Values) -> dict[int, int]:
+        """The sensors that their parents miss, each with its parent."""
+        count, note = self.count, self.note
+        return {key // count: key // count + value for key, value in values.items() if key % count == note}
 
     def blanks(self, values: Values) -> set[int]:
         count, blank = self.count, self.blank

@@ -15,13 +15,17 @@ from oddspan.mesh.routing.commission import Graph
 
 OFFERED_ROUNDS: Final = 6
 """For so long a sensor that is cut off listens for offers."""
-_HELPERS: Final = 4
-"""For each missing sensor. On poor links only half of the errands get through."""
+_HELPERS: Final = 6
+"""For a sensor that holds what is missing. On poor links only half of the errands get through."""
 _MOST_ERRANDS: Final = 128
 """In one window: about 1% of raw."""
+_MOST_NAMED: Final = 96
+"""If more are missing, an aggregator is. Then offers are open, and spread by themselves."""
+_PARENTS_ROUNDS: Final = 10
+"""For so long a missing sensor gets a train of beacons from its parent in every round."""
 _BEACON_ROUNDS: Final = 4
 """A missing sensor gets a train of beacons once in so many rounds."""
-_MOST_TRAINS: Final = 6
+_MOST_TRAINS: Final = 4
 """In one round, and as many again for each of those missing for less than _RECENT_ROUNDS, up to four times."""
 _RECENT_ROUNDS: Final = 24
 
@@ -34,6 +38,8 @@ class Absence:
         """Those that it heard in the last round."""
         self._since: dict[int, int] = {}
         """The sensors in its survey that no gateway is known to hear, and the first round that lacked each."""
+        self._parents: dict[int, int] = {}
+        """Those of them that a parent has reported silent."""
 
     def newly_missing(self, heard: Set[int]) -> Set[int]:
         return self._expected - heard
@@ -54,11 +60,21 @@ class Absence:
             absent = sensors[np.searchsorted(edges, sensors, "right") % 2 == 1].tolist()
         self._since = {each: self._since.get(each, number) for each in absent if each not in heard}
         self._expected = heard
+        self._parents = {each: parent for each, parent in self._parents.items() if each in self._since}
 
-    def offers(self, targets: Collection[int], heard: Set[int], salt: int) -> list[Errand]:
-        errands = self._errands(sorted(targets), heard, _HELPERS, _MOST_ERRANDS, Random(salt))
-        means = Means.OPEN_OFFER if len(targets) * _HELPERS > _MOST_ERRANDS else Means.OFFER
-        return [errand._replace(means=means) for errand in errands]
+    def note_silent(self, parents: dict[int, int]) -> None:
+        self._parents |= parents
+
+    def offers(self, targets: Collection[int], heard: Set[int], again: bool, salt: int) -> list[Errand]:
+        """Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, any of
+        the others may hold it, so they get a few errands too, and as many once the first try has left them out.
+        """
+        roots = [each for each in targets if each in self._parents]
+        rest, rng = sorted({*targets} - {*roots}), Random(salt)
+        errands = self._errands(rest, heard, _HELPERS if again else 3, _MOST_ERRANDS, rng)
+        errands += self._errands(sorted(roots), heard, _HELPERS, _MOST_ERRANDS, rng)
+        means = Means.OPEN_OFFER if len(targets) > _MOST_NAMED else Means.OFFER
+        return list({errand.helper: errand._replace(means=means) for errand in errands}.values())
 
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:
         due = sorted(
@@ -70,7 +86,13 @@ class Absence:
         rng = Random(number)
         errands = self._errands(recent, heard, 1, 3 * _MOST_TRAINS, rng)
         errands += self._errands(sorted({*due} - {*recent}), heard, 1, _MOST_TRAINS, rng)
-        return list({errand.helper: errand._replace(means=Means.BEACONS) for errand in errands}.values())
+        errands = [errand._replace(means=Means.BEACONS) for errand in errands]
+        errands += [
+            Errand(parent, each, 0, Means.PARENTS_BEACONS)
+            for each, parent in sorted(self._parents.items())
+            if each not in heard and number - self._since.get(each, -_PARENTS_ROUNDS) < _PARENTS_ROUNDS
+        ]
+        return [*{errand.helper: errand for errand in errands}.values()][:_MOST_ERRANDS]
 
     def _errands(
         self, targets: list[int], heard: Set[int], each: int, most: int, rng: Random

@@ -31,7 +31,7 @@ from oddspan.mesh.routing.offers import Offer
 from oddspan.mesh.timeline import WAVE_REPEATS, Timeline
 from oddspan.mesh.wire import Answer, Ask, Finish
 
-_WORTH_A_WINDOW: Final = (1, 10, 60)
+_WORTH_A_WINDOW: Final = (1, 6, 40)
 """How many newly missing sensors justify holding the verdict for a round's first, second and third rescue."""
 _CALLING_ROUNDS: Final = 9
 _HURRIED_PART: Final = 4
@@ -116,8 +116,7 @@ class Gateway:
         feeds = relay.open({})
         yield from self._gather(STANDING_PASS, link.origin + timeline.top, feeds)
         relay.absorb_standing(feeds)
-        if relay.lost_a_child:
-            self._calling = link.round + _CALLING_ROUNDS
+        self.absence.note_silent(relay.kinds.silent(relay.named))
         self._file(None)
         first = yield from self._settle([relay.plan[1]] if relay.plan else [])
         until = timeline.deadline - (timeline.lag(0) + 2 * timeline.beat if relay.reports else 0)
@@ -185,7 +184,7 @@ class Gateway:
             worth = len(heard) // _WRONG_SURVEY_PART  # Without a plan the round needs its time for passes.
         if len(missing) + len(lately) * (not self._window or len(lately) >= _WORTH_A_WINDOW[-1]) < worth:
             return []
-        return self.absence.offers({*missing, *lately}, heard, link.now)
+        return self.absence.offers({*missing, *lately}, heard, bool(self._rescues), link.now)
 
     def _call(self, call: Call) -> list[Feed]:
         self._calls += 1
@@ -245,7 +244,7 @@ class Gateway:
         feeds = self._call(Call(Purpose.RESCUE, window, errands=errands))
         feeds += relay.waved(window, errands)
         for errand in errands:
-            if errand.helper == link.node and errand.means != Means.BEACONS:
+            if errand.helper == link.node and errand.means < Means.BEACONS:
                 is_open = errand.means == Means.OPEN_OFFER
                 content = Offer.of(link.route, errand.target)._replace(spine=False, open=is_open)
                 slot = link.origin + timeline.rescue_step(window, 0)
@@ -289,9 +288,10 @@ class Gateway:
         self._call(self._final(changed or self._stale, self._errands[None]))
 
     def _beacons(self) -> list[Errand]:
-        """The round's errands for beacons, unless they have gone out with an earlier call."""
+        """The round's errands for beacons, less those that have gone out with an earlier call."""
+        sent = {each.target for own in self._errands.values() for each in own if each.means >= Means.BEACONS}
         heard = self.files.heard(self.files.latest)
-        return [] if self._errands else self.absence.beacons(heard, self.link.round)
+        return [each for each in self.absence.beacons(heard, self.link.round) if each.target not in sent]
 
     def _final(self, with_plan: bool, errands: list[Errand]) -> Call:
         plan = self.relay.plan if with_plan else None
@@ -332,7 +332,7 @@ class Gateway:
         target = next((each.target for each in own if each.means == Means.BEACONS), None)
         if target is not None:
             yield from beacons.train(link, link.base + timeline.train(), self._around.links, target)
-        elif self._calling >= link.round:
+        elif self._calling >= link.round or any(each.means == Means.PARENTS_BEACONS for each in own):
             yield from self._train(timeline.train())
 
     def _train(self, start: int) -> Steps[None]:

@@ -270,5 +270,8 @@ def _route_under(timeline: Timeline, parent: int, port: int, content: Offer, kee
 def adopt(route: Route, requests: dict[int, Request]) -> None:
     for node, request in requests.items():
         route.children[node] = Child(
-            request.port, request.slot, False, Standing.SILENT if request.repeated else Standing.NEW
+            request.port,
+            request.slot,
+            False,
+            Standing.FADING if request.repeated else Standing.NEW,
         )
