@@ -160,7 +160,7 @@ class Duty:
             if call.purpose != Purpose.RESCUE or 0 <= call.start < len(timeline.windows):
                 break
         self._listening, self._due, self._called = None, None, True
-        self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent
+        self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent if call.confirms else None
         relay.named = {}
         self._note_beacon(call.errands)
         if self._pass:

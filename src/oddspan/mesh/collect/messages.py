@@ -175,6 +175,8 @@ class Call(NamedTuple):
     errands: list[Errand] = []
     hurried: bool = False
     """Replies come with half the usual gaps. That is quicker, and costs more waiting."""
+    confirms: bool = False
+    """The sender has this child's latest report, so the next may list only the changes to its contributors."""
 
     def reply_slot(self, timeline: Timeline, slot: int) -> int:
         """When the node with this first slot replies to a QUERY or a RESCUE."""
@@ -193,6 +195,7 @@ class Call(NamedTuple):
         out.rising(self.forget)
         _write_errands(out, self.errands)
         out.flag(self.hurried)
+        out.flag(self.confirms)
         return out.to_bytes()
 
     @staticmethod
@@ -202,7 +205,7 @@ class Call(NamedTuple):
         start = source.signed(0 if purpose else 10)
         queries = [source.blob() for _ in range(source.number())]
         plan, forget = _read_plan_id(source, number), source.rising()
-        return Call(purpose, start, queries, plan, forget, _read_errands(source), source.flag())
+        return Call(purpose, start, queries, plan, forget, _read_errands(source), source.flag(), source.flag())
 
 
 class Way(IntEnum):

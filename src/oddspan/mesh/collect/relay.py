@@ -71,6 +71,7 @@ class Counts:
 class Relay:
     __slots__ = (
         "calls",
+        "current",
         "forwarded",
         "kept",
         "kinds",
@@ -94,13 +95,15 @@ class Relay:
         """The aggregators among its children, with their latest reports; None for one that has just joined."""
         self.listed: dict[int, Contributors] = {}
         """What each child listed last, in any round."""
+        self.current: set[int] = set()
+        """The children whose report it has, of the last pass that it began."""
         self.calls: list[Job] = []
         """The deliveries under way."""
 
     def open(self, own: Values) -> list[Feed]:
         """Begin a round. Returns the children to await."""
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
-        base = self.link.origin
+        self.current, base = set(), self.link.origin
         return [
             Feed(node, child.port, base + child.slot, _POLLS[child.standing], child.aggregator)
             for node, child in self.link.route.children.items()
@@ -143,6 +146,7 @@ class Relay:
                 self.reports[node], self.listed[node], named = report, report.contributors, report.named
                 if child := self.link.route.children.get(node):
                     child.slot = report.slot
+                self.current.add(node)
             else:
                 named = values.decode(feed.body, node * kinds)
         except DecodeError:
@@ -205,9 +209,12 @@ class Relay:
                 cell = link.origin + call.reply_slot(link.timeline, child.slot)
                 feed = Feed(node, child.port, cell, LONG_PATIENCE_PERIODS, call.purpose == Purpose.QUERY)
                 feeds.append(feed)
-            own = call._replace(errands=errands_for(call.errands, self.below(node))) if call.errands else call
+            errands = errands_for(call.errands, self.below(node)) if call.errands else []
+            own = call._replace(errands=errands, confirms=node in self.current)
             parts = frames.parts(tag, own.encode(link.round))
             self.calls.append(jobs.start(downlink.deliver(link, node, child.slot, parts, feed)))
+        if call.purpose == Purpose.QUERY:
+            self.current = set()
         return feeds
 
     def errands_below(self, errands: list[Errand]) -> dict[int, list[Errand]]:
