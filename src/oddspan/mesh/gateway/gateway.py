@@ -326,7 +326,8 @@ class Gateway:
         steps = timeline.growth(link.round)
         if steps and steps[0][0] == 0:
             self._growth.root()
-        yield from self._growth.grow(steps)
+        if self._growth.route:  # One that booted after the first step sits this tree out.
+            yield from self._growth.grow(steps)
         yield PAUSE, link.base + timeline.train()
         own = errands_for([each for sent in self._errands.values() for each in sent], [link.node])
         target = next((each.target for each in own if each.means == Means.BEACONS), None)
