@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.collect.messages import Errand, Means
+from oddspan.mesh.routing.beacons import HELPED_ROUNDS
 from oddspan.mesh.routing.commission import Graph
 
 OFFERED_ROUNDS: Final = 6
@@ -19,6 +20,7 @@ _HELPERS: Final = 6
 """For a sensor that holds what is missing. On poor links only half of the errands get through."""
 _MOST_ERRANDS: Final = 128
 """In one window: about 1% of raw."""
+<<<<<<< HEAD
 _MOST_NAMED: Final = 96
 """If more are missing, an aggregator is. Then offers are open, and spread by themselves."""
 _PARENTS_ROUNDS: Final = 10
@@ -26,6 +28,9 @@ _PARENTS_ROUNDS: Final = 10
 _BEACON_ROUNDS: Final = 4
 """A missing sensor gets a train of beacons once in so many rounds."""
 _MOST_TRAINS: Final = 4
+=======
+_MOST_TRAINS: Final = 6
+>>>>>>> 9b08758 (Search blindly for as long as a helper's train takes to come round)
 """In one round, and as many again for each of those missing for less than _RECENT_ROUNDS, up to four times."""
 _RECENT_ROUNDS: Final = 24
 
@@ -80,7 +85,7 @@ class Absence:
         due = sorted(
             each
             for each, since in self._since.items()
-            if since < number and each not in heard and (number + each) % _BEACON_ROUNDS == 0
+            if since < number and each not in heard and (number + each) % HELPED_ROUNDS == 0
         )
         recent = [each for each in due if number - self._since[each] < _RECENT_ROUNDS]
         rng = Random(number)

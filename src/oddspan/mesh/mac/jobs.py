@@ -4,6 +4,7 @@ Steps run in the order of their slots. Where two want one slot, a SEND beats a L
 wins. The loser, like any step whose slot has passed, gets the result of a lost frame.
 """
 
+from bisect import bisect_left
 from collections import deque
 from typing import Any, Final, Protocol
 
@@ -41,6 +42,7 @@ class Jobs:
     def run(self, clock: Clock) -> Steps[None]:
         """Until every job has ended."""
         now, steps = clock.now, self._steps
+        job: Job | None
         while True:
             while self._ready:
                 job, result = self._ready.popleft()
@@ -54,31 +56,43 @@ class Jobs:
                 else:
                     steps[job] = _due(step)
             clock.now = now
-            if not steps:
-                return
-            job = min(steps, key=lambda job: steps[job][:2])
-            slot, _, step = steps[job]
-            if slot >= clock.end:
+            job, slot, rank, others, waiter = None, clock.end, 0, clock.end, None
+            for each, (its_slot, its_rank, its_step) in steps.items():
+                if its_slot < slot or (its_slot == slot and its_rank < rank):
+                    job, others, slot, rank, step = each, slot, its_slot, its_rank, its_step
+                elif its_slot < others:
+                    others = its_slot
+                if its_step[0] == WAIT and waiter is None:
+                    waiter = each
+            if job is None:
                 steps.clear()
                 return
-            waiter = next((job for job, (_, _, each) in steps.items() if each[0] == WAIT), None)
             if waiter is not None:
                 now, message = yield WAIT, now, max(now, slot)
                 if message is not None or waiter is job:
                     self._ready.append((waiter, (now, message)))
                     continue
             result = None
-            if step[0] == PAUSE:
+            if step[0] == LISTEN:
+                _, base, cells = step
+                taken = 1
+                if slot >= now:
+                    # One step takes all the cells that come before any other job's turn.
+                    if waiter is None:
+                        taken = bisect_left(cells, (others - base) * FREQUENCIES, 1)
+                    result = yield LISTEN, base, cells[:taken]
+                    now = (result[0] if result else base + cells[taken - 1] // FREQUENCIES) + 1
+                if result is None and taken < len(cells):
+                    steps[job] = _due((LISTEN, base, cells[taken:]))
+                    continue
+            elif step[0] == PAUSE:
                 now = max(now, slot)
             elif step[0] == TELL:
                 yield TELL, now, step[2]
             elif slot >= now:
-                result = yield (step if step[0] == SEND else (LISTEN, step[1], step[2][:1]))
+                result = yield step
                 now = slot + 1
-            if step[0] == LISTEN and result is None and len(step[2]) > 1:
-                steps[job] = _due((LISTEN, step[1], step[2][1:]))
-            else:
-                self._ready.append((job, result))
+            self._ready.append((job, result))
 
 
 def _due(step: tuple[Any, ...]) -> tuple[int, int, tuple[Any, ...]]:

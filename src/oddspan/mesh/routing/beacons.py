@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.mac.frames import BEACON
-from oddspan.mesh.mac.hopping import EVERYONE, beacon_frequencies, draw
+from oddspan.mesh.mac.hopping import EVERYONE, beacon_frequencies
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, SCAN, SEND, TAKE_TIME, Steps
 from oddspan.mesh.routing import offers
@@ -23,9 +23,11 @@ DRIFT: Final = 5e-6
 """The most that a clock is taken to run fast or slow."""
 _INHERITED_SLOTS: Final = 2
 """What the error may already have been when the time was last taken."""
-_EAGER_ROUNDS: Final = 16
-"""Without a clock, a round of scanning costs 13,000 µC. After so many, a sensor rests ever longer between them."""
-_LONGEST_REST_ROUNDS: Final = 15
+HELPED_ROUNDS: Final = 4
+"""A missing sensor gets a helper's train once in so many rounds, so a blind search lasts as many."""
+_EAGER_SEARCHES: Final = 4
+"""A round of blind search costs 13,000 µC. After so many searches, each rest is a round longer than the last."""
+_LONGEST_REST_ROUNDS: Final = 60
 
 
 class Beacon(NamedTuple):
@@ -78,17 +80,15 @@ def scan_blindly(link: Link) -> Steps[Beacon]:
     timeline = link.timeline
     delay = timeline.beacon_slots // 2 - 1
     looks = (timeline.round_slots + timeline.train_slots) // (delay + 1)
-    frequencies = beacon_frequencies(link.route.parent)
+    own, common = beacon_frequencies(link.route.parent), beacon_frequencies(EVERYONE)
     for rounds in count():
-        if beacon := (yield from _look(link, delay, islice(cycle(frequencies), looks))):
+        searches, place = divmod(rounds, HELPED_ROUNDS)
+        rest = 0 if place else min(_LONGEST_REST_ROUNDS, searches - _EAGER_SEARCHES)
+        if rest > 0 and (beacon := (yield from _look(link, rest * timeline.round_slots, own[:1]))):
             return beacon
-        frequencies = frequencies[:2] + beacon_frequencies(EVERYONE)  # type: ignore[assignment]
-        rest = min(_LONGEST_REST_ROUNDS, max(0, rounds + 1 - _EAGER_ROUNDS))
-        # Trains recur at whole rounds, so a rest of a fixed length could miss them for ever.
-        rest_slots = rest * timeline.round_slots // 2 + draw(
-            1 + rest * timeline.round_slots, link.node, rounds
-        )
-        if beacon := (yield from _look(link, rest_slots, frequencies[:1])):
+        half = (searches + place) % 2
+        pair = (own[half], common[half]) if rounds else own
+        if beacon := (yield from _look(link, delay, islice(cycle(pair), looks))):
             return beacon
     raise AssertionError
 
