@@ -26,7 +26,7 @@ from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.timeline import PATIENCE_PERIODS, Timeline
 
-LOST_MISSES: Final = 6
+LOST_MISSES: Final = 12
 """A round in doubt is one miss, and a round known to be cut off is two. By this many the clock is unsafe."""
 CALLING_ROUNDS: Final = 9
 """How long a sensor that has found the clock sends beacons for its children, which lost it too."""
@@ -231,7 +231,7 @@ class Sensor:
         keep = link.route if link.route.children else None
         joined = yield from offers.join(link, self.memory.around, beacon.join_slot, [beacon[:2]], keep)
         link.route = joined[0] if joined else link.route
-        yield from self._wake(0 if joined else LOST_MISSES // 2, rounds)
+        yield from self._wake(0 if joined else _UNEASY_MISSES, rounds)
 
     def _wake(self, misses: int, rounds: int) -> Steps[None]:
         link, memory = self.link, self.memory

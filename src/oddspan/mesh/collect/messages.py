@@ -205,7 +205,9 @@ class Call(NamedTuple):
         start = source.signed(0 if purpose else 10)
         queries = [source.blob() for _ in range(source.number())]
         plan, forget = _read_plan_id(source, number), source.rising()
-        return Call(purpose, start, queries, plan, forget, _read_errands(source), source.flag(), source.flag())
+        return Call(
+            purpose, start, queries, plan, forget, _read_errands(source), source.flag(), source.flag()
+        )
 
 
 class Way(IntEnum):

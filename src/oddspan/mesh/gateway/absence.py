@@ -14,23 +14,18 @@ from oddspan.mesh.collect.messages import Errand, Means
 from oddspan.mesh.routing.beacons import HELPED_ROUNDS
 from oddspan.mesh.routing.commission import Graph
 
-OFFERED_ROUNDS: Final = 6
+OFFERED_ROUNDS: Final = 12
 """For so long a sensor that is cut off listens for offers."""
 _HELPERS: Final = 6
 """For a sensor that holds what is missing. On poor links only half of the errands get through."""
 _MOST_ERRANDS: Final = 128
 """In one window: about 1% of raw."""
-<<<<<<< HEAD
 _MOST_NAMED: Final = 96
-"""If more are missing, an aggregator is. Then offers are open, and spread by themselves."""
+"""If more have gone missing within _OPEN_ROUNDS, an aggregator is. Then offers are open, and spread by themselves."""
+_OPEN_ROUNDS: Final = 5
 _PARENTS_ROUNDS: Final = 10
 """For so long a missing sensor gets a train of beacons from its parent in every round."""
-_BEACON_ROUNDS: Final = 4
-"""A missing sensor gets a train of beacons once in so many rounds."""
 _MOST_TRAINS: Final = 4
-=======
-_MOST_TRAINS: Final = 6
->>>>>>> 9b08758 (Search blindly for as long as a helper's train takes to come round)
 """In one round, and as many again for each of those missing for less than _RECENT_ROUNDS, up to four times."""
 _RECENT_ROUNDS: Final = 24
 
@@ -70,15 +65,15 @@ class Absence:
     def note_silent(self, parents: dict[int, int]) -> None:
         self._parents |= parents
 
-    def offers(self, targets: Collection[int], heard: Set[int], again: bool, salt: int) -> list[Errand]:
+    def offers(self, targets: Collection[int], heard: Set[int], again: bool, number: int) -> list[Errand]:
         """Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, any of
         the others may hold it, so they get a few errands too, and as many once the first try has left them out.
         """
         roots = [each for each in targets if each in self._parents]
-        rest, rng = sorted({*targets} - {*roots}), Random(salt)
+        rest, rng = sorted({*targets} - {*roots}), Random(2 * number + again)
         errands = self._errands(rest, heard, _HELPERS if again else 3, _MOST_ERRANDS, rng)
         errands += self._errands(sorted(roots), heard, _HELPERS, _MOST_ERRANDS, rng)
-        means = Means.OPEN_OFFER if len(targets) > _MOST_NAMED else Means.OFFER
+        means = Means.OPEN_OFFER if sum(number - self._since.get(each, number) < _OPEN_ROUNDS for each in targets) > _MOST_NAMED else Means.OFFER
         return list({errand.helper: errand._replace(means=means) for errand in errands}.values())
 
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:

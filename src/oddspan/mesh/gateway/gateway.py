@@ -184,7 +184,7 @@ class Gateway:
             worth = len(heard) // _WRONG_SURVEY_PART  # Without a plan the round needs its time for passes.
         if len(missing) + len(lately) * (not self._window or len(lately) >= _WORTH_A_WINDOW[-1]) < worth:
             return []
-        return self.absence.offers({*missing, *lately}, heard, bool(self._rescues), link.now)
+        return self.absence.offers({*missing, *lately}, heard, bool(self._rescues), link.round)
 
     def _call(self, call: Call) -> list[Feed]:
         self._calls += 1
