@@ -48,7 +48,9 @@ def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]
         at = link.now if count else _next_beat(link, link.route.slot, earliest)
         frame = yield LISTEN, at, cells(link.node, at, count or 1)
         count = 0
-        if not frame or frame[1] != link.route.parent or not frame[3] or frame[3][0] & KIND != CALL:
+        if not frame or frame[1:3] != (link.route.parent, link.node):
+            continue
+        if not frame[3] or frame[3][0] & KIND != CALL:
             continue
         link.synced = frame[0]
         yield (TAKE_TIME,)
