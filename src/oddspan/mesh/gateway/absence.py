@@ -73,7 +73,11 @@ class Absence:
         rest, rng = sorted({*targets} - {*roots}), Random(2 * number + again)
         errands = self._errands(rest, heard, _HELPERS if again else 3, _MOST_ERRANDS, rng)
         errands += self._errands(sorted(roots), heard, _HELPERS, _MOST_ERRANDS, rng)
-        means = Means.OPEN_OFFER if sum(number - self._since.get(each, number) < _OPEN_ROUNDS for each in targets) > _MOST_NAMED else Means.OFFER
+        means = (
+            Means.OPEN_OFFER
+            if sum(number - self._since.get(each, number) < _OPEN_ROUNDS for each in targets) > _MOST_NAMED
+            else Means.OFFER
+        )
         return list({errand.helper: errand._replace(means=means) for errand in errands}.values())
 
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:

@@ -268,10 +268,8 @@ def _route_under(timeline: Timeline, parent: int, port: int, content: Offer, kee
 
 
 def adopt(route: Route, requests: dict[int, Request]) -> None:
+    """Never its own parent, which may ask after a change of shift that only one of them made."""
     for node, request in requests.items():
-        route.children[node] = Child(
-            request.port,
-            request.slot,
-            False,
-            Standing.FADING if request.repeated else Standing.NEW,
-        )
+        if node != route.parent:
+            standing = Standing.FADING if request.repeated else Standing.NEW
+            route.children[node] = Child(request.port, request.slot, False, standing)
