@@ -36,7 +36,7 @@ class _Parts(NamedTuple):
 
 
 _BASELINES: Final = {
-    "classic": _Parts(digest=classic.Counts),
+    "classic": _Parts(classic.ClassicSensor, digest=classic.Counts),
     "packed": _Parts(
         packed.PackedSensor, packed.PackedGateway, Counts, rotation.stretch, rotation.first_tree
     ),

@@ -1,10 +1,34 @@
 """The `classic` baseline's part in the mesh: every sensor aggregates, so each query floods the whole tree."""
 
+from typing import Any
+
 from oddspan.mesh.collect import relay
+from oddspan.mesh.collect.messages import FIRST_PLAN
 from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.mac.link import Route
+from oddspan.mesh.radio import Steps
+from oddspan.mesh.sensor import Sensor
 
 
 class Counts(relay.Counts):
     def __init__(self, kinds: Kinds) -> None:
         super().__init__(kinds)
         self.most_forwarded = self.most_planless = 0
+
+
+class ClassicSensor(Sensor):
+    """It starts with the plan, and takes it into each new tree, where otherwise only the spine would have it."""
+
+    __slots__ = ("_plan",)
+
+    def __init__(self, *installed: Any) -> None:
+        super().__init__(*installed)
+        self._plan = FIRST_PLAN, self._first_plan
+
+    def _round(self, reading: int | None) -> Steps[None]:
+        self.relay.plan = self.relay.plan or self._plan
+        return super()._round(reading)
+
+    def _move(self, route: Route) -> None:
+        self._plan = self.relay.plan or self._plan
+        super()._move(route)
