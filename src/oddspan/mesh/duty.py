@@ -269,11 +269,12 @@ class Duty:
                 self.reach, self._owed = Reach.ADRIFT, True
         elif wave.way in (Way.CUT, Way.ADRIFT):
             self.reach = Reach.CUT if wave.way == Way.CUT and self.reach != Reach.ADRIFT else Reach.ADRIFT
-        elif wave.errands or wave.way == Way.DONE or not self._owed:
-            self.reach = (
-                Reach.OPEN if not self._owed or self.reach == Reach.ADRIFT or wave.errands else self.reach
-            )
+        elif not self._owed or errands_for(wave.errands, self._relay.kinds.sensors(self._relay.named)):
+            # An errand goes only to a sensor that the gateway has heard.
+            self.reach = Reach.OPEN
             return wave
+        elif self.reach == Reach.ADRIFT:
+            self.reach = Reach.UNSURE
         return Wave(Way.ADRIFT if self.reach == Reach.ADRIFT else Way.OPEN)
 
     def _note_beacon(self, errands: list[Errand]) -> None:

@@ -142,6 +142,7 @@ class Sensor:
             cell = yield from uplink.gather(link, STANDING_PASS, cell, feeds, link.limit)
             relay.absorb_standing(feeds)
         if relay.reports or len(relay.named) > memory.digest.most_forwarded:
+            relay.plan = None if link.round else (FIRST_PLAN, self._first_plan)
             return Duty(link, relay, memory).aggregate(feeds, cell)
         if len(relay.named) > 1 or relay.forwarded:
             named = values.encode(relay.named, link.node * relay.kinds.count)
@@ -152,9 +153,8 @@ class Sensor:
         )
         memory.note(receipt)
         if not receipt.confirmed or memory.wave_listens > 1 or self._ringing >= link.round:
-            return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else Reach.UNSURE).forward(
-                0, None
-            )
+            doubt = Reach.ADRIFT if self.misses and link.synced < link.base else Reach.UNSURE
+            return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else doubt).forward(0, None)
         waved = yield from self._listen_for_waves()
         return Duty(link, relay, memory).forward(*waved) if waved else None
 

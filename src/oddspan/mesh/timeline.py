@@ -112,7 +112,7 @@ class Timeline:
             rings=rings,
             growth_steps=steps,
             growth_pace=pace,
-            restart_steps=levels + 4,
+            restart_steps=levels + 3,
             shift_rounds=max(SHIFT_ROUNDS, ceil(steps / pace) + 4),
         )
 

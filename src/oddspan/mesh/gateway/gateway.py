@@ -10,7 +10,17 @@ from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import waves
-from oddspan.mesh.collect.messages import FIRST_PLAN, Call, Errand, Means, Purpose, Wave, Way, errands_for
+from oddspan.mesh.collect.messages import (
+    FIRST_PLAN,
+    Call,
+    Errand,
+    Means,
+    PlanId,
+    Purpose,
+    Wave,
+    Way,
+    errands_for,
+)
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import recruits
@@ -34,6 +44,7 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 _WORTH_A_WINDOW: Final = (1, 6, 40)
 """How many newly missing sensors justify holding the verdict for a round's first, second and third rescue."""
 _CALLING_ROUNDS: Final = 9
+_LARGE_PART: Final = 12
 _HURRIED_PART: Final = 4
 """A pass is hurried once one part in so many of the round is gone."""
 _WRONG_SURVEY_PART: Final = 10
@@ -56,13 +67,17 @@ class Gateway:
         """The last round in which it sends beacons for a neighbour that has fallen silent."""
         self._overrun = 0
         """How late the last pass ended."""
+        self._usual_asks = 2
+        """How many times the stations asked in the last round. A cold start takes two."""
+        self._former: tuple[PlanId, bytes] | None = None
+        """The plan before the present one, which the spine keeps if the final call does not reach it."""
         self._earliest = 0
         self._attempt: list[Job] = []
         self._open()
 
     def _open(self) -> None:
         self.files = Files(self.relay.kinds)
-        self._calls = self._rescues = 0
+        self._calls = self._rescues = self._asks = 0
         self._window = 0
         """The first that is still unused."""
         self._idle = self._stale = self._short = False
@@ -117,6 +132,8 @@ class Gateway:
         yield from self._gather(STANDING_PASS, link.origin + timeline.top, feeds)
         relay.absorb_standing(feeds)
         self.absence.note_silent(relay.kinds.silent(relay.named))
+        if self._former and any(each and each.plan == self._former[0] for each in relay.reports.values()):
+            relay.plan = self._former
         self._file(None)
         first = yield from self._settle([relay.plan[1]] if relay.plan else [])
         until = timeline.deadline - (timeline.lag(0) + 2 * timeline.beat if relay.reports else 0)
@@ -132,7 +149,7 @@ class Gateway:
             self._call(self._final(True, []))
 
     def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
-        self._idle = False
+        self._idle, self._asks = False, self._asks + 1
         self.files.excluded = self.files.excluded.union(ask.exclude)
         answer = yield from self._settle(ask.queries)
         self._idle = True
@@ -177,12 +194,15 @@ class Gateway:
         heard = files.heard(files.latest)
         missing = self.absence.newly_missing(heard) - files.excluded
         lately = self.absence.lately_missing(heard, link.round)
-        worth = _WORTH_A_WINDOW[self._window if self._window > 1 else self._rescues]
-        if link.origin + timeline.rescue_reply(self._window, timeline.top) > link.limit:
-            return []
-        if (self.relay.plan is None or self.relay.plan[0] == FIRST_PLAN) and self.relay.reports:
-            worth = len(heard) // _WRONG_SURVEY_PART  # Without a plan the round needs its time for passes.
-        if len(missing) + len(lately) * (not self._window or len(lately) >= _WORTH_A_WINDOW[-1]) < worth:
+        lack = len(missing) + len(lately) * (not self._window or len(lately) >= _WORTH_A_WINDOW[-1])
+        back = link.origin + timeline.rescue_reply(self._window, timeline.top)
+        # The stations may need as many passes as in the last round. Only a large gap is worth risking those.
+        if (
+            back + max(1, self._usual_asks - self._asks) * (self._pass_slots() + timeline.top // 2)
+            > link.limit
+        ):
+            lack *= lack * _LARGE_PART > len(heard) and back < link.limit
+        if lack < _WORTH_A_WINDOW[self._rescues]:
             return []
         return self.absence.offers({*missing, *lately}, heard, bool(self._rescues), link.round)
 
@@ -281,7 +301,8 @@ class Gateway:
             finish is not None and bool(finish.plan) and (relay.plan is None or finish.plan != relay.plan[1])
         )
         if finish is not None and changed:
-            relay.plan = (self._row, link.round), finish.plan
+            self._former, relay.plan = relay.plan, ((self._row, link.round), finish.plan)
+        self._usual_asks = max(self._asks, 2 * (relay.plan is None or not link.round))
         heard = self.files.heard(self.files.latest)
         self.absence.close_round(link.round, heard, finish.unreached if finish else None)
         self._errands[None] = self._beacons()

@@ -191,7 +191,9 @@ class Growth:
             # There is no time to wait, and so many offer at once that some collide.
             first, count = (
                 step
-                + (REST_STEPS // 2 if first >= step + REST_STEPS else 2 + (first - step > _DELAY_STEPS + 2)),
+                + (
+                    REST_STEPS // 2 if first >= step + REST_STEPS else 1 + (2 * step < timeline.restart_steps)
+                ),
                 count + 1,
             )
         self._offers, self._lenient = list(range(first, first + count)), first + count
