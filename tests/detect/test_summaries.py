@@ -1,6 +1,7 @@
 """Queries, summaries and bounds, taken one at a time on random input."""
 
 import contextlib
+from collections import Counter
 from itertools import pairwise
 
 import numpy as np
@@ -86,6 +87,22 @@ def test_any_queries_give_a_true_picture_and_true_bounds():
             assert picture.named.items() <= {sensor: value for sensor, _, value in readings}.items()
             for (sensor, _, _), horizon in zip(readings, picture.horizon()[piece], strict=True):
                 assert sensor > horizon or sensor in picture.named
+
+
+def test_a_summary_counts_each_reading_in_its_own_cell():
+    rng = np.random.default_rng(6)
+    for _ in range(200):
+        lane, readings = random_lane(rng, rng.random() < 0.4), random_readings(rng)
+        for kind, tally in summarize(Query((lane,)), readings)[0].tallies.items():
+            scale = lane.scale(kind)
+            names = [
+                (base + (value - zone.low) // zone.width, sensor)
+                for zone, base in zip(scale.zones, scale.bases, strict=True)
+                for sensor, _, value in readings
+                if zone.low <= value <= zone.high
+            ]
+            assert tally.counts == Counter(cell for cell, _ in names)
+            assert sorted(tally.names or ()) == (sorted(names) if kind == NAMES else [])
 
 
 def test_merging_leaves_its_parts_unchanged():

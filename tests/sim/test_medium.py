@@ -1,4 +1,6 @@
 import itertools
+import sys
+import tracemalloc
 from dataclasses import replace
 
 import msgspec
@@ -142,6 +144,19 @@ def test_listening_is_charged_to_the_round_it_falls_in_and_only_until_power_goes
     part = run(world_of(nodes, [], rounds=2, events=events, warmup=1))
     assert (part.rounds, part.radio_uc.tolist()) == (1, [3 * 22, 3 * 70])
     assert [len(part.trace(round)) for round in (0, 1)] == [31 + 5, 3 + 3]
+
+
+def test_listening_in_silence_takes_no_more_memory_the_longer_it_lasts():
+    def peak_bytes(slots):
+        firmware = [Script(*(listen(slot) for slot in range(slots))) for _ in range(200)]
+        medium = Medium(world_of(firmware, STAR))
+        tracemalloc.start()
+        medium.advance(slots)
+        peak = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        return peak - sum(sys.getsizeof(each.results) for each in firmware)
+
+    assert peak_bytes(ROUND_SLOTS - 1) < 2 * peak_bytes(20)
 
 
 def test_a_reboot_keeps_the_flash_and_loses_the_clock():

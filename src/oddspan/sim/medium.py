@@ -99,15 +99,7 @@ class Medium:
         self._gateways = [node for node in self._nodes.values() if node.inbox is not None]
         self.gateways = [node.number - world.first_gateway for node in self._gateways]
         """The rows of this medium's gateways."""
-        self._radios = Radios(
-            self._nodes,
-            world.links,
-            self.border,
-            world.meters,
-            world.round_slots,
-            trace,
-            purpose,
-        )
+        self._radios = Radios(self._nodes, world.links, self.border, world.meters, trace, purpose)
         self._radios.airtime.round = self.now // world.round_slots
         self._waiting: dict[Node, None] = {}
         self._readings: list[float] = []

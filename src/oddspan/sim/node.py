@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Sequence
-from heapq import heappush
+from heapq import heappop, heappush
 from typing import Any, Final
 
 from oddspan.mesh.radio import Firmware
@@ -89,3 +89,21 @@ class Agenda(dict[int, Visit]):
         heappush(self.slots, slot)
         visit = self[slot] = ({}, {}, {})
         return visit
+
+
+class Listeners(dict[int, dict[int, int]]):
+    """By slot, the number and frequency of each node that has meant to listen in it."""
+
+    def __init__(self) -> None:
+        self._slots: list[int] = []
+
+    def __missing__(self, slot: int) -> dict[int, int]:
+        heappush(self._slots, slot)
+        return self.setdefault(slot, {})
+
+    def take(self, slot: int) -> dict[int, int]:
+        """Returns this slot's, and forgets them and all earlier ones."""
+        found = self.get(slot, {})
+        while self._slots and self._slots[0] <= slot:
+            del self[heappop(self._slots)]
+        return found

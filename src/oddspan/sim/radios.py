@@ -10,7 +10,6 @@ hears whom. A SCAN really moves, so after one the firmware's count of slots may 
 """
 
 from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Callable
 from typing import Any, Final
 
@@ -33,7 +32,7 @@ from oddspan.mesh.radio import (
 from oddspan.sim import meter, trace
 from oddspan.sim.border import Border, Neighbour, Transmission
 from oddspan.sim.links import Links
-from oddspan.sim.node import ENDS, SENDS, WAKES, Agenda, Node
+from oddspan.sim.node import ENDS, SENDS, WAKES, Agenda, Listeners, Node
 
 TUNED_CELLS: Final = 16
 """A long LISTEN is entered this many cells at a time, as most end early."""
@@ -46,7 +45,6 @@ class Radios:
         links: Links,
         border: Border,
         meters: meter.Meters,
-        round_slots: int,
         tracer: trace.Trace | None,
         purpose: Callable[[bytes], str] | None,
     ) -> None:
@@ -56,11 +54,9 @@ class Radios:
         self._links = links
         self._border = border
         self._meters = meters
-        self._round_slots = round_slots
         self._trace = tracer
         self._purpose = purpose
-        self._listeners: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        """By slot, each listener's frequency."""
+        self._listeners = Listeners()
         self._scanners: list[set[int]] = [set() for _ in range(FREQUENCIES)]
 
     def resume(self, node: Node, result: object, earliest: int, heard_error: float | None = None) -> None:
@@ -268,7 +264,7 @@ class Radios:
     def hear(self, slot: int, frames: list[Transmission]) -> dict[int, float]:
         """The second half of a slot. Returns each acknowledging clock's error, by sender on this host."""
         links, nodes, scanners = self._links, self._nodes, self._scanners
-        listeners = self._listeners.pop(slot, {})
+        listeners = self._listeners.take(slot)
         offered: dict[Node, Transmission | None] = {}
         for frame in frames:
             frequency = frame[1]
@@ -333,6 +329,7 @@ class Radios:
         )
 
     def end_listens(self, slot: int, ends: dict[Node, None]) -> None:
+        self._listeners.take(slot)
         for node in tuple(ends):
             if node.step[0] == SCAN:
                 self.cancel(node, slot + 1)
@@ -365,6 +362,4 @@ class Radios:
     def turn_round(self) -> meter.Airtime:
         """Returns the airtime of the round that is over."""
         airtime, self.airtime = self.airtime, meter.Airtime(self.airtime.round + 1)
-        for slot in [slot for slot in self._listeners if slot < self.airtime.round * self._round_slots]:
-            del self._listeners[slot]
         return airtime
