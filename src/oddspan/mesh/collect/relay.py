@@ -201,7 +201,8 @@ class Relay:
         for job in self.calls:
             jobs.stop(job)
         self.calls = []
-        for node in self.reports:
+        # Of two children with one beat the first gets it, so the branch that must reply soonest goes first.
+        for node, _ in sorted(self.reports.items(), key=lambda each: each[1].earliest if each[1] else 0):
             if (child := link.route.children.get(node)) is None:
                 continue
             feed = None
