@@ -17,7 +17,7 @@ class Counts(relay.Counts):
 
 
 class ClassicSensor(Sensor):
-    """It starts with the plan, and takes it into each new tree, where otherwise only the spine would have it."""
+    """It starts with the plan and takes it into each new tree, where only the spine would be sent it."""
 
     __slots__ = ("_plan",)
 

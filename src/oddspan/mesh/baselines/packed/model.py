@@ -23,6 +23,7 @@ _MEAN_ROUNDS: Final = 3
 _GAIN_ROUNDS: Final = 24
 _SPREAD_ROUNDS: Final = 24
 _SWING_SENSORS: Final = 3
+"""The swing rests on about so many sensors. More are less noisy, and further away."""
 _LANE_SENSORS: Final = 16
 _FIRST_SPREAD: Final = 256 * SPREAD_UNIT
 _LIMIT: Final = 1 << 31
@@ -39,7 +40,7 @@ class Track(Struct, array_like=True):
     rounds: int = 1
     gain: int = _UNIT_GAIN
     power: int = 0
-    """The usual size of the swings that the gain rests on."""
+    """The squares of the swings that the gain rests on, summed."""
     spread: int = 0
 
 
@@ -69,8 +70,8 @@ class _Lane:
         guess = (expected + _PARTS // 2) // _PARTS
         own = min(rounds - 1, _SPREAD_ROUNDS)
         spread = (own * track.spread + _LANE_VOTES * self.spread) // (own + _LANE_VOTES)
-        wide = spread * (4, 2, 1)[min(self.known, 2)]
-        value = guess + coder.near_zero(value - guess, wide)
+        # The first two sensors come before the swing is known.
+        value = guess + coder.near_zero(value - guess, spread * (4, 2, 1)[min(self.known, 2)])
         error = value * _PARTS - expected
 
         self.known += 1
@@ -100,7 +101,7 @@ def code(coder: Coder, model: Model, keys: Iterable[int], values: Values, kinds:
         else:
             value = lane.code_new(coder, value)
             track = Track(value * _PARTS)
-        if not -_LIMIT <= value < _LIMIT:
-            raise DecodeError("a value is beyond 32 bits")
+        if key < 0 or not -_LIMIT <= value < _LIMIT:
+            raise DecodeError("a block's value is out of range")
         coded[key], after[key] = value, track
     return coded, after

@@ -15,7 +15,8 @@ _TABLE_SPREAD_BITS: Final = 7
 """A larger spread has its lowest bits sent plainly."""
 _REACH: Final = 72
 _ESCAPE: Final = 2 * _REACH + 1
-_LENGTHS: Final = 40
+_LENGTHS: Final = 48
+"""Of a number that is out of reach, in bits. A wild guess can miss by far more than 32."""
 SPREAD_UNIT: Final = 16
 """A spread is a mean magnitude, in so many parts of a step."""
 

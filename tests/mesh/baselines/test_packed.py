@@ -1,0 +1,109 @@
+from collections import defaultdict
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from oddspan.mesh.baselines.packed import firmware, rotation
+from oddspan.mesh.baselines.packed.blocks import Chain
+from oddspan.mesh.baselines.packed.firmware import Unpacker
+from oddspan.mesh.collect.messages import Purpose
+from tests.mesh.scenes import played, power, routes_of, unreached
+from tests.sites import random_readings, random_site
+
+
+@pytest.fixture
+def seen(monkeypatch):
+    """By round: the blocks that reached a gateway, and its queries by radio."""
+    record = SimpleNamespace(blocks=defaultdict(list), queries=defaultdict(int))
+    unpack, pass_on = Chain.unpack, Unpacker.pass_on
+
+    def unpacked(chain, block, number, kinds):
+        record.blocks[number].append(block)
+        return unpack(chain, block, number, kinds)
+
+    def passed_on(relay, jobs, tag, call):
+        record.queries[relay.link.round] += call.purpose == Purpose.QUERY
+        return pass_on(relay, jobs, tag, call)
+
+    monkeypatch.setattr(Chain, "unpack", unpacked)
+    monkeypatch.setattr(Unpacker, "pass_on", passed_on)
+    return record
+
+
+def strip(folder, rounds, **more):
+    return random_site(folder, "strip", 400, rounds=rounds, degree=12, **more)
+
+
+def statuses(result):
+    return {decision.status for decision in result.decisions}
+
+
+def test_after_its_first_round_a_healthy_mesh_sends_only_changes_and_is_never_asked(tmp_path, seen):
+    assert statuses(played(strip(tmp_path, 6), protocol="packed")) == {"complete"}
+    assert {block.base for block in seen.blocks[0]} == {None}
+    assert {block.base for number in range(1, 6) for block in seen.blocks[number]} == {0}
+    assert not any(seen.queries.values())
+
+
+def test_missing_and_extreme_readings_arrive_as_they_are(tmp_path):
+    readings, rng = random_readings(400, 6), np.random.default_rng(0)
+    for odd in np.nan, -(2**31), 2**31 - 1:
+        readings[rng.random(readings.shape) < 0.05] = odd
+    result = played(strip(tmp_path, 6, readings=readings), protocol="packed")
+    assert [decision.covered for decision in result.decisions] == (~np.isnan(readings)).sum(axis=1).tolist()
+
+
+def test_a_gateway_that_has_lost_its_references_asks_again_within_the_round(tmp_path, monkeypatch, seen):
+    begin = Unpacker.open
+
+    def forgetful(relay, own):
+        if relay.link.round == 3:
+            relay._chains.clear()
+        return begin(relay, own)
+
+    monkeypatch.setattr(Unpacker, "open", forgetful)
+    assert statuses(played(strip(tmp_path, 6), protocol="packed")) == {"complete"}
+    assert [seen.queries[number] for number in range(6)] == [0, 0, 0, 1, 0, 0]
+    assert {block.base for block in seen.blocks[3]} == {0, None}
+    assert None not in {block.base for block in seen.blocks[4]}
+
+
+def test_a_gateways_reboot_costs_no_more_than_its_own_round(tmp_path):
+    site = strip(tmp_path, 6)
+    reboot = power(site, [site.sensors], 3, 1, "off") + power(site, [site.sensors], 3, 20, "on")
+    result = played(site, *reboot, protocol="packed")
+    assert [decision.round for decision in result.decisions if decision.status != "complete"] == [3]
+
+
+def test_blocks_that_do_not_fit_a_report_come_with_later_passes(tmp_path, monkeypatch, seen):
+    monkeypatch.setattr(firmware, "MOST_REPORT_BYTES", 300)
+    assert statuses(played(strip(tmp_path, 3), protocol="packed")) == {"complete"}
+    assert [bool(seen.queries[number]) for number in range(3)] == [True, False, False]
+
+
+def test_the_branch_of_a_dead_aggregator_is_covered_again(tmp_path):
+    site = strip(tmp_path, 8)
+    routes = routes_of(site, "packed")
+    victim = next(node for node, route in routes.items() if route.spine and route.ring == 3)
+    result = played(site, *power(site, [victim], 2, 0, "off"), protocol="packed")
+    assert [unreached(decision) for decision in result.decisions[4:]] == [{victim}] * 4
+
+
+@pytest.mark.parametrize(("spine_sensors", "spines"), [(400, 1), (200, 2)])
+def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(
+    tmp_path, monkeypatch, spine_sensors, spines
+):
+    shifts, take = [], rotation.Spines.take
+
+    def taken(growth):
+        if route := take(growth):
+            shifts.append({node for node, child in route.children.items() if child.aggregator})
+        return route
+
+    monkeypatch.setattr(rotation.Spines, "take", taken)
+    monkeypatch.setattr(rotation, "SPINE_SENSORS", spine_sensors)
+    result = played(strip(tmp_path, 100), protocol="packed")
+    assert np.mean([decision.covered for decision in result.decisions]) > 0.999 * 400
+    assert [len(shift) for shift in shifts] == [spines] * 2
+    assert shifts[0].isdisjoint(shifts[1])
