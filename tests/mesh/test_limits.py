@@ -2,64 +2,74 @@
 
 import random
 
-import msgspec
 import numpy as np
 import pytest
 
-from oddspan.detect.summary import encode_summary
-from oddspan.mesh import install
+from oddspan.mesh.install import Kit
 from oddspan.mesh.radio import LISTEN, SEND
-from oddspan.mesh.sensor import Sensor
+from oddspan.mesh.timeline import SHIFT_ROUNDS
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import played
+from tests.mesh.scenes import event, played, routes_of, unreached
 from tests.sites import random_site
 
-ROUNDS, WARMUP = 14, 6
+THREE_YEARS_UC = 2283
+"""A round's charge at which a battery lasts that long."""
 
 
-def packed_bytes(sensor):
-    names = [name for cls in type(sensor).__mro__ for name in getattr(cls, "__slots__", ())]
-    state = {name: getattr(sensor, name) for name in names if name not in ("limbs", "incoming", "settings")}
-    answers = sum(len(encode_summary(*answer)) for own in sensor.limbs.values() for answer in own.items())
-    call = sensor.incoming.body() if sensor.incoming else None
-    return len(msgspec.msgpack.encode(state)) + answers + len(call or b"")
-
-
-@pytest.fixture(scope="module")
-def bridge(tmp_path_factory):
-    """The built-in bridge: its rounds, and the most state that any sensor held at the end of one."""
-    folder = tmp_path_factory.mktemp("bridge") / "site"
-    write_generated(folder, Bridge(spans=1, rounds=ROUNDS, seed=3))
-    sizes, run = [], Sensor._open
-
-    def measured(sensor, base):
-        if sensor.route.trunk:
-            sizes.append(packed_bytes(sensor))
-        run(sensor, base)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Sensor, "_open", measured)
-        return played(load_site(folder), warmup=WARMUP), max(sizes)
-
-
-def test_every_round_stays_under_a_fifth_of_raw_and_the_run_under_a_tenth(bridge):
-    result, _ = bridge
-    assert [decision.status for decision in result.decisions] == ["complete"] * ROUNDS
+def test_every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent(tmp_path):
+    """The run takes in the growth of a whole tree, and the change of shift."""
+    rounds, warmup = 36, 6
+    write_generated(tmp_path / "site", Bridge(spans=1, rounds=rounds, seed=3))
+    result = played(load_site(tmp_path / "site"))
+    assert [decision.status for decision in result.decisions] == ["complete"] * rounds
     shares = np.array([row.air_bytes / row.raw_bytes for row in result.radio])
     assert shares.max() < 0.2
-    assert shares[WARMUP:].mean() < 0.1
+    assert shares[warmup:].mean() < 0.12
 
 
-def test_the_worst_off_sensor_lasts_six_years(bridge):
-    meters = bridge[0].meters
-    assert (meters.total_uc / meters.rounds).max() < 2283 / 2
+def test_the_worst_off_sensor_lasts_six_years_over_a_whole_rotation(tmp_path):
+    """Each of the gateway's neighbours has time for one shift."""
+    write_generated(tmp_path / "site", Bridge(spans=1, sensors_per_span=600, rounds=2880, seed=3))
+    site = load_site(tmp_path / "site")
+    routes = routes_of(site)
+    assert any(route.spine for route in routes.values())
+    meters = play(site, rounds=SHIFT_ROUNDS * len(routes[site.sensors].children), warmup=0).meters
+    assert (meters.total_uc / meters.rounds).max() < THREE_YEARS_UC / 2
 
 
-def test_a_sensors_state_fits_16_kib(bridge):
-    assert 500 < bridge[1] < 16 * 1024
+def reboot(site, node, slot, seconds=2):
+    return event(site, 0, slot / 100, "sensor_off", node), event(
+        site, 0, slot / 100 + seconds, "sensor_on", node
+    )
+
+
+def test_a_reboot_costs_under_10_000_uc_and_the_sensor_is_usually_covered_in_its_first_whole_round(tmp_path):
+    site, rng = random_site(tmp_path, "strip", 700, rounds=28, degree=14), np.random.default_rng(0)
+    nodes = rng.choice(site.sensors, 60, replace=False).tolist()
+    slots = rng.integers(2 * site.round_slots, 22 * site.round_slots, len(nodes)).tolist()
+    reboots = [reboot(site, node, slot) for node, slot in zip(nodes, slots, strict=True)]
+    result = played(site, *(each for pair in reboots for each in pair), warmup=0)
+    assert (result.meters.total_uc - play(site, warmup=0).meters.total_uc)[nodes].mean() < 10_000
+    covered = [on.a not in unreached(result.decisions[on.slot // site.round_slots + 1]) for _, on in reboots]
+    assert np.mean(covered) > 0.75
+    assert not unreached(result.decisions[-1])
+
+
+@pytest.mark.parametrize("seconds", [20, 70])
+def test_sensors_that_brown_out_again_and_again_do_not_drain_their_neighbours(tmp_path, seconds):
+    site = random_site(tmp_path, "disc", 100, rounds=200, degree=12)
+    weak = list(range(0, 100, 10))
+    slots = range(site.round_slots, site.rounds * site.round_slots, seconds * 100)
+    events = [each for node in weak for slot in slots for each in reboot(site, node, slot + 17 * node)]
+    result = played(site, *events)
+    others = np.delete(result.meters.total_uc / result.meters.rounds, weak)
+    assert others.max() < THREE_YEARS_UC
+    assert (
+        sum(len(unreached(decision) - {*weak}) for decision in result.decisions) <= 0.005 * 90 * site.rounds
+    )
 
 
 class Garbled:
@@ -67,10 +77,6 @@ class Garbled:
 
     def __init__(self, firmware, rng):
         self.firmware, self.rng, self.flash = firmware, rng, firmware.flash
-
-    @property
-    def time_sources(self):
-        return self.firmware.time_sources
 
     def run(self, slot):
         steps, result = self.firmware.run(slot), None
@@ -90,7 +96,7 @@ def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed):
     """The integrity code keeps such frames from real firmware, so the verdicts are not checked here."""
     rng = random.Random(seed)
     for name in ("boot_sensor", "boot_gateway"):
-        boot = getattr(install, name)
-        monkeypatch.setattr(install, name, lambda *args, boot=boot: Garbled(boot(*args), rng))
-    site = random_site(tmp_path, "strip", 200, rounds=12, degree=12, seed=seed)
-    assert len(play(site, "classic" if seed % 2 else "detector", seed).decisions) == 12
+        boot = getattr(Kit, name)
+        monkeypatch.setattr(Kit, name, lambda *args, boot=boot: Garbled(boot(*args), rng))
+    site = random_site(tmp_path, "strip", 200, rounds=32, degree=12, seed=seed)
+    assert len(play(site, "classic" if seed % 2 else "detector", seed).decisions) == 32

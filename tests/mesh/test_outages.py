@@ -5,8 +5,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from oddspan.mesh.routing.router import Router
-from tests.mesh.scenes import event, played, power, router_of, unreached
+from tests.mesh.scenes import event, played, power, routes_of, subtree, unreached
 from tests.sites import random_site
 
 SENSORS, START = 1500, 3
@@ -51,27 +50,23 @@ def test_an_outage_delays_no_verdict_and_its_end_costs_nothing(site, region, fau
 
 @pytest.mark.parametrize("death", [START + 5, START + 13], ids=["during it", "just after it"])
 def test_a_relay_that_dies_far_from_an_outage_costs_only_its_own_reading(site, region, death):
-    router, end = router_of(site), START + 10
+    routes, end = routes_of(site), START + 10
     far = set(np.argsort(site.positions(np.arange(SENSORS))[:, 0])[SENSORS // 2 :].tolist())
-    below = max((set(router.subtree(node)) for node in far if far.issuperset(router.subtree(node))), key=len)
-    (relay,) = (node for node in below if router.parent[node] not in below)
+    branches = (subtree(routes, node) for node in sorted(far))
+    branch = max(filter(far.issuperset, branches), key=len)
+    relay, below = branch[0], set(branch)
     assert len(below) > SENSORS // 25
     events = power(site, region, START, 6, "off") + power(site, region, end, 6, "on")
     decisions = played(site, *events, event(site, death, 25, "sensor_off", relay), rounds=death + 2).decisions
     assert unreached(decisions[-1]) & below == {relay}
 
 
-def test_after_the_gateways_own_outage_sleepers_are_woken_in_place_and_not_bypassed(site, monkeypatch):
-    blamed, bypass = [], Router.bypass
-    monkeypatch.setattr(
-        Router, "bypass", lambda router, *sets: blamed.extend(sets[0]) or bypass(router, *sets)
-    )
+def test_after_the_gateways_own_outage_each_round_only_gains_until_all_are_back(site):
     inner, end = site.share(3, 1, True).tolist(), START + 7
     assert SENSORS in inner
     events = power(site, inner, START, 6, "off") + power(site, inner, end, 24, "on")
     lost = [unreached(decision) for decision in played(site, *events).decisions[end + 1 :]]
     assert max(len(now - before) for before, now in pairwise(lost)) <= SENSORS // 100
-    assert len(blamed) <= 24
     assert not lost[-1]
 
 
@@ -79,6 +74,8 @@ def test_scattered_deaths_are_repaired_and_not_taken_for_an_outage(site):
     dead = set(np.random.default_rng(0).choice(SENSORS, SENSORS // 8, replace=False).tolist())
     decisions = played(site, *power(site, dead, START, 6, "off")).decisions
     orphans = [len(unreached(decision) - dead) for decision in decisions[START + 1 :]]
-    assert orphans[0] > SENSORS // 3
-    assert orphans[3] < orphans[0] // 4
-    assert max(orphans[10:]) < orphans[0] // 20
+    routes = routes_of(site)
+    cut = len({each for node in dead for each in subtree(routes, node)} - dead)
+    assert cut > SENSORS // 3
+    assert orphans[3] < SENSORS // 3 // 4
+    assert max(orphans[10:]) < SENSORS // 3 // 20

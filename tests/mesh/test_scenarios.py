@@ -1,11 +1,13 @@
 """One scenario for each fault of the mesh. `played` checks every verdict; the tests check what it cost."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
 from oddspan.mesh.radio import SCAN_UC
-from tests.mesh.scenes import event, played, power, router_of, unreached
-from tests.sites import random_readings, random_site
+from tests.mesh.scenes import event, played, power, routes_of, subtree, unreached
+from tests.sites import random_readings, random_site, write_site
 
 SENSORS = 700
 
@@ -16,29 +18,33 @@ def site(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def router(site):
-    router = router_of(site)
-    assert router.trunk_height >= 3
-    return router
+def routes(site):
+    return routes_of(site)
 
 
 @pytest.fixture(scope="module")
-def relays(router):
+def relays(routes):
     def largest(nodes):
-        return max(nodes, key=lambda node: (len(router.subtree(node)), node))
+        return max(nodes, key=lambda node: (len(subtree(routes, node)), node))
 
-    first = largest(router.route(SENSORS).limbs)
-    trunk = [node for node in router.parent if router.route(node).trunk]
-    return {
+    spine = {node for node in range(SENSORS) if routes[node].spine}
+    first = largest(routes[SENSORS].children)
+    found = {
         "gateway's neighbour": first,
-        "second hop": largest(router.route(first).limbs),
-        "end of the trunk": largest(node for node in trunk if not router.route(node).limbs),
-        "twig": largest(router.parent.keys() - trunk),
+        "second hop": largest(routes[first].children),
+        "end of the spine": largest(node for node in spine if spine.isdisjoint(routes[node].children)),
+        "forwarder": largest(set(range(SENSORS)) - spine),
     }
+    assert len(set(found.values())) == len(found)
+    return found
+
+
+def lacking(decision):
+    return SENSORS if decision.status in ("incomplete", "refused") else len(unreached(decision))
 
 
 def missing(result):
-    return [SENSORS if d.status in ("incomplete", "refused") else len(unreached(d)) for d in result.decisions]
+    return list(map(lacking, result.decisions))
 
 
 @pytest.mark.parametrize("protocol", ["detector", "packed", "classic"])
@@ -46,7 +52,7 @@ def test_a_healthy_mesh_is_covered_whole(site, protocol):
     assert missing(played(site, protocol=protocol, rounds=6)) == [0] * 6
 
 
-@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "end of the trunk", "twig"])
+@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "end of the spine", "forwarder"])
 @pytest.mark.parametrize("second", [0, 1.0, 3.0])
 def test_a_dead_relay_costs_only_its_own_reading(site, relays, which, second):
     result = played(site, event(site, 3, second, "sensor_off", relays[which]), rounds=7)
@@ -57,20 +63,20 @@ def test_a_dead_relay_costs_only_its_own_reading(site, relays, which, second):
 
 @pytest.mark.parametrize("second", [4, 5, 6, 7, 8, 10, 12])
 def test_a_relay_that_dies_between_passes_is_taken_out_of_every_count(site, relays, second):
-    """Round 0 has no plan, so it takes several passes."""
+    """Round 0's plan knows nothing of the readings, so it takes several passes."""
     result = played(site, event(site, 0, second, "sensor_off", relays["second hop"]), rounds=3)
     assert result.decisions[0].status != "refused"
     assert missing(result)[1:] == [1, 1]
 
 
-@pytest.mark.parametrize("which", ["gateway's neighbour", "twig"])
-def test_a_broken_link_costs_nothing(site, router, relays, which):
+@pytest.mark.parametrize("which", ["gateway's neighbour", "forwarder"])
+def test_a_broken_link_costs_nothing(site, routes, relays, which):
     node = relays[which]
-    result = played(site, event(site, 3, 0, "link_loss", node, router.parent[node], 1.0), rounds=7)
+    result = played(site, event(site, 3, 0, "link_loss", node, routes[node].parent, 1.0), rounds=7)
     assert missing(result) == [0] * 7
 
 
-@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "twig"])
+@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "forwarder"])
 @pytest.mark.parametrize("away", [0.01, 1, 6, 20])
 def test_a_rebooted_relay_rejoins(site, relays, which, away):
     events = (
@@ -83,7 +89,7 @@ def test_a_rebooted_relay_rejoins(site, relays, which, away):
 
 
 def test_a_sensor_that_was_cut_off_until_it_lost_the_clock_rejoins(site, relays):
-    node = relays["twig"]
+    node = relays["forwarder"]
     events = event(site, 2, 0, "link_loss", node, -1, 1.0), event(site, 12, 0, "link_loss", node, -1, 0.05)
     counts = missing(played(site, *events, rounds=26))
     assert counts[2:12] == [1] * 10
@@ -108,7 +114,7 @@ def test_a_round_that_reaches_no_sensor_is_refused(site):
 
 def test_a_mesh_too_deep_for_a_second_pass_still_gets_its_plan(tmp_path):
     site = random_site(tmp_path, "strip", 3000, rounds=8, degree=6)
-    assert router_of(site).trunk_height > 50
+    assert max(route.ring for route in routes_of(site).values() if route.spine) > 50
     assert [decision.status for decision in played(site).decisions[-3:]] == ["complete"] * 3
 
 
@@ -162,15 +168,37 @@ def test_sensors_without_a_reading_are_listed_apart(tmp_path):
         assert (decision.status, decision.covered) == ("complete", np.isfinite(row).sum())
 
 
-@pytest.mark.parametrize("round_seconds", [15, 35, 45, 60, 90, 120])
-def test_sensors_keep_the_clock_in_rounds_of_any_length(tmp_path, round_seconds):
-    site = random_site(tmp_path, "strip", 300, rounds=8, degree=14, round_seconds=round_seconds)
-    assert [decision.status for decision in played(site).decisions] == ["complete"] * 8
+def test_a_sensor_whose_link_to_the_gateway_dies_stays_covered_through_its_neighbour(tmp_path):
+    links, events = [(3, 0), (3, 1), (0, 1), (1, 2)], [(10, 0, "link_loss", 3, 0, 1)]
+    site = write_site(tmp_path, random_readings(3, 200), links, loss=0.05, events=events)
+    assert routes_of(site)[0].parent == 3
+    assert missing(played(site)) == [0] * 200
 
 
-@pytest.mark.parametrize(
-    ("shape", "sensors", "degree"), [("star", 300, 0), ("chain", 60, 2), ("disc", 900, 8), ("disc", 1, 1)]
-)
-def test_any_shape_of_mesh_is_covered(tmp_path, shape, sensors, degree):
-    site = random_site(tmp_path, shape, sensors, rounds=6, degree=degree)
-    assert [decision.status for decision in played(site).decisions] == ["complete"] * 6
+def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
+    """The busiest three at once, and then all but two. The run goes on into the next shift."""
+    busiest = sorted(routes[SENSORS].children, key=lambda node: -len(subtree(routes, node)))
+    assert len(busiest) > 8
+    deaths = [(3, node) for node in busiest[:3]] + [(8, node) for node in busiest[3:-2]]
+    events = (event(site, number, 0, "link_loss", node, SENSORS, 1.0) for number, node in deaths)
+    assert missing(played(site, *events, rounds=40)) == [0] * 40
+
+
+def test_a_dead_zone_that_moves_costs_only_the_sensors_in_it(site):
+    """As a ship's would: it blocks a third of the strip's width, and moves on by half its length in each round."""
+    x, y, _ = site.positions(np.arange(SENSORS)).T
+    edges, side = np.linspace(x.min(), x.max(), 21), y < np.quantile(y, 1 / 3)
+    zones = [
+        set(np.flatnonzero(side & (a <= x) & (x < b)).tolist())
+        for a, b in zip(edges, edges[2:], strict=False)
+    ]
+    zones = [set(), set(), *zones, *[set()] * 3]
+    events = []
+    for number, (before, zone) in enumerate(pairwise(zones), 1):
+        events += [event(site, number, 0, "link_loss", node, -1, 0.05) for node in sorted(before - zone)]
+        events += [event(site, number, 0, "link_loss", node, -1, 1.0) for node in sorted(zone)]
+    decisions = played(site, *events, rounds=len(zones)).decisions
+    assert all(unreached(decision) >= zone for decision, zone in zip(decisions, zones, strict=True))
+    outside = [count - len(zone) for count, zone in zip(map(lacking, decisions), zones, strict=True)]
+    assert sum(outside) <= 0.005 * len(zones) * SENSORS
+    assert outside[-1] == 0

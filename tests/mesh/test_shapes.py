@@ -1,0 +1,69 @@
+"""Healthy meshes of every shape and size, in rounds of every length. Each run goes on into a grown tree."""
+
+import pytest
+
+from oddspan.mesh.install import Kit
+from oddspan.sim.world import settings_for
+from tests.mesh.scenes import played, power
+from tests.sites import random_site
+
+
+def timeline_of(site):
+    return Kit(settings_for(site, "detector"), site.extent).timeline
+
+
+def statuses(site):
+    """Up to the third round of the second shift."""
+    rounds = timeline_of(site).rounds_left(0) + 4
+    assert rounds <= site.rounds
+    return [decision.status for decision in played(site, rounds=rounds).decisions]
+
+
+@pytest.mark.parametrize("round_seconds", [15, 35, 45, 60, 90, 120])
+def test_sensors_keep_the_clock_in_rounds_of_any_length(tmp_path, round_seconds):
+    site = random_site(tmp_path, "strip", 300, rounds=100, degree=14, round_seconds=round_seconds)
+    assert set(statuses(site)) == {"complete"}
+
+
+@pytest.mark.parametrize(
+    ("round_seconds", "shape", "sensors"),
+    [
+        (1, "chain", 3),
+        (1, "disc", 12),
+        (2, "disc", 30),
+        (3, "disc", 60),
+        (5, "disc", 150),
+        (10, "strip", 300),
+    ],
+)
+def test_a_short_round_serves_a_mesh_that_fits_it(tmp_path, round_seconds, shape, sensors):
+    site = random_site(tmp_path, shape, sensors, rounds=100, degree=10, round_seconds=round_seconds)
+    assert set(statuses(site)) == {"complete"}
+
+
+@pytest.mark.parametrize("round_seconds", [1, 2, 5, 15, 60, 120])
+def test_a_mesh_that_reboots_finds_the_clock_in_rounds_of_any_length(tmp_path, round_seconds):
+    site = random_site(tmp_path, "disc", 12, rounds=30, degree=6, round_seconds=round_seconds)
+    events = power(site, range(12), 3, 0.1, "off") + power(site, range(12), 4, 0.7, "on")
+    decisions = played(site, *events).decisions
+    assert decisions[4].status == "refused"
+    assert [decision.status for decision in decisions[-10:]] == ["complete"] * 10
+
+
+@pytest.mark.parametrize(
+    ("shape", "sensors", "degree"),
+    [
+        ("disc", 1, 1),
+        ("star", 3, 0),
+        ("chain", 3, 2),
+        ("chain", 3, 6),
+        ("star", 300, 0),
+        ("chain", 60, 2),
+        ("chain", 400, 8),
+        ("disc", 900, 8),
+        ("disc", 500, 150),
+    ],
+)
+def test_any_shape_of_mesh_is_covered(tmp_path, shape, sensors, degree):
+    site = random_site(tmp_path, shape, sensors, rounds=100, degree=degree)
+    assert set(statuses(site)) == {"complete"}
