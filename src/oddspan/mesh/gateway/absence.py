@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.collect.messages import Errand, Means
+from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.routing.beacons import HELPED_ROUNDS
 from oddspan.mesh.routing.commission import Graph
 
@@ -25,8 +26,8 @@ _MOST_NAMED: Final = 96
 _OPEN_ROUNDS: Final = 5
 _PARENTS_ROUNDS: Final = 10
 """For so long a missing sensor gets a train of beacons from its parent in every round."""
-_MOST_TRAINS: Final = 4
-"""In one round, and as many again for each of those missing for less than _RECENT_ROUNDS, up to four times."""
+_MOST_TRAINS: Final = 16
+"""From helpers in one round: for those missing for less than _RECENT_ROUNDS, and as many for the rest."""
 _RECENT_ROUNDS: Final = 24
 
 
@@ -81,22 +82,38 @@ class Absence:
         return list({errand.helper: errand._replace(means=means) for errand in errands}.values())
 
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:
-        due = sorted(
-            each
-            for each, since in self._since.items()
-            if since < number and each not in heard and (number + each) % HELPED_ROUNDS == 0
-        )
-        recent = [each for each in due if number - self._since[each] < _RECENT_ROUNDS]
-        rng = Random(number)
-        errands = self._errands(recent, heard, 1, 3 * _MOST_TRAINS, rng)
-        errands += self._errands(sorted({*due} - {*recent}), heard, 1, _MOST_TRAINS, rng)
-        errands = [errand._replace(means=Means.BEACONS) for errand in errands]
+        errands = [Errand(*pair, 0, Means.BEACONS) for pair in self._helped(heard, number).items()]
         errands += [
             Errand(parent, each, 0, Means.PARENTS_BEACONS)
             for each, parent in sorted(self._parents.items())
             if each not in heard and number - self._since.get(each, -_PARENTS_ROUNDS) < _PARENTS_ROUNDS
         ]
         return [*{errand.helper: errand for errand in errands}.values()][:_MOST_ERRANDS]
+
+    def _helped(self, heard: Set[int], number: int) -> dict[int, int]:
+        """The helpers that send a train in this round, each with its target. No target hears two.
+
+        All helpers share their frequencies and their time, so each gateway draws its own round for them.
+        """
+        graph, nodes, gateway = self._graph, self._nodes, int(self._nodes[-1])
+        if number % HELPED_ROUNDS != draw(HELPED_ROUNDS, gateway, number // HELPED_ROUNDS):
+            return {}
+        rng, helpers, served, barred = Random(number), dict[int, int](), set[int](), set[int]()
+        due = [each for each, since in self._since.items() if since < number and each not in heard]
+        for recent in True, False:
+            targets = [each for each in due if (number - self._since[each] < _RECENT_ROUNDS) == recent]
+            most = len(helpers) + _MOST_TRAINS
+            for target in np.searchsorted(nodes, rng.sample(targets, len(targets))).tolist():
+                if len(helpers) == most:
+                    break
+                peers = graph.peers(target).tolist()
+                able = [at for at in peers if at not in barred and (nodes[at] in heard or at == graph.root)]
+                if able and target not in served:
+                    helper = rng.choice(able)
+                    helpers[int(nodes[helper])] = int(nodes[target])
+                    served.update(graph.peers(helper).tolist())
+                    barred.update(peers)
+        return helpers
 
     def _errands(
         self, targets: list[int], heard: Set[int], each: int, most: int, rng: Random
