@@ -200,7 +200,7 @@ class Relay:
         link, feeds = self.link, []
         for job in self.calls:
             jobs.stop(job)
-        self.calls = []
+        deliveries = []
         # Of two children with one beat the first gets it, so the branch that must reply soonest goes first.
         for node, _ in sorted(self.reports.items(), key=lambda each: each[1].earliest if each[1] else 0):
             if (child := link.route.children.get(node)) is None:
@@ -213,7 +213,8 @@ class Relay:
             errands = errands_for(call.errands, self.below(node)) if call.errands else []
             own = call._replace(errands=errands, confirms=node in self.current)
             parts = frames.parts(tag, own.encode(link.round))
-            self.calls.append(jobs.start(downlink.deliver(link, node, child.slot, parts, feed)))
+            deliveries.append(downlink.Delivery(node, child.slot, parts, feed))
+        self.calls = [jobs.start(downlink.deliver(link, deliveries))] if deliveries else []
         if call.purpose == Purpose.QUERY:
             self.current = set()
         return feeds

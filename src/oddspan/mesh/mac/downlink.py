@@ -1,5 +1,6 @@
 """Getting a call from parent to child. The child listens on every beat, and acknowledges each part."""
 
+from dataclasses import dataclass
 from typing import Final
 
 from oddspan.mesh.mac.frames import CALL, KIND, Assembly
@@ -11,6 +12,7 @@ from oddspan.mesh.radio import LISTEN, SEND, TAKE_TIME, Steps
 
 CALL_BEATS: Final = 10
 """After so many beats without an acknowledgement a child is given up."""
+_BEAT_TRIES: Final = 2
 _SILENT_PERIODS: Final = 3
 _RUN_SLOTS: Final = 4
 """Between parts, both ends go on slot by slot through this many losses."""
@@ -22,23 +24,42 @@ def _next_beat(link: Link, slot: int, earliest: int = 0) -> int:
     return earliest + (link.origin + timeline.lag(slot) - earliest) % timeline.beat
 
 
-def deliver(link: Link, child: int, slot: int, parts: list[bytes], feed: Feed | None) -> Steps[None]:
-    """With `feed`, the child's reply is the proof of delivery. A radio also acknowledges by chance."""
-    sent = 0
-    for _ in range(CALL_BEATS):
-        at, tries = _next_beat(link, slot), 2
+@dataclass(slots=True, eq=False)
+class Delivery:
+    child: int
+    slot: int
+    parts: list[bytes]
+    feed: Feed | None
+    """If the child is to reply, that is the proof of delivery. A radio also acknowledges by chance."""
+    sent: int = 0
+    beats: int = 0
+    earliest: int = 0
+
+    @property
+    def owed(self) -> bool:
+        return self.beats < CALL_BEATS and not (self.feed.heard if self.feed else self.sent == len(self.parts))
+
+
+def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
+    """Where two children's beats clash, the one that has had fewer goes first."""
+
+    def beat(each: Delivery) -> int:
+        return _next_beat(link, each.slot, each.earliest)
+
+    while deliveries := [each for each in deliveries if each.owed]:
+        due = min(deliveries, key=lambda each: beat(each) + _BEAT_TRIES * each.beats)
+        at, tries = beat(due), _BEAT_TRIES
         yield PAUSE, at
-        if feed and feed.heard:
-            return
-        while tries and sent < len(parts):
-            acknowledged = yield SEND, at, frequency(child, at), child, parts[sent], True
+        if not due.owed:
+            continue
+        due.beats += 1
+        while tries and due.sent < len(due.parts):
+            acknowledged = yield SEND, at, frequency(due.child, at), due.child, due.parts[due.sent], True
             at, tries = at + 1, _RUN_SLOTS if acknowledged else tries - 1
-            sent += bool(acknowledged)
-        if sent == len(parts):
-            if feed is None:
-                return
-            yield PAUSE, feed.cell + _SILENT_PERIODS * link.timeline.period
-            sent = 0
+            due.sent += bool(acknowledged)
+        due.earliest = at
+        if due.feed and due.sent == len(due.parts):
+            due.sent, due.earliest = 0, due.feed.cell + _SILENT_PERIODS * link.timeline.period
 
 
 def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]]:
