@@ -59,12 +59,14 @@ class Reach(Enum):
 class Memory:
     """What a sensor carries from one round to the next, besides its route and its plan."""
 
-    __slots__ = ("around", "digest", "known", "loss", "sent", "under_aggregator")
+    __slots__ = ("around", "digest", "known", "loss", "sent", "stranded", "under_aggregator")
 
     def __init__(self, around: Neighbourhood, digest: Digest) -> None:
         self.around, self.digest = around, digest
         self.under_aggregator = False
         """Its parent is one, and so sends a wave in every round."""
+        self.stranded = False
+        """It ended the last round without a way."""
         self.loss = 0.0
         """The share of its recent reports that met a loss."""
         self.sent: Contributors | None = None
@@ -161,7 +163,7 @@ class Duty:
                 break
         self._listening, self._due, self._called = None, None, True
         self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent if call.confirms else None
-        relay.named = {}
+        relay.named, link.route.gateway = {}, call.gateway
         self._note_beacon(call.errands)
         if self._pass:
             self.jobs.stop(self._pass)
@@ -353,6 +355,9 @@ class Duty:
     def _accepts(self, sender: int, offer: Offer) -> bool:
         if offer.target == self._link.node or not offer.open:
             return offer.target == self._link.node
+        # Its own gateway may only be late, and would then count it too.
+        if offer.gateway != self._link.route.gateway and not self._memory.stranded:
+            return False
         if self.reach == Reach.UNSURE:
             return len(self._relay.named) >= _WEIGHTY_VALUES
         # A parent that has found a way brings its children along, unless it has none of their reports.

@@ -177,6 +177,8 @@ class Call(NamedTuple):
     """Replies come with half the usual gaps. That is quicker, and costs more waiting."""
     confirms: bool = False
     """The sender has this child's latest report, so the next may list only the changes to its contributors."""
+    gateway: int = 0
+    """The row of the one that it comes from."""
 
     def reply_slot(self, timeline: Timeline, slot: int) -> int:
         """When the node with this first slot replies to a QUERY or a RESCUE."""
@@ -196,6 +198,7 @@ class Call(NamedTuple):
         _write_errands(out, self.errands)
         out.flag(self.hurried)
         out.flag(self.confirms)
+        out.number(self.gateway)
         return out.to_bytes()
 
     @staticmethod
@@ -205,9 +208,8 @@ class Call(NamedTuple):
         start = source.signed(0 if purpose else 10)
         queries = [source.blob() for _ in range(source.number())]
         plan, forget = _read_plan_id(source, number), source.rising()
-        return Call(
-            purpose, start, queries, plan, forget, _read_errands(source), source.flag(), source.flag()
-        )
+        errands, hurried, confirms = _read_errands(source), source.flag(), source.flag()
+        return Call(purpose, start, queries, plan, forget, errands, hurried, confirms, source.number())
 
 
 class Way(IntEnum):
@@ -225,16 +227,20 @@ class Way(IntEnum):
 class Wave(NamedTuple):
     way: Way
     errands: list[Errand] = []
+    gateway: int = 0
+    """The row of the sender's."""
 
     def encode(self) -> bytes:
         """Errands that do not fit one frame are left out."""
         out = Writer()
         _write_errands(out, self.errands)
-        payload = bytes((WAVE | self.way,)) + (out.to_bytes() if self.errands else b"")
+        out.number(self.gateway)
+        payload = bytes((WAVE | self.way,)) + (out.to_bytes() if self.errands or self.gateway else b"")
         return payload if len(payload) <= MAX_PAYLOAD else self._replace(errands=self.errands[:-1]).encode()
 
     @staticmethod
     def decode(payload: bytes) -> "Wave":
         if not payload or payload[0] & ~3 != WAVE:
             raise DecodeError("not a wave")
-        return Wave(Way(payload[0] & 3), _read_errands(Reader(payload[1:])) if len(payload) > 1 else [])
+        way, source = Way(payload[0] & 3), Reader(payload[1:])
+        return Wave(way, _read_errands(source), source.number()) if len(payload) > 1 else Wave(way)

@@ -35,12 +35,19 @@ class Absence:
     def __init__(self, graph: Graph) -> None:
         self._graph, self._nodes = graph, graph.survey.nodes
         self.own = frozenset(self._nodes[graph.survey.own].tolist())
+        self.has_neighbours = len(self.own) < graph.root
+        """Its sensors may turn to other gateways."""
         self._expected: Set[int] = self.own
         """Those that it heard in the last round."""
         self._since: dict[int, int] = {}
         """The sensors in its survey that no gateway is known to hear, and the first round that lacked each."""
         self._parents: dict[int, int] = {}
         """Those of them that a parent has reported silent."""
+
+    def reboot(self) -> None:
+        """Other gateways may cover its sensors by now. The next verdict says which are missing."""
+        if self.has_neighbours:
+            self._expected = frozenset()
 
     def newly_missing(self, heard: Set[int]) -> Set[int]:
         return self._expected - heard
@@ -54,7 +61,7 @@ class Absence:
 
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` are the verdict's ranges of sensors, if a station has sent them."""
-        absent: Iterable[int] = self._since.keys() | self._expected
+        absent: Iterable[int] = self._since.keys() | (self._expected or self.own)
         if unreached is not None:
             edges = np.array(unreached, np.int64).ravel()
             sensors = self._nodes[:-1]

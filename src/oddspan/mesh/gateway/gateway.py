@@ -92,6 +92,7 @@ class Gateway:
         link.enter(slot or 0)
         if slot:
             self.relay.plan = None
+            self.absence.reboot()
             self._calling = link.round + _CALLING_ROUNDS
         if link.now > link.base:
             yield TELL, link.now, self._answer([], last=True)

@@ -35,7 +35,7 @@ class Route(Struct, array_like=True):
     """A node's `slot` and `ring` never change while it has children, so they need never be told."""
 
     gateway: int
-    """The row of the gateway whose offer began this branch."""
+    """The row of the gateway that this branch leads to. Calls and waves keep it up to date."""
     parent: int
     """-1 for a gateway, and for a sensor without a route."""
     port: int
