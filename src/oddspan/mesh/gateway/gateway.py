@@ -45,6 +45,9 @@ _WORTH_A_WINDOW: Final = (1, 6, 40)
 """How many newly missing sensors justify holding the verdict for a round's first, second and third rescue."""
 _CALLING_ROUNDS: Final = 9
 _LARGE_PART: Final = 12
+_LETTING_GO: Final = range(3, 5)
+"""After so many rounds without a Finish it acts cut off, so that a gateway with a wire can take its sensors.
+Only briefly, and once a shift, since it may be the stations that are down."""
 _HURRIED_PART: Final = 4
 """A pass is hurried once one part in so many of the round is gone."""
 _WRONG_SURVEY_PART: Final = 10
@@ -65,6 +68,8 @@ class Gateway:
         self._jobs = Jobs()
         self._calling = -1
         """The last round in which it sends beacons for a neighbour that has fallen silent."""
+        self._unfinished = 0
+        """Its rounds since the last Finish or change of shift."""
         self._overrun = 0
         """How late the last pass ended."""
         self._usual_asks = 2
@@ -83,6 +88,10 @@ class Gateway:
         self._idle = self._stale = self._short = False
         self._errands: dict[int | None, list[Errand]] = {}
         """By window; under None, those of the final call."""
+
+    @property
+    def _letting_go(self) -> bool:
+        return self._unfinished in _LETTING_GO and self.absence.has_neighbours
 
     def flash(self) -> bytes:
         return msgspec.msgpack.encode(Flash(self._around, self.link.route))
@@ -144,7 +153,7 @@ class Gateway:
         self._close(finish)
         if not timeline.rounds_left(link.round) and (route := self._growth.take()):
             yield PAUSE, max(link.base + timeline.briefing, link.now + timeline.beat)
-            link.route, relay.listed = route, {}
+            link.route, relay.listed, self._unfinished = route, {}, 0
             relay.reports = {node: None for node, child in route.children.items() if child.aggregator}
             relay.calls = []
             self._call(self._final(True, []))
@@ -190,7 +199,7 @@ class Gateway:
             and link.origin + timeline.windows[self._window] < link.now + lead
         ):
             self._window += 1
-        if self._window == len(timeline.windows):
+        if self._window == len(timeline.windows) or self._letting_go:
             return []
         heard = files.heard(files.latest)
         missing = self.absence.newly_missing(heard) - files.excluded
@@ -306,8 +315,10 @@ class Gateway:
         self._usual_asks = max(self._asks, 2 * (relay.plan is None or not link.round))
         heard = self.files.heard(self.files.latest)
         self.absence.close_round(link.round, heard, finish.unreached if finish else None)
-        self._errands[None] = self._beacons()
-        self._call(self._final(changed or self._stale, self._errands[None]))
+        if finish or not self._letting_go:
+            self._errands[None] = self._beacons()
+            self._call(self._final(changed or self._stale, self._errands[None]))
+        self._unfinished = 0 if finish else self._unfinished + 1
 
     def _beacons(self) -> list[Errand]:
         """The round's errands for beacons, less those that have gone out with an earlier call."""
@@ -324,14 +335,13 @@ class Gateway:
         link, relay, timeline = self.link, self.relay, self.link.timeline
         for window, start in enumerate(timeline.windows):
             yield PAUSE, link.origin + start - 4 * timeline.beat
-            if self._idle:
+            if self._idle and not self._letting_go:
                 self._call(Call(Purpose.HOLD))
             yield PAUSE, link.origin + start
             done = None in self._errands
             errands = relay.errands_below(self._errands.get(None if done else window, []))
-            wave = Wave(
-                Way.DONE if done else Way.OPEN, [errand for own in errands.values() for errand in own]
-            )
+            way = Way.DONE if done else Way.ADRIFT if self._letting_go else Way.OPEN
+            wave = Wave(way, [errand for own in errands.values() for errand in own])
             yield from waves.send(link, start, wave, WAVE_REPEATS if link.route.children else 0)
             if done:
                 return
