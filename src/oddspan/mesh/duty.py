@@ -353,11 +353,11 @@ class Duty:
         self._relay.named |= held
 
     def _accepts(self, sender: int, offer: Offer) -> bool:
-        if offer.target == self._link.node or not offer.open:
-            return offer.target == self._link.node
         # Its own gateway may only be late, and would then count it too.
         if offer.gateway != self._link.route.gateway and not self._memory.stranded:
             return False
+        if offer.target == self._link.node or not offer.open:
+            return offer.target == self._link.node
         if self.reach == Reach.UNSURE:
             return len(self._relay.named) >= _WEIGHTY_VALUES
         # A parent that has found a way brings its children along, unless it has none of their reports.
