@@ -37,7 +37,9 @@ class Delivery:
 
     @property
     def owed(self) -> bool:
-        return self.beats < CALL_BEATS and not (self.feed.heard if self.feed else self.sent == len(self.parts))
+        return self.beats < CALL_BEATS and not (
+            self.feed.heard if self.feed else self.sent == len(self.parts)
+        )
 
 
 def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
