@@ -54,11 +54,12 @@ def test_a_short_partition_moves_few_sensors_and_costs_nothing_once_it_is_over(s
 
 
 @pytest.mark.parametrize("away", [3, 5, 14])
-def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_of_its_sensors(site, wire, away):
+def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_guests(site, wire, away):
     wire.cut = range(AWAY_FROM, AWAY_FROM + away)
     death = wire.cut.stop + 3
     decisions = played(site, *power(site, span(site, 2), death, 3, "off"), rounds=death + 3).decisions
-    assert all(unreached(decision) <= span(site, 2) for decision in decisions[death:])
+    guests = wire.guests[death - 1] if away > 3 else set()
+    assert all(unreached(decision) <= span(site, 2) | guests for decision in decisions[death:])
     assert unreached(decisions[-1]) == span(site, 2) - {site.sensors + 2}
 
 

@@ -49,6 +49,11 @@ class Absence:
         if self.has_neighbours:
             self._expected = frozenset()
 
+    @property
+    def guests(self) -> int:
+        """How many sensors of other gateways it heard in the last round."""
+        return len(self._expected - self.own)
+
     def newly_missing(self, heard: Set[int]) -> Set[int]:
         return self._expected - heard
 
@@ -89,13 +94,14 @@ class Absence:
         return list({errand.helper: errand._replace(means=means) for errand in errands}.values())
 
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:
-        errands = [Errand(*pair, 0, Means.BEACONS) for pair in self._helped(heard, number).items()]
-        errands += [
+        errands = [
             Errand(parent, each, 0, Means.PARENTS_BEACONS)
             for each, parent in sorted(self._parents.items())
             if each not in heard and number - self._since.get(each, -_PARENTS_ROUNDS) < _PARENTS_ROUNDS
         ]
-        return [*{errand.helper: errand for errand in errands}.values()][:_MOST_ERRANDS]
+        # A helper's turn is the rarer, so it wins where one sensor has both.
+        helped = [Errand(*pair, 0, Means.BEACONS) for pair in self._helped(heard, number).items()]
+        return [*{errand.helper: errand for errand in errands[:_MOST_ERRANDS] + helped}.values()]
 
     def _helped(self, heard: Set[int], number: int) -> dict[int, int]:
         """The helpers that send a train in this round, each with its target. No target hears two.

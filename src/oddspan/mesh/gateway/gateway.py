@@ -48,6 +48,8 @@ _LARGE_PART: Final = 12
 _LETTING_GO: Final = range(3, 5)
 """After so many rounds without a Finish it acts cut off, so that a gateway with a wire can take its sensors.
 Only briefly, and once a shift, since it may be the stations that are down."""
+_HOSTING_SHIFTS: Final = 8
+"""With many guests it changes its tree only once in so many shifts. More would wear its relays unevenly."""
 _HURRIED_PART: Final = 4
 """A pass is hurried once one part in so many of the round is gone."""
 _WRONG_SURVEY_PART: Final = 10
@@ -356,9 +358,9 @@ class Gateway:
         for start in timeline.ticks:
             self._jobs.start(waves.send(link, start, Wave(Way.OPEN), 1))
         steps = timeline.growth(link.round)
-        if steps and steps[0][0] == 0:
+        if steps and steps[0][0] == 0 and not self._keeps_its_tree():
             self._growth.root()
-        if self._growth.route:  # One that booted after the first step sits this tree out.
+        if self._growth.route:  # Not if it keeps its tree, or has booted since the first step.
             yield from self._growth.grow(steps)
         yield PAUSE, link.base + timeline.train()
         own = errands_for([each for sent in self._errands.values() for each in sent], [link.node])
@@ -367,6 +369,11 @@ class Gateway:
             yield from beacons.train(link, link.base + timeline.train(), self._around.links, target)
         elif self._calling >= link.round or any(each.means == Means.PARENTS_BEACONS for each in own):
             yield from self._train(timeline.train())
+
+    def _keeps_its_tree(self) -> bool:
+        """A new tree does not grow far beyond its own mesh, so it would cut many guests off for a round or two."""
+        shift = self.link.round // self.link.timeline.shift_rounds
+        return self.absence.guests * _LARGE_PART > len(self.absence.own) and (shift + 1) % _HOSTING_SHIFTS > 0
 
     def _train(self, start: int) -> Steps[None]:
         link = self.link
