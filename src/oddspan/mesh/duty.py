@@ -295,25 +295,13 @@ class Duty:
         held, relay.named = relay.named, {}
         for errand in errands:
             if errand.helper == link.node and errand.means < Means.BEACONS:
-                feeds += yield from self._recruit(
-                    window, 0, errand.place, errand.target, errand.means == Means.OPEN_OFFER
-                )
+                feeds += yield from recruit(link, self._memory.around, window, 0, errand)
         if self._owed:
             relay.named |= held
         yield from self._reply(
             window, feeds, cell_of(link.route.slot), cell_of(link.route.parent_slot), False
         )
         relay.named |= held
-
-    def _recruit(
-        self, window: int, step: int, place: int, target: int | None, is_open: bool
-    ) -> Steps[list[Feed]]:
-        link = self._link
-        content = Offer.of(link.route, target)._replace(spine=False, step_port=link.route.port, open=is_open)
-        slot = link.origin + link.timeline.rescue_step(window, step)
-        requests = yield from offers.offer(link, slot, place, content, self._memory.around.links)
-        offers.adopt(link.route, requests)
-        return recruits(link, window, step + is_open, requests)
 
     def _seek(self, window: int) -> Steps[None]:
         link, memory, timeline = self._link, self._memory, self._link.timeline
@@ -322,7 +310,11 @@ class Duty:
             slot = link.origin + timeline.rescue_step(window, step)
             if slot < link.now:
                 continue
-            heard = [each for each in (yield from offers.hear_offers(link, slot)) if self._accepts(*each)]
+            heard = [
+                (sender, offer.heard_by(link.node, memory.around.port_at(sender)))
+                for sender, offer in (yield from offers.hear_offers(link, slot))
+            ]
+            heard = [each for each in heard if self._accepts(*each)]
             if self.reach == Reach.OPEN:
                 return
             keep = link.route if link.route.children else None
@@ -333,13 +325,13 @@ class Duty:
             return
         (link.route, parent), self._joined = joined, True
         spreads, self.reach = parent.open, Reach.OPEN
+        self._owed |= parent.target == link.node
         memory.sent = memory.known = None
         memory.under_aggregator, self._called, self._due = False, True, None
         self._relay.reports.pop(link.route.parent, None)
         held = self._relay.named
         self._relay.named = held.copy() if self._owed else {}
-        place = draw(timeline.offer_slots, link.node, slot)
-        feeds = (yield from self._recruit(window, step + 1, place, None, True)) if spreads else []
+        feeds = (yield from recruit(link, memory.around, window, step + 1, None)) if spreads else []
         cell = (
             link.origin + timeline.rescue_step(window, step + 1 + spreads) + link.route.port % timeline.ports
         )
@@ -383,9 +375,23 @@ class Duty:
             self.reach, self._owed = Reach.OPEN if receipt.confirmed else Reach.UNSURE, not receipt.confirmed
 
 
-def recruits(link: Link, window: int, step: int, requests: dict[int, offers.Request]) -> list[Feed]:
-    """Those who joined reply after this step, which for an open offer is the one in which they passed it on."""
-    start = link.origin + link.timeline.rescue_step(window, step + 1)
+def recruit(
+    link: Link, around: Neighbourhood, window: int, step: int, errand: Errand | None
+) -> Steps[list[Feed]]:
+    """Make an errand's offer, or without one pass an open offer on. Returns those who joined.
+
+    They reply after this step; or if the offer is open, after the next, in which they pass it on.
+    """
+    slot = link.origin + link.timeline.rescue_step(window, step)
+    content = Offer.of(link.route)._replace(spine=False, step_port=link.route.port)
+    if errand:
+        content = content._replace(
+            target=errand.target, others=errand.others, open=errand.means == Means.OPEN_OFFER
+        )
+    place = errand.place if errand else draw(link.timeline.offer_slots, link.node, slot)
+    requests = yield from offers.offer(link, slot, place, content, around.links)
+    offers.adopt(link.route, requests)
+    start = link.origin + link.timeline.rescue_step(window, step + content.open + 1)
     return [
         Feed(node, each.port, start + each.port % link.timeline.ports, PATIENCE_PERIODS * 2 // 3)
         for node, each in requests.items()

@@ -9,6 +9,7 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.values import Values
 from oddspan.mesh.mac.frames import WAVE
+from oddspan.mesh.mac.ports import read_ports, write_ports
 from oddspan.mesh.radio import MAX_PAYLOAD
 from oddspan.mesh.timeline import Timeline
 
@@ -125,6 +126,8 @@ class Errand(NamedTuple):
     place: int
     """Which of the offer slots to use, so that one target's helpers do not collide."""
     means: Means = Means.OFFER
+    others: int = 0
+    """A bit for each of the helper's ports at which a further sensor is missing. Its offer names them all."""
 
 
 def replied(errands: list[Errand]) -> bool:
@@ -139,15 +142,22 @@ def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
 def _write_errands(out: Writer, errands: list[Errand]) -> None:
     errands = sorted(errands)
     out.rising(errand.helper for errand in errands)
-    for helper, target, place, means in errands:
+    for helper, target, place, means, others in errands:
         out.signed(target - helper, 8)
         out.number(place, 1)
         out.number(means)
+        write_ports(out, others)
 
 
 def _read_errands(source: Reader) -> list[Errand]:
     return [
-        Errand(helper, helper + source.signed(8), source.number(1), Means(min(3, source.number())))
+        Errand(
+            helper,
+            helper + source.signed(8),
+            source.number(1),
+            Means(min(3, source.number())),
+            read_ports(source),
+        )
         for helper in source.rising()
     ]
 

@@ -4,7 +4,9 @@ It never guesses why a sensor is missing. One that went missing lately may still
 offers. One that has been missing for longer has lost it, and gets beacons.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Set
+from itertools import product
 from random import Random
 from typing import Final
 
@@ -12,6 +14,7 @@ import numpy as np
 
 from oddspan.mesh.collect.messages import Errand, Means
 from oddspan.mesh.mac.hopping import draw
+from oddspan.mesh.mac.ports import port_bit
 from oddspan.mesh.routing.beacons import HELPED_ROUNDS
 from oddspan.mesh.routing.commission import Graph
 
@@ -19,6 +22,7 @@ OFFERED_ROUNDS: Final = 12
 """For so long a sensor that is cut off listens for offers."""
 _HELPERS: Final = 6
 """For a sensor that holds what is missing. On poor links only half of the errands get through."""
+_FEW_HELPERS: Final = 3
 _MOST_ERRANDS: Final = 128
 """In one window: about 1% of raw."""
 _MOST_NAMED: Final = 96
@@ -79,19 +83,34 @@ class Absence:
         self._parents |= parents
 
     def offers(self, targets: Collection[int], heard: Set[int], again: bool, number: int) -> list[Errand]:
-        """Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, any of
-        the others may hold it, so they get a few errands too, and as many once the first try has left them out.
+        """A helper's offer names all of its missing neighbours, in a slot in which they hear no other.
+
+        Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, any of
+        the others may hold it, so they hear a few offers too, and as many once the first try has left them out.
         """
-        roots = [each for each in targets if each in self._parents]
-        rest, rng = sorted({*targets} - {*roots}), Random(2 * number + again)
-        errands = self._errands(rest, heard, _HELPERS if again else 3, _MOST_ERRANDS, rng)
-        errands += self._errands(sorted(roots), heard, _HELPERS, _MOST_ERRANDS, rng)
-        means = (
-            Means.OPEN_OFFER
-            if sum(number - self._since.get(each, number) < _OPEN_ROUNDS for each in targets) > _MOST_NAMED
-            else Means.OFFER
-        )
-        return list({errand.helper: errand._replace(means=means) for errand in errands}.values())
+        rng = Random(2 * number + again)
+        helpers = self._helpers(list(targets), heard, rng)
+        order = sorted(rng.sample(list(helpers), len(helpers)), key=lambda each: each not in self._parents)
+        many = sum(number - self._since.get(each, number) < _OPEN_ROUNDS for each in targets) > _MOST_NAMED
+        means = Means.OPEN_OFFER if many else Means.OFFER
+        taken: dict[int, set[int]] = {each: set() for each in helpers}
+        errands: dict[int, Errand] = {}
+        for wanted, target in product(range(1, _HELPERS + 1), order):
+            enough = _HELPERS if again or target in self._parents else _FEW_HELPERS
+            while (
+                len(taken[target]) < min(wanted, enough) and helpers[target] and len(errands) < _MOST_ERRANDS
+            ):
+                if (helper := helpers[target].pop()) in errands:
+                    continue
+                peers = self._nodes[self._graph.peers(int(np.searchsorted(self._nodes, helper)))].tolist()
+                named = {peer: port for port, peer in enumerate(peers) if peer in taken}
+                clashes = Counter(place for peer in named for place in taken[peer])
+                place = min({*range(_HELPERS)} - taken[target], key=clashes.__getitem__)
+                others = sum({port_bit(port) for peer, port in named.items() if peer != target})
+                errands[helper] = Errand(helper, target, place, means, others)
+                for peer in {target, *named}:
+                    taken[peer].add(place)
+        return list(errands.values())
 
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:
         errands = [
@@ -128,10 +147,8 @@ class Absence:
                     barred.update(peers)
         return helpers
 
-    def _errands(
-        self, targets: list[int], heard: Set[int], each: int, most: int, rng: Random
-    ) -> list[Errand]:
-        """Up to `each` helpers for a target, and `most` in all. A helper has one errand."""
+    def _helpers(self, targets: list[int], heard: Set[int], rng: Random) -> dict[int, list[int]]:
+        """For each target that has any, its neighbours that the gateway can reach, shuffled."""
         graph, nodes = self._graph, self._nodes
         gateway, helpers = int(nodes[-1]), {}
         for position in np.flatnonzero(np.isin(nodes, targets)).tolist():
@@ -139,11 +156,4 @@ class Absence:
                 peer for peer in nodes[graph.peers(position)].tolist() if peer in heard or peer == gateway
             ]:
                 helpers[int(nodes[position])] = rng.sample(able, len(able))
-        errands: dict[int, Errand] = {}
-        order = rng.sample(list(helpers), len(helpers))
-        for place in range(each):
-            for target in order:
-                helper = next((peer for peer in helpers[target] if peer not in errands), None)
-                if helper is not None and len(errands) < most:
-                    errands[helper] = Errand(helper, target, (place + target) % 6)
-        return list(errands.values())
+        return helpers

@@ -23,7 +23,7 @@ from oddspan.mesh.collect.messages import (
 )
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.collect.values import Kinds
-from oddspan.mesh.duty import recruits
+from oddspan.mesh.duty import recruit
 from oddspan.mesh.gateway import desk
 from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
@@ -33,11 +33,10 @@ from oddspan.mesh.mac.jobs import PAUSE, Job, Jobs
 from oddspan.mesh.mac.link import Link, Standing
 from oddspan.mesh.mac.uplink import Feed
 from oddspan.mesh.radio import TELL, Steps
-from oddspan.mesh.routing import beacons, offers
+from oddspan.mesh.routing import beacons
 from oddspan.mesh.routing.commission import Graph
 from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.routing.growth import Growth
-from oddspan.mesh.routing.offers import Offer
 from oddspan.mesh.timeline import WAVE_REPEATS, Timeline
 from oddspan.mesh.wire import Answer, Ask, Finish
 
@@ -277,12 +276,7 @@ class Gateway:
         feeds += relay.waved(window, errands)
         for errand in errands:
             if errand.helper == link.node and errand.means < Means.BEACONS:
-                is_open = errand.means == Means.OPEN_OFFER
-                content = Offer.of(link.route, errand.target)._replace(spine=False, open=is_open)
-                slot = link.origin + timeline.rescue_step(window, 0)
-                requests = yield from offers.offer(link, slot, errand.place, content, self._around.links)
-                offers.adopt(link.route, requests)
-                feeds += recruits(link, window, int(is_open), requests)
+                feeds += yield from recruit(link, self._around, window, 0, errand)
         yield from self._gather(RESCUE_PASS, link.origin + timeline.rescue_reply(window, timeline.top), feeds)
         if relay.absorb_rescued(feeds):
             self._short = self._stale = True

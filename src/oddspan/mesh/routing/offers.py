@@ -18,6 +18,7 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.mac.frames import JOIN, OFFER
 from oddspan.mesh.mac.hopping import EVERYONE, cells, frequency
 from oddspan.mesh.mac.link import Child, Link, Route, Standing
+from oddspan.mesh.mac.ports import port_bit, read_ports, write_ports
 from oddspan.mesh.radio import BROADCAST, LISTEN, SEND, TAKE_TIME, Frame, Steps
 from oddspan.mesh.timeline import MOST_PORTS, RETRY_SLOTS, Timeline
 
@@ -76,10 +77,16 @@ class Offer(NamedTuple):
     """In a rescue, the sender's port at its own parent, from which its children work out when it replies."""
     open: bool = True
     """Others than the target may take it too, and whoever does passes it on."""
+    others: int = 0
+    """The sender's ports at which the gateway lacks further sensors. Each hears the offer as its target."""
 
     @staticmethod
     def of(route: Route, target: int | None = None) -> "Offer":
         return Offer(route.gateway, route.slot, route.ring, route.spine, target=target)
+
+    def heard_by(self, node: int, port: int | None) -> "Offer":
+        """`port` is that node's at the sender."""
+        return self._replace(target=node) if port is not None and self.others & port_bit(port) else self
 
     def encode(self, sender: int) -> bytes:
         out = Writer()
@@ -96,6 +103,7 @@ class Offer(NamedTuple):
         out.flag(self.target is not None)
         if self.target is not None:
             out.signed(self.target - sender, 8)
+            write_ports(out, self.others)
         return out.to_bytes()
 
     @staticmethod
@@ -107,9 +115,12 @@ class Offer(NamedTuple):
         page, count, step_port = source.number(), source.number() + 1, source.number()
         is_open = source.flag()
         target = sender + source.signed(8) if source.flag() else None
+        others = 0 if target is None else read_ports(source)
         if max(gateway, slot, ring) >= _MOST_NUMBER:
             raise DecodeError("an offer is out of range")
-        return Offer(gateway, slot, ring, spine, exclusive, wear, page, count, target, step_port, is_open)
+        return Offer(
+            gateway, slot, ring, spine, exclusive, wear, page, count, target, step_port, is_open, others
+        )
 
 
 class Request(NamedTuple):
