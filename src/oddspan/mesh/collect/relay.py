@@ -90,7 +90,7 @@ class Relay:
         self.kept: Values = {}
         """Counted here, in every pass of this round."""
         self.forwarded: dict[int, Values] = {}
-        """What each child named in the standing pass, which says where to send an errand."""
+        """What each child has named in this round, which says where to send an errand."""
         self.reports: dict[int, Report | None] = {}
         """The aggregators among its children, with their latest reports; None for one that has just joined."""
         self.listed: dict[int, Contributors] = {}
@@ -128,7 +128,11 @@ class Relay:
 
     def absorb_rescued(self, feeds: list[Feed]) -> bool:
         """Returns whether an aggregator that was cut off has joined below. Calls must now reach it."""
-        grafts = [feed.node for feed in feeds if self._absorb(feed) is not None and feed.tag & AGGREGATOR]
+        grafts = []
+        for feed in feeds:
+            if (named := self._absorb(feed)) is not None:
+                self.forwarded[feed.node] = self.forwarded.get(feed.node, {}) | named
+                grafts += [feed.node] * bool(feed.tag & AGGREGATOR)
         self.reports |= dict.fromkeys(grafts)
         return bool(grafts)
 

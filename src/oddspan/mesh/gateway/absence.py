@@ -91,8 +91,9 @@ class Absence:
         rng = Random(2 * number + again)
         helpers = self._helpers(list(targets), heard, rng)
         order = sorted(rng.sample(list(helpers), len(helpers)), key=lambda each: each not in self._parents)
-        many = sum(number - self._since.get(each, number) < _OPEN_ROUNDS for each in targets) > _MOST_NAMED
-        means = Means.OPEN_OFFER if many else Means.OFFER
+        recent = {each for each in targets if number - self._since.get(each, number) < _OPEN_ROUNDS}
+        beyond_helpers = len(recent) > _MOST_NAMED or not recent <= helpers.keys()
+        means = Means.OPEN_OFFER if beyond_helpers else Means.OFFER
         taken: dict[int, set[int]] = {each: set() for each in helpers}
         errands: dict[int, Errand] = {}
         for wanted, target in product(range(1, _HELPERS + 1), order):

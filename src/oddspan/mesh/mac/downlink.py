@@ -18,6 +18,11 @@ _RUN_SLOTS: Final = 4
 """Between parts, both ends go on slot by slot through this many losses."""
 
 
+def _pair(parent: int, child: int) -> int:
+    """Whose frequencies a call takes. A former parent may call too, and must not jam the present one."""
+    return child + 2 * parent
+
+
 def _next_beat(link: Link, slot: int, earliest: int = 0) -> int:
     """For the node whose first slot this is. A call that no loss holds up rides one beat all the way down."""
     timeline, earliest = link.timeline, max(earliest, link.now)
@@ -56,10 +61,12 @@ def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
             continue
         due.beats += 1
         while tries and due.sent < len(due.parts):
-            acknowledged = yield SEND, at, frequency(due.child, at), due.child, due.parts[due.sent], True
+            acknowledged = yield SEND, at, frequency(_pair(link.node, due.child), at), due.child, due.parts[due.sent], True
             at, tries = at + 1, _RUN_SLOTS if acknowledged else tries - 1
             due.sent += bool(acknowledged)
         due.earliest = at
+        if due.feed and not due.owed and not due.feed.heard and not due.sent:
+            due.feed.polls = min(due.feed.polls, _SILENT_PERIODS)
         if due.feed and due.sent == len(due.parts):
             due.sent, due.earliest = 0, due.feed.cell + _SILENT_PERIODS * link.timeline.period
 
@@ -69,7 +76,7 @@ def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]
     assembly, tag, count = Assembly(), last_tag, 0
     while True:
         at = link.now if count else _next_beat(link, link.route.slot, earliest)
-        frame = yield LISTEN, at, cells(link.node, at, count or 1)
+        frame = yield LISTEN, at, cells(_pair(link.route.parent, link.node), at, count or 1)
         count = 0
         if not frame or frame[1:3] != (link.route.parent, link.node):
             continue
@@ -83,6 +90,6 @@ def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]
             assembly, tag = Assembly(), frame[3][0]
         if body := assembly.add(frame[3]):
             # The parent tries again at once if this acknowledgement is lost.
-            yield LISTEN, link.now, cells(link.node, link.now, 1)
+            yield LISTEN, link.now, cells(_pair(link.route.parent, link.node), link.now, 1)
             return tag, body
         count = _RUN_SLOTS
