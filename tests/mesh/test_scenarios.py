@@ -185,7 +185,7 @@ def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
 
 
 def test_a_dead_zone_that_moves_costs_only_the_sensors_in_it(site):
-    """As a ship's would: it blocks a third of the strip's width, and moves on by half its length in each round."""
+    """As a ship's would. It blocks a third of the strip's width, and moves by half its length a round."""
     x, y, _ = site.positions(np.arange(SENSORS)).T
     edges, side = np.linspace(x.min(), x.max(), 21), y < np.quantile(y, 1 / 3)
     zones = [
