@@ -34,11 +34,8 @@ def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
 class ClassicPlanner(Planner):
     """Buckets are as wide as the deciding distance, the widest that can prove itself crowded."""
 
-    def observe(self, scenes: Sequence[Scene]) -> None:
+    def observe(self, scenes: Sequence[Scene], hurried: bool = False) -> None:
         self.plan = Query(tuple(map(_lane, self.plan.lanes, scenes)))
-
-    def glimpse(self, scenes: Sequence[Scene]) -> None:
-        """It has no wide query."""
 
 
 def _lane(current: Lane, scene: Scene) -> Lane:

@@ -12,9 +12,7 @@ notes those sparse places in each of the last rounds, with a margin, and drafts 
 Each is rehearsed on recent rounds. Sending a plan costs about a pass, so the old one stays until another
 would repay that. A plan only ever sets the cost of a round, never its verdict.
 
-The planner also keeps a *wide* query: a direct plan with far larger margins. When a subtree drops out, dense
-places turn sparse and the standing plan no longer decides. A gateway adds the wide query to a pass in which
-that may happen, as there may be no time left to refine afterwards.
+Where rounds leave no time for a second pass, only direct plans are drafted, with far wider margins.
 """
 
 from collections import deque
@@ -52,10 +50,8 @@ CLOSE_MARGIN: Final = 0.4
 SURVEY_PARTS: Final = (6, 12)
 """Buckets to the deciding distance. With fewer, the bounds are so loose that a pull which may not guess the
 top-n cut, as in a round's last pass, names most of the readings."""
-WIDE_MARGIN: Final = 8
-"""The wide query names readings wherever fewer than so many times k + 1 lie within the deciding distance."""
-WIDE_UC: Final = 4 * PASS_UC
-"""A dearer wide query would take about as long as the pass that it saves."""
+HURRIED_MARGIN: Final = 2.5
+"""Times the usual margins, where a round that the plan does not decide stays undecided."""
 _HISTORY_READINGS: Final = 1_000_000
 _REVIEW_READINGS: Final = 4_000
 """A review's work grows with the readings that it rehearses, so it waits a round for every so many."""
@@ -129,9 +125,9 @@ def forecasts(history: Sequence[Scene]) -> list[Ints]:
     return moved[::-1]
 
 
-def direct(history: Sequence[Scene], sharp: bool = False) -> Lane:
+def direct(history: Sequence[Scene], sharp: bool = False, caution: float = 1) -> Lane:
     # Few rounds show little of the noise, so the margin makes up for it.
-    margin = 1 + 2 / len(history)
+    margin = caution + 2 / len(history)
     needs = [need(*pair, margin, sharp) for pair in zip(history, forecasts(history), strict=True)]
     names, values, thin = (spans.union(*column) for column in zip(*needs, strict=True))
     names = spans.join(names, spans.lengths(spans.gaps(names)) < history[-1].bar // 2)
@@ -140,23 +136,6 @@ def direct(history: Sequence[Scene], sharp: bool = False) -> Lane:
     if top and any(scene.likely_cut == 0 and scene.readings > 2 * top for scene in history):
         return replace(lane, first=top, among=((LOWEST, HIGHEST),))
     return lane
-
-
-def wide(history: Sequence[Scene]) -> Lane:
-    """A direct lane with margins so wide that it decides a round that lacks most of its readings."""
-    latest = history[-1]
-    fewer, bar = WIDE_MARGIN * (latest.query.k + 1), min(scene.bar for scene in history)
-    names = spans.union(*(sparse(scene.sample, fewer, scene.bar) for scene in history))
-    names = spans.join(names, spans.lengths(spans.gaps(names)) < 2 * bar)
-    values = spans.grown(names, bar)
-    zones = spans.zones((names, NAMES, 1), (values, VALUES, 1), (spans.EVERYTHING, COUNT, max(1, bar // 3)))
-    return Lane(zones, blind(latest.query).cap, _limit(latest, values), _limit(latest, names))
-
-
-def _wide_query(histories: Sequence[Sequence[Scene]]) -> Query | None:
-    lanes = tuple(map(wide, histories))
-    cost_uc = sum(history[-1].pass_uc(lane) for history, lane in zip(histories, lanes, strict=True))
-    return Query(lanes) if cost_uc <= WIDE_UC else None
 
 
 def surveys(history: Sequence[Scene]) -> list[Lane]:
@@ -249,9 +228,9 @@ def _jumped(before: Scene, after: Scene) -> bool:
     return bool(spans.held(lonely, after.sample).sum() > 3 * spans.held(lonely, before.sample).sum() + 30)
 
 
-def _covers(lane: Lane, scene: Scene) -> bool:
+def _covers(lane: Lane, scene: Scene, margin: float = CLOSE_MARGIN) -> bool:
     """Whether the lane has what the scene needs, and some to spare."""
-    names, values, _ = need(scene, scene.sample, CLOSE_MARGIN, sharp=True)
+    names, values, _ = need(scene, scene.sample, margin, sharp=True)
     unnamed = spans.of((zone.low, zone.high) for zone in lane.zones if zone.kind != NAMES)
     vague = spans.of((zone.low, zone.high) for zone in lane.zones if zone.width > 1)
     lacking = spans.union(
@@ -270,29 +249,29 @@ def _price(lane: Lane, trials: Sequence[Scene]) -> Price:
 class Planner:
     def __init__(self, channels: Sequence[ChannelQuery]) -> None:
         self.plan = Query(tuple(blind(query) for query in channels))
-        self.wide: Query | None = None
-        """For a pass after which there may be no time for another. None where it would be too dear."""
+        self._hurried = 0
+        """For so many more rounds it plans as if there could be no second pass."""
         self._tracks = [_Track() for _ in channels]
         self._seen = 0
         self._rest = 0
         """Rounds until the next review."""
         self._expects_pull = False
 
-    def observe(self, scenes: Sequence[Scene]) -> None:
-        """Learn from the end of a round. If the plan served it badly, it is reviewed at once."""
+    def observe(self, scenes: Sequence[Scene], hurried: bool = False) -> None:
+        """Learn from the end of a round. If the plan served it badly, it is reviewed at once.
+
+        `hurried` says that the mesh had no time for a pass after its first Answers.
+        """
+        self._hurried = HISTORY_ROUNDS if hurried else max(0, self._hurried - 1)
         for track, scene in zip(self._tracks, scenes, strict=True):
             track.add(scene)
         self._rest -= 1
         self._seen += 1
         missed = scenes[0].finding.picture.queries > 1 + self._expects_pull
+        missed |= not all(scene.finding.decided for scene in scenes)
         jumped = any(track.jumps[-1] and not track.restless for track in self._tracks)
         if missed or jumped:
             self._review()
-
-    def glimpse(self, scenes: Sequence[Scene]) -> None:
-        """Until a round has ended, the wide query is drafted from the one under way."""
-        if not self._seen:
-            self.wide = _wide_query([[scene] for scene in scenes])
 
     def idle(self) -> None:
         """Make any routine review now, while no gateway waits for the result."""
@@ -300,6 +279,9 @@ class Planner:
             self._review()
 
     def _review(self) -> None:
+        if self._hurried:
+            self._review_in_a_hurry()
+            return
         options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
         kept, kept_uc = cheapest([own[:1] for own in options], PASS_UC)
         chosen, chosen_uc = cheapest(options, PASS_UC)
@@ -310,11 +292,14 @@ class Planner:
         if (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC:
             self.plan, kept = fresh, chosen
         self._expects_pull = any(price.another == 1 for price in kept)
-        # Where no direct plan pays, a wider one would name most of the readings.
-        self.wide = None
-        if not (self._expects_pull or any(track.restless for track in self._tracks)):
-            self.wide = _wide_query([track.split()[0][-REVIEW_ROUNDS:] for track in self._tracks])
         # A plan that expects a pull has no margins to wear away, so it needs looking at less often.
         usual = max(REVIEW_ROUNDS * (4 if self._expects_pull else 1), len(self._tracks))
         work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS
         self._rest = min(max(usual, work), self._seen * (1 + work // REVIEW_ROUNDS))
+
+    def _review_in_a_hurry(self) -> None:
+        """Sending a plan is a risk in itself then, so one is kept for as long as it has the usual margins."""
+        histories = [track.split()[0] for track in self._tracks]
+        if not all(_covers(lane, each[-1], 1) for lane, each in zip(self.plan.lanes, histories, strict=True)):
+            self.plan = Query(tuple(direct(each, caution=HURRIED_MARGIN) for each in histories))
+        self._expects_pull, self._rest = False, REVIEW_ROUNDS // 2
