@@ -6,6 +6,7 @@ it has not, it listens for offers, joins one, and sends what it holds by the new
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from enum import Enum
 from typing import Final, Self
 
@@ -59,7 +60,16 @@ class Reach(Enum):
 class Memory:
     """What a sensor carries from one round to the next, besides its route and its plan."""
 
-    __slots__ = ("around", "digest", "known", "loss", "sent", "stranded", "under_aggregator")
+    __slots__ = (
+        "around",
+        "digest",
+        "known",
+        "loss",
+        "sent",
+        "stranded",
+        "under_aggregator",
+        "unsure_of_plan",
+    )
 
     def __init__(self, around: Neighbourhood, digest: Digest) -> None:
         self.around, self.digest = around, digest
@@ -69,6 +79,8 @@ class Memory:
         """It ended the last round without a way."""
         self.loss = 0.0
         """The share of its recent reports that met a loss."""
+        self.unsure_of_plan = False
+        """It, or an aggregator below it, may have missed a new plan, so it listens for a briefing."""
         self.sent: Contributors | None = None
         """Those of its last report."""
         self.known: Contributors | None = None
@@ -124,25 +136,30 @@ class Duty:
         self._pass = self.jobs.start(self._standing(feeds, cell))
         return self.forward(0, None)
 
-    def await_plan(self) -> Self:
-        """A new spine gets the plan before its first round."""
-        link, self._aggregator = self._link, True
-        self._relay.reports = {node: None for node, child in link.route.children.items() if child.aggregator}
-        self._await_call(link.origin + link.timeline.briefing)
-        return self
-
     def _standing(self, feeds: list[Feed], cell: int | None) -> Steps[None]:
         link, relay = self._link, self._relay
         if cell is None:
+            if self._memory.unsure_of_plan:
+                self._listening = self.jobs.start(self._hear_briefing())
             cell = yield from uplink.gather(
                 link, AGGREGATOR, link.origin + link.route.slot, feeds, link.limit
             )
             relay.absorb_standing(feeds)
+        self._memory.unsure_of_plan = True
         if relay.plan or len(relay.named) > self._memory.digest.most_planless:
             relay.keep()
         yield from self._answer(STANDING_PASS, None, cell, feeds, link.origin.__add__)
 
     # Calls
+
+    def _hear_briefing(self) -> Steps[None]:
+        link, relay = self._link, self._relay
+        tag, body = yield from downlink.receive(link, link.origin, 0)
+        with suppress(DecodeError):
+            call = Call.decode(body, link.round)
+            if tag == frames.BRIEFING and call.plan and call.queries:
+                relay.plan = call.plan, call.queries[0]
+                relay.brief(self.jobs)
 
     def _await_call(self, leaves_gateway: int) -> None:
         link, lag = self._link, self._link.timeline.lag(self._link.route.slot)
@@ -154,7 +171,10 @@ class Duty:
     def _hear_call(self, earliest: int) -> Steps[None]:
         link, relay, memory, timeline = self._link, self._relay, self._memory, self._link.timeline
         while True:
-            self._tag, body = yield from downlink.receive(link, earliest, self._tag)
+            tag, body = yield from downlink.receive(link, earliest, self._tag)
+            if tag == frames.BRIEFING:
+                continue
+            self._tag = tag
             try:
                 call = Call.decode(body, link.round)
             except DecodeError:
@@ -180,6 +200,7 @@ class Duty:
                 self._await_call(link.now)
                 return
             self._done, self._errands[None] = True, call.errands
+            memory.unsure_of_plan = call.plan is not None
             if call.plan and call.queries:
                 relay.plan = call.plan, call.queries[0]
 

@@ -87,6 +87,8 @@ class Sensor:
             start = link.end
             reading = yield SAMPLE, start
             link.enter(start)
+            if link.timeline.opens_shift(link.round) and (route := self._growth.take()):
+                self._move(route)
             if not start:
                 yield from self._first_round(reading)
             elif self.misses < LOST_MISSES:
@@ -182,12 +184,8 @@ class Sensor:
             yield from self._growth.grow(steps)
 
     def _upkeep(self, errand: Errand | None) -> Steps[None]:
-        """The end of the round: the change of shift, and beacons for the missing."""
+        """The end of the round: beacons, for itself or for the missing."""
         link, timeline, number = self.link, self.link.timeline, self.link.round
-        if not timeline.rounds_left(number) and (route := self._growth.take()):
-            self._move(route)
-            if route.spine:
-                yield from Duty(link, self.relay, self.memory).await_plan().jobs.run(link)
         if self.misses >= _UNEASY_MISSES and (beacon := (yield from beacons.scan_in_time(link))):
             yield from self._rejoin(beacon)
         calling = self._calling >= number and not self.misses and self._misses_a_child()
@@ -199,7 +197,7 @@ class Sensor:
     def _move(self, route: Route) -> None:
         """Take its place in a new tree."""
         self.link.route, self.misses = route, 0
-        self.memory.under_aggregator = False
+        self.memory.under_aggregator, self.memory.unsure_of_plan = False, self.link.round > 0
         self.memory.sent = self.memory.known = self.relay.plan = None
         self.relay.listed = {}
 

@@ -129,11 +129,6 @@ class Timeline:
         stop = start + self.restart_steps * length
         return range(start, stop if stop + 3 * self.top < self.round_slots else start, length)
 
-    @property
-    def briefing(self) -> int:
-        """In a shift's last round, when the plan sets out along the next spine, whose nodes are free by then."""
-        return self.rescue_step(len(self.windows) - 1, 1) if self.windows else self.round_slots // 2
-
     def lag(self, slot: int) -> int:
         return _hurry(max(0, self.top - slot), self.gap)
 
@@ -179,6 +174,9 @@ class Timeline:
         length = self.step_slots + self.ports + APPOINT_SLOTS
         start = self.train() - self.growth_pace * length
         return [(place * self.growth_pace + each, start + each * length) for each in range(self.growth_pace)]
+
+    def opens_shift(self, number: int) -> bool:
+        return not self.rounds_left(number - 1)
 
     def rounds_left(self, number: int) -> int:
         """In this shift, after this round. The first shift ends as soon as it can, as its tree is only the survey's."""

@@ -223,6 +223,16 @@ class Relay:
             self.current = set()
         return feeds
 
+    def brief(self, jobs: Jobs) -> None:
+        """Send its plan to the aggregators among its children, which are gathering their first reports."""
+        link = self.link
+        if self.plan:
+            call = Call(Purpose.FINAL, 0, [self.plan[1]], self.plan[0], gateway=link.route.gateway)
+            parts = frames.parts(frames.BRIEFING, call.encode(link.round))
+            children = [(node, child) for node, child in link.route.children.items() if child.aggregator]
+            deliveries = [downlink.Delivery(node, child.slot, parts, None) for node, child in children]
+            self.calls = [jobs.start(downlink.deliver(link, deliveries))] if deliveries else []
+
     def errands_below(self, errands: list[Errand]) -> dict[int, list[Errand]]:
         """For each forwarder among its children, those that it must hear."""
         found = (

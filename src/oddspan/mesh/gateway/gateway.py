@@ -73,6 +73,8 @@ class Gateway:
         """Its rounds since the last Finish or change of shift."""
         self._overrun = 0
         """How late the last pass ended."""
+        self._briefs = False
+        """Whether the next round begins with a briefing."""
         self._usual_asks = 2
         """How many times the stations asked in the last round. A cold start takes two."""
         self._former: tuple[PlanId, bytes] | None = None
@@ -110,6 +112,12 @@ class Gateway:
             yield from self._train(link.timeline.train())
             link.enter(link.end)
         while True:
+            if link.timeline.opens_shift(link.round) and (route := self._growth.take()):
+                link.route, self.relay.listed, self._unfinished, self._briefs = route, {}, 0, True
+                self._former = None
+            if self._briefs:
+                self.relay.brief(self._jobs)
+            self._briefs = False
             self._begin()
             self._jobs.start(self._upkeep())
             if not link.base and link.timeline.restart:
@@ -152,12 +160,6 @@ class Gateway:
         _, finish = yield from desk.serve(link.base, first, until, self._asked, timeline.round_slots - 1)
         self._idle = False
         self._close(finish)
-        if not timeline.rounds_left(link.round) and (route := self._growth.take()):
-            yield PAUSE, max(link.base + timeline.briefing, link.now + timeline.beat)
-            link.route, relay.listed, self._unfinished = route, {}, 0
-            relay.reports = {node: None for node, child in route.children.items() if child.aggregator}
-            relay.calls = []
-            self._call(self._final(True, []))
 
     def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
         self._idle, self._asks = False, self._asks + 1
@@ -205,7 +207,9 @@ class Gateway:
         heard = files.heard(files.latest)
         missing = self.absence.newly_missing(heard) - files.excluded
         lately = self.absence.lately_missing(heard, link.round)
-        lack = len(missing) + len(lately) * (not self._window or len(lately) >= _WORTH_A_WINDOW[-1])
+        # Those that have had their helpers in this round, or in earlier ones, are most likely dead.
+        lack = len(missing - self.relay.kinds.silent(files.named).keys() if self._rescues else missing)
+        lack += len(lately) * (not self._window or len(lately) * _LARGE_PART > len(heard))
         back = link.origin + timeline.rescue_reply(self._window, timeline.top)
         # The stations may need as many passes as in the last round. Only a large gap is worth risking those.
         if (
@@ -314,6 +318,8 @@ class Gateway:
         if finish or not self._letting_go:
             self._errands[None] = self._beacons()
             self._call(self._final(changed or self._stale, self._errands[None]))
+        # A final call in the second half of the round may not get all the way.
+        self._briefs = (changed or self._stale) and link.end - link.now < link.now - link.base
         self._unfinished = 0 if finish else self._unfinished + 1
 
     def _beacons(self) -> list[Errand]:

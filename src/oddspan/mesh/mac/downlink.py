@@ -61,7 +61,14 @@ def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
             continue
         due.beats += 1
         while tries and due.sent < len(due.parts):
-            acknowledged = yield SEND, at, frequency(_pair(link.node, due.child), at), due.child, due.parts[due.sent], True
+            acknowledged = yield (
+                SEND,
+                at,
+                frequency(_pair(link.node, due.child), at),
+                due.child,
+                due.parts[due.sent],
+                True,
+            )
             at, tries = at + 1, _RUN_SLOTS if acknowledged else tries - 1
             due.sent += bool(acknowledged)
         due.earliest = at

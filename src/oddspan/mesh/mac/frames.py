@@ -32,6 +32,8 @@ AGGREGATOR: Final = 0x08
 PASS: Final = 0x07
 STANDING_PASS: Final = 0
 RESCUE_PASS: Final = 7
+BRIEFING: Final = CALL | STANDING_PASS
+"""A call at the start of a round, with the plan for a spine that may lack it."""
 
 _PART_BYTES: Final = MAX_PAYLOAD - 3
 MOST_BYTES: Final = 255 * _PART_BYTES
