@@ -48,7 +48,7 @@ class Absence:
         self._parents: dict[int, int] = {}
         """Those of them that a parent has reported silent."""
 
-    def reboot(self) -> None:
+    def expect_nobody(self) -> None:
         """Other gateways may cover its sensors by now. The next verdict says which are missing."""
         if self.has_neighbours:
             self._expected = frozenset()
@@ -70,7 +70,7 @@ class Absence:
 
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` are the verdict's ranges of sensors, if a station has sent them."""
-        absent: Iterable[int] = self._since.keys() | (self._expected or self.own)
+        absent: Iterable[int] = self._since.keys() | self._expected
         if unreached is not None:
             edges = np.array(unreached, np.int64).ravel()
             sensors = self._nodes[:-1]

@@ -104,7 +104,7 @@ class Gateway:
         link.enter(slot or 0)
         if slot:
             self.relay.plan = None
-            self.absence.reboot()
+            self.absence.expect_nobody()
             self._calling = link.round + _CALLING_ROUNDS
         if link.now > link.base:
             yield TELL, link.now, self._answer([], last=True)
@@ -318,6 +318,8 @@ class Gateway:
         if finish or not self._letting_go:
             self._errands[None] = self._beacons()
             self._call(self._final(changed or self._stale, self._errands[None]))
+        else:
+            self.absence.expect_nobody()
         # A final call in the second half of the round may not get all the way.
         self._briefs = (changed or self._stale) and link.end - link.now < link.now - link.base
         self._unfinished = 0 if finish else self._unfinished + 1
