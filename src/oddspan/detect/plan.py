@@ -271,16 +271,16 @@ class Planner:
         missed |= not all(scene.finding.decided for scene in scenes)
         jumped = any(track.jumps[-1] and not track.restless for track in self._tracks)
         if missed or jumped:
-            self._review()
+            self._review(failed=True)
 
     def idle(self) -> None:
         """Make any routine review now, while no gateway waits for the result."""
         if self._rest <= 0 and self._seen:
             self._review()
 
-    def _review(self) -> None:
+    def _review(self, failed: bool = False) -> None:
         if self._hurried:
-            self._review_in_a_hurry()
+            self._review_in_a_hurry(failed)
             return
         options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
         kept, kept_uc = cheapest([own[:1] for own in options], PASS_UC)
@@ -297,9 +297,11 @@ class Planner:
         work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS
         self._rest = min(max(usual, work), self._seen * (1 + work // REVIEW_ROUNDS))
 
-    def _review_in_a_hurry(self) -> None:
+    def _review_in_a_hurry(self, failed: bool) -> None:
         """Sending a plan is a risk in itself then, so one is kept for as long as it has the usual margins."""
         histories = [track.split()[0] for track in self._tracks]
-        if not all(_covers(lane, each[-1], 1) for lane, each in zip(self.plan.lanes, histories, strict=True)):
+        if failed or not all(
+            _covers(lane, each[-1], 1) for lane, each in zip(self.plan.lanes, histories, strict=True)
+        ):
             self.plan = Query(tuple(direct(each, caution=HURRIED_MARGIN) for each in histories))
         self._expects_pull, self._rest = False, REVIEW_ROUNDS // 2

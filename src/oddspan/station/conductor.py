@@ -244,7 +244,7 @@ class Conductor:
         elif case:
             decision = case.decision(this.number, slot, "the round ended with readings still in doubt")
             if not self._inherit or self._adopt_plan(case.queries):
-                self._planner.observe(case.scenes, hurried=not this.steps and self._slow(case))
+                self._planner.observe(case.scenes, self._slow(case))
         else:
             reason = self._why_not(reports)
             decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
@@ -253,9 +253,12 @@ class Conductor:
         return decision
 
     def _slow(self, case: Case) -> bool:
-        """Whether some gateway's standing pass alone left no time for another."""
-        unmended = (self._heard[g].answer for g in case.answers if not self._heard[g].unmended)
-        return self._round.number > 0 and any(answer.last and answer.branches for answer in unmended)
+        """Whether some gateway's standing pass took so long that the round could seldom hold another."""
+        arrivals, asked = (
+            self._arrivals[self._round.number],
+            (g for g, a in case.answers.items() if a.branches),
+        )
+        return self._round.number > 0 and any(arrivals[g] > FIRST_ANSWER * self._round_slots for g in asked)
 
     def _next_slot(self) -> int:
         """When its next words arrive."""

@@ -26,7 +26,7 @@ _FEW_HELPERS: Final = 3
 _MOST_ERRANDS: Final = 128
 """In one window: about 1% of raw."""
 _MOST_NAMED: Final = 96
-"""If more have gone missing within _OPEN_ROUNDS, an aggregator is. Then offers are open, and spread by themselves."""
+"""If more go missing in a round, an aggregator is. Then offers are open, and spread by themselves."""
 _OPEN_ROUNDS: Final = 5
 _PARENTS_ROUNDS: Final = 10
 """For so long a missing sensor gets a train of beacons from its parent in every round."""
@@ -90,14 +90,18 @@ class Absence:
         """
         rng = Random(2 * number + again)
         helpers = self._helpers(list(targets), heard, rng)
+        age = {each: number - self._since.get(each, number) for each in targets}
         order = sorted(rng.sample(list(helpers), len(helpers)), key=lambda each: each not in self._parents)
-        recent = {each for each in targets if number - self._since.get(each, number) < _OPEN_ROUNDS}
-        beyond_helpers = len(recent) > _MOST_NAMED or not recent <= helpers.keys()
+        recent = {each for each in targets if age[each] < _OPEN_ROUNDS}
+        many = [*age.values()].count(0) > _MOST_NAMED or len(recent) > _OPEN_ROUNDS * _MOST_NAMED
+        beyond_helpers = many or not recent <= helpers.keys()
         means = Means.OPEN_OFFER if beyond_helpers else Means.OFFER
         taken: dict[int, set[int]] = {each: set() for each in helpers}
         errands: dict[int, Errand] = {}
-        for wanted, target in product(range(1, _HELPERS + 1), order):
-            enough = _HELPERS if again or target in self._parents else _FEW_HELPERS
+        # The longer a sensor has been missing the more likely it is dead, so the new ones are served first.
+        turns = sorted(product(range(1, _HELPERS + 1), order), key=lambda turn: min(2, age[turn[1]]))
+        for wanted, target in turns:
+            enough = _HELPERS if (again or target in self._parents) and age[target] < 2 else _FEW_HELPERS
             while (
                 len(taken[target]) < min(wanted, enough) and helpers[target] and len(errands) < _MOST_ERRANDS
             ):
