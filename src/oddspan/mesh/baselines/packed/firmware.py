@@ -51,31 +51,24 @@ class Wants(NamedTuple):
 class Packer(Relay):
     """A sensor's relay, and its digest."""
 
-    __slots__ = ("_block", "_called", "_chain", "most_forwarded", "most_planless")
+    __slots__ = ("_block", "_chain", "most_forwarded", "most_planless")
 
     def __init__(self, link: Link, kinds: Kinds) -> None:
         super().__init__(link, kinds)
         self.most_forwarded, self.most_planless = MOST_FORWARDED, 0
         self._chain = Chain()
         self._block: Block | None = None
-        self._called = False
-        """A call has come since its last block, so the gateway most likely has that."""
-
-    def keep(self) -> None:
-        super().keep()
-        self.plan, self._block = _PLAN, self._pack(afresh=not self._called)
-
-    def _pack(self, afresh: bool) -> Block:
-        self._called = False
-        return self._chain.pack(self.link.node, self.link.round, self.kept, self.kinds.count, afresh)
 
     def open(self, own: Values) -> list[Feed]:
         self._block = None
         return super().open(own)
 
-    def pass_on(self, jobs: Jobs, tag: int, call: Call) -> list[Feed]:
-        self._called = True
-        return super().pass_on(jobs, tag, call)
+    def keep(self) -> None:
+        super().keep()
+        self.plan, self._block = _PLAN, self._pack(afresh=False)
+
+    def _pack(self, afresh: bool) -> Block:
+        return self._chain.pack(self.link.node, self.link.round, self.kept, self.kinds.count, afresh)
 
     def answer(self, queries: list[bytes], kept: Values, parts: list[list[bytes]]) -> list[bytes]:
         wants, node, kinds = Wants.decode(queries[0]), self.link.node, self.kinds.count
