@@ -3,11 +3,16 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import astuple
 
+from oddspan.detect.bits import Writer, zigzag
 from oddspan.mesh.baselines.packed import firmware, rotation
 from oddspan.mesh.baselines.packed.blocks import Chain
-from oddspan.mesh.baselines.packed.firmware import Unpacker
+from oddspan.mesh.baselines.packed.firmware import Packer, Unpacker
 from oddspan.mesh.collect.messages import Purpose
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
 from tests.mesh.scenes import played, power, routes_of, unreached
 from tests.sites import random_readings, random_site
 
@@ -107,3 +112,33 @@ def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(
     assert np.mean([decision.covered for decision in result.decisions]) > 0.999 * 400
     assert [len(shift) for shift in shifts] == [spines] * 2
     assert shifts[0].isdisjoint(shifts[1])
+
+
+def state_bytes(packer):
+    """What an aggregator holds when every child's report is in. Its own report is made of the same blocks."""
+    out, model = Writer(), packer._chain.model
+    for values in packer.kept, packer.named:
+        out.rising(values)
+        out.numbers([*map(zigzag, values.values())])
+    for column in zip(*map(astuple, model.values()), strict=True):
+        out.numbers([*map(zigzag, column)])
+    for sensors in (
+        *packer.forwarded.values(),
+        *(each for listed in packer.listed.values() for each in listed),
+    ):
+        out.rising(sensors)
+    summaries = [summary for report in packer.reports.values() if report for summary in report.summaries]
+    return len(out.to_bytes()) + sum(map(len, summaries)) + len(packer._block.code if packer._block else b"")
+
+
+def test_an_aggregators_state_leaves_a_quarter_of_16_kib_for_the_rest_of_the_firmware(tmp_path, monkeypatch):
+    sizes, answer = [], Packer.answer
+
+    def measured(packer, *arguments):
+        sizes.append(state_bytes(packer))
+        return answer(packer, *arguments)
+
+    monkeypatch.setattr(Packer, "answer", measured)
+    write_generated(tmp_path / "site", Bridge(spans=1, rounds=3, seed=3))
+    assert statuses(played(load_site(tmp_path / "site"), protocol="packed")) == {"complete"}
+    assert 4000 < max(sizes) < 12 * 1024
