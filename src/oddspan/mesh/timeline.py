@@ -38,6 +38,7 @@ _TICK_SLOTS: Final = 3000
 """Two clocks can part by the guard in 110 s, so this survives two lost ticks."""
 _GROWTH_ROUNDS: Final = 27
 """A tree grows over about this many rounds, which keeps each one's bytes low."""
+_SPARE_STEPS: Final = 10
 _HURRIED_GAP_SLOTS: Final = 5
 
 
@@ -66,6 +67,7 @@ class Timeline:
     """How long a train of beacons stays on each of its two frequencies."""
     rings: int
     """The trains that fit before the round's last one."""
+    hops: int
     growth_steps: int
     growth_pace: int
     """Steps in a round."""
@@ -110,6 +112,7 @@ class Timeline:
             ticks=tuple(range(_TICK_SLOTS + top, slots - _TICK_SLOTS // 3, _TICK_SLOTS)),
             beacon_slots=beacon_slots,
             rings=rings,
+            hops=hops,
             growth_steps=steps,
             growth_pace=pace,
             restart_steps=levels + 3,
@@ -164,6 +167,10 @@ class Timeline:
         """When the nodes of a ring pass the clock on; or without one, the round's last train."""
         before_last = 0 if ring is None or not self.rings else self.rings - ring % self.rings
         return self.round_slots - (1 + before_last) * self.train_slots
+
+    def latest_offer(self, hops: int) -> int:
+        """The step of growth after which a sensor this far out must not tarry, or the tree would miss its edge."""
+        return self.growth_steps - _SPARE_STEPS - 2 * max(0, self.hops - hops)
 
     def growth(self, number: int) -> list[tuple[int, int]]:
         """The steps of growth that fall in this round, each with its slot."""

@@ -75,9 +75,15 @@ class Graph:
         return np.where(np.isfinite(hops), hops, 0).astype(np.int64)
 
     def _distances(self, node: int) -> Ints:
-        """Hops, averaged with the neighbours'. Whole hops would not tell a long stride from a short one."""
-        hops = self.hops([node])
-        around = self._own @ hops / np.maximum(1, self._own.sum(axis=1))
+        """Hops, averaged with the neighbours'. Whole hops would not tell a long stride from a short one.
+
+        They go round the gateway's neighbours, which have joined it before the spine could ask them.
+        """
+        resting = np.isin(np.arange(self.root + 1), [self.root, *self.peers(self.root)])
+        costs = self._own * np.where(resting, 2 * growth.DETOUR_HOPS, 1)[:, None]
+        hops = np.nan_to_num(dijkstra(costs.tocsr(), indices=[node])[0], posinf=0)
+        count = self._own @ ~resting
+        around = np.where(count > 0, self._own @ (hops * ~resting) / np.maximum(1, count), hops)
         return np.asarray(np.rint((hops + 3 * around) / 4 * growth.HOP), np.int64)
 
     def landmarks(self) -> list[Ints]:

@@ -22,6 +22,8 @@ WEAR_OCTAVE: Final = 1024
 """Wear is a logarithm of the charge spent: this much more is twice as much."""
 HOP: Final = 8
 """Distances to landmarks are in so many parts of a hop."""
+DETOUR_HOPS: Final = 6
+"""The spine goes this far round the gateway's neighbours. If that is too little, a second of them has the shift too."""
 _NEAR_HOPS: Final = 2.5
 """The spine ends this near to a landmark."""
 _PRIOR_ROUNDS: Final = 50
@@ -70,11 +72,21 @@ class Appointment(NamedTuple):
 def successor(
     landmarks: frozenset[int], own: tuple[int, ...], ring: int, requests: Mapping[int, Request]
 ) -> tuple[int, frozenset[int]] | None:
-    """Who carries the spine on, and towards which of the landmarks. Up to ring 1, one carries them all."""
+    """Who carries the spine on, and towards which of the landmarks.
+
+    Up to ring 1, one carries them all, unless the gateway's own neighbours bar its way to some.
+    """
     fit = {node: each for node, each in requests.items() if len(each.landmarks) == len(own) and each.wear}
     fit = {node: each for node, each in fit.items() if not each.repeated} or fit
     if not fit:
         return None
+    if not ring:
+        best = {each: min(request.landmarks[each] for request in fit.values()) for each in landmarks}
+        for node in sorted(fit, key=lambda node: fit[node].wear):
+            if near := [
+                each for each in landmarks if fit[node].landmarks[each] <= best[each] + DETOUR_HOPS * HOP
+            ]:
+                return node, frozenset(near)
     if ring < 2:
         return min(fit, key=lambda node: fit[node].wear), landmarks
     lead, least = max(landmarks, key=own.__getitem__), min(each.wear for each in fit.values())
@@ -196,6 +208,8 @@ class Growth:
                 ),
                 count + 1,
             )
+        elif first > (latest := timeline.latest_offer(around.hops)):
+            first, count = max(step + 1, latest), count + 1
         self._offers, self._lenient = list(range(first, first + count)), first + count
         if self._failures:
             # Links are poor here, so its neighbours may need more chances, and without probes.
