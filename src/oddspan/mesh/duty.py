@@ -266,6 +266,7 @@ class Duty:
                 link.route.doubt_children()
             self._note_beacon(wave.errands)
             if wave.way == Way.DONE:
+                yield from run_errands(link, self._memory.around, window, wave.errands)
                 return
             if self.reach != Reach.OPEN:
                 yield from self._seek(window)
@@ -314,9 +315,7 @@ class Duty:
         link, relay, cell_of = self._link, self._relay, self._rescue_cells(window)
         feeds = feeds + relay.waved(window, errands)
         held, relay.named = relay.named, {}
-        for errand in errands:
-            if errand.helper == link.node and errand.means < Means.BEACONS:
-                feeds += yield from recruit(link, self._memory.around, window, 0, errand)
+        feeds += yield from run_errands(link, self._memory.around, window, errands)
         if self._owed:
             relay.named |= held
         yield from self._reply(
@@ -352,7 +351,7 @@ class Duty:
         self._relay.reports.pop(link.route.parent, None)
         held = self._relay.named
         self._relay.named = held.copy() if self._owed else {}
-        feeds = (yield from recruit(link, memory.around, window, step + 1, None)) if spreads else []
+        feeds = (yield from _recruit(link, memory.around, window, step + 1, None)) if spreads else []
         cell = (
             link.origin + timeline.rescue_step(window, step + 1 + spreads) + link.route.port % timeline.ports
         )
@@ -396,7 +395,15 @@ class Duty:
             self.reach, self._owed = Reach.OPEN if receipt.confirmed else Reach.UNSURE, not receipt.confirmed
 
 
-def recruit(
+def run_errands(link: Link, around: Neighbourhood, window: int, errands: list[Errand]) -> Steps[list[Feed]]:
+    """Make the offer that is asked of this node, if one is."""
+    for errand in errands:
+        if errand.helper == link.node and errand.means < Means.BEACONS:
+            return (yield from _recruit(link, around, window, 0, errand))
+    return []
+
+
+def _recruit(
     link: Link, around: Neighbourhood, window: int, step: int, errand: Errand | None
 ) -> Steps[list[Feed]]:
     """Make an errand's offer, or without one pass an open offer on. Returns those who joined.

@@ -5,6 +5,7 @@ Whatever goes down the tree reaches a node `lag(slot)` after it leaves the gatew
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 from math import ceil
 from typing import Final, Self
 
@@ -90,8 +91,13 @@ class Timeline:
         beat = max(period + 1, min(2 * period, 2 * _PERIOD_SLOTS) - 1)
         down, slack = _hurry(top, gap), (2 * PATIENCE_PERIODS + 9) * period + 3 * beat
         spacing = 2 * down + step + ports + slack - 16 * period
-        first = max(top + period, min(top + slack, slots - down - 4 * step))
-        starts = range(first, slots - down - 2 * step, spacing)
+        # In a short round, a pass that has waited for the dead must still end before the only window.
+        last, waited = (
+            slots - down - step - WAVE_REPEATS - 1,
+            top + (PATIENCE_PERIODS + 2) * period + 4 * beat,
+        )
+        first = max(top + period, min(waited, last), min(top + slack, last - 3 * step))
+        starts = range(first, last + 1, spacing)
         window_steps = max(2, (spacing - down) // step - 1)
 
         beacon_slots = max(4, min(_BEACON_SLOTS, slots // 16 & ~1))
@@ -168,6 +174,16 @@ class Timeline:
         before_last = 0 if ring is None or not self.rings else self.rings - ring % self.rings
         return self.round_slots - (1 + before_last) * self.train_slots
 
+    @cached_property
+    def crowded(self) -> bool:
+        """Whether a tick or a step of growth can come before the last wave, as in a short round or a deep mesh."""
+        first = min((*self.ticks, self.train() - self.growth_pace * self._growth_slots))
+        return bool(self.windows) and first <= self.windows[-1] + self.lag(0)
+
+    @property
+    def _growth_slots(self) -> int:
+        return self.step_slots + self.ports + APPOINT_SLOTS
+
     def latest_offer(self, hops: int) -> int:
         """The step of growth after which a sensor this far out must not tarry, or the tree would miss its edge."""
         return self.growth_steps - _SPARE_STEPS - 2 * max(0, self.hops - hops)
@@ -178,7 +194,7 @@ class Timeline:
         place = rounds - self.rounds_left(number)
         if not 0 <= place < rounds:
             return []
-        length = self.step_slots + self.ports + APPOINT_SLOTS
+        length = self._growth_slots
         start = self.train() - self.growth_pace * length
         return [(place * self.growth_pace + each, start + each * length) for each in range(self.growth_pace)]
 

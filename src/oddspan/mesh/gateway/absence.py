@@ -61,12 +61,8 @@ class Absence:
     def newly_missing(self, heard: Set[int]) -> Set[int]:
         return self._expected - heard
 
-    def lately_missing(self, heard: Set[int], number: int) -> list[int]:
-        return [
-            each
-            for each, since in self._since.items()
-            if number - since < OFFERED_ROUNDS and each not in heard
-        ]
+    def lately_missing(self, heard: Set[int], number: int, rounds: int = OFFERED_ROUNDS) -> list[int]:
+        return [each for each, since in self._since.items() if number - since < rounds and each not in heard]
 
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` are the verdict's ranges of sensors, if a station has sent them."""
@@ -88,6 +84,8 @@ class Absence:
         Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, any of
         the others may hold it, so they hear a few offers too, and as many once the first try has left them out.
         """
+        if not targets:
+            return []
         rng = Random(2 * number + again)
         helpers = self._helpers(list(targets), heard, rng)
         age = {each: number - self._since.get(each, number) for each in targets}

@@ -23,7 +23,7 @@ from oddspan.mesh.collect.messages import (
 )
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.collect.values import Kinds
-from oddspan.mesh.duty import recruit
+from oddspan.mesh.duty import run_errands
 from oddspan.mesh.gateway import desk
 from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
@@ -42,6 +42,8 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 
 _WORTH_A_WINDOW: Final = (1, 6, 40)
 """How many newly missing sensors justify holding the verdict for a round's first, second and third rescue."""
+_HELD_ROUNDS: Final = 2
+"""A missing sensor holds up this many verdicts. After that its offers go out with the final call."""
 _CALLING_ROUNDS: Final = 9
 _LARGE_PART: Final = 12
 _LETTING_GO: Final = range(3, 5)
@@ -209,7 +211,8 @@ class Gateway:
         lately = self.absence.lately_missing(heard, link.round)
         # Those that have had their helpers in this round, or in earlier ones, are most likely dead.
         lack = len(missing - self.relay.kinds.silent(files.named).keys() if self._rescues else missing)
-        lack += len(lately) * (not self._window or len(lately) * _LARGE_PART > len(heard))
+        hopeful = len(self.absence.lately_missing(heard, link.round, _HELD_ROUNDS))
+        lack += hopeful * (not self._window or hopeful * _LARGE_PART > len(heard))
         back = link.origin + timeline.rescue_reply(self._window, timeline.top)
         # The stations may need as many passes as in the last round. Only a large gap is worth risking those.
         if (
@@ -278,9 +281,7 @@ class Gateway:
         self._errands[window], self._window, self._rescues = errands, window + 1, self._rescues + 1
         feeds = self._call(Call(Purpose.RESCUE, window, errands=errands))
         feeds += relay.waved(window, errands)
-        for errand in errands:
-            if errand.helper == link.node and errand.means < Means.BEACONS:
-                feeds += yield from recruit(link, self._around, window, 0, errand)
+        feeds += yield from run_errands(link, self._around, window, errands)
         yield from self._gather(RESCUE_PASS, link.origin + timeline.rescue_reply(window, timeline.top), feeds)
         if relay.absorb_rescued(feeds):
             self._short = self._stale = True
@@ -316,7 +317,9 @@ class Gateway:
         heard = self.files.heard(self.files.latest)
         self.absence.close_round(link.round, heard, finish.unreached if finish else None)
         if finish or not self._letting_go:
-            self._errands[None] = self._beacons()
+            # Those that no rescue was held for can still find a way for the next round.
+            lately = [] if self._rescues else self.absence.lately_missing(heard, link.round)
+            self._errands[None] = self._beacons() + self.absence.offers(lately, heard, False, link.round)
             self._call(self._final(changed or self._stale, self._errands[None]))
         else:
             self.absence.expect_nobody()
@@ -348,15 +351,21 @@ class Gateway:
             wave = Wave(way, [errand for own in errands.values() for errand in own])
             yield from waves.send(link, start, wave, WAVE_REPEATS if link.route.children else 0)
             if done:
+                yield from run_errands(link, self._around, window, self._errands[None])
                 return
 
-    def _upkeep(self) -> Steps[None]:
+    def _ring(self) -> Steps[None]:
+        """While it is calling, the round's first train of beacons is its own."""
         link, timeline = self.link, self.link.timeline
         yield PAUSE, link.base + timeline.train(0)
         if not any(child.standing == Standing.PROVEN for child in link.route.children.values()):
             self._calling = link.round
         if self._calling >= link.round and timeline.rings:
             yield from self._train(timeline.train(0))
+
+    def _upkeep(self) -> Steps[None]:
+        link, timeline = self.link, self.link.timeline
+        self._jobs.start(self._ring())
         for start in timeline.ticks:
             self._jobs.start(waves.send(link, start, Wave(Way.OPEN), 1))
         steps = timeline.growth(link.round)

@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 
 from oddspan.mesh.mac.frames import JOIN, OFFER, RESTART
 from oddspan.mesh.mac.hopping import draw, frequency
-from oddspan.mesh.mac.link import Child, Link, Route
+from oddspan.mesh.mac.link import Child, Link, Route, Standing
 from oddspan.mesh.radio import CHARGE, SEND, Steps
 from oddspan.mesh.routing import offers
 from oddspan.mesh.routing.offers import Neighbourhood, Offer, Request
@@ -142,7 +142,7 @@ class Growth:
         route, around = self._link.route, self._around
         self._landmarks = frozenset(range(len(around.landmarks)))
         children = {
-            node: Child(child.port, child.slot, False, child.standing)
+            node: Child(child.port, child.slot, False, Standing.LAPSED)
             for node, child in route.children.items()
         }
         self.route = Route(
