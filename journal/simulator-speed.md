@@ -1,5 +1,7 @@
 # Making the medium fast
 
+The sections up to "Since every frame hops" describe the first mesh protocol, that of 06183f1.
+
 A round of 6,000 sensors is about 33,000 firmware steps, 7,000 frames and 78,000 cells in which someone
 listens, spread over 3,000 slots. The whole product may spend 0.5 CPU-seconds on it.
 
@@ -117,3 +119,53 @@ For 60,000 sensors of the built-in bridge, at f185f7f, by `measure` in `benchmar
 Start-up was wrongly suspected: ten hosts build their trees at once, in about 10 s against 60, which flatters
 short runs. Rounds alone took 5.7 s against 1.2 on the EPYC, or 4.8 times, so a long run misses the aim of 5.
 At fc01cb5 the one-host run peaks at 939 MB over all its processes in four rounds, or 15.7 KB a sensor.
+
+## Since every frame hops
+
+The second protocol takes 33,000 steps in a quiet round of 6,000 sensors, and 46,000 on average while its first
+tree grows. Each step passes through four to eight nested generators. The target was 0.25 CPU-seconds a round
+over all processes. It is missed by a factor of two.
+
+These figures are of `steady` (seed 1) on a 32-core virtual EPYC at a load of 8 to 14, with Python 3.11. Rivals
+shared one core. Each change that was kept left a digest of the decisions, the airtime and the meters as it was.
+
+| change | effect | kept |
+|---|---|---|
+| Listeners indexed by slot and forgotten as it passes; neighbours in arrays | 7% less CPU; 164 MiB in place of 262 | yes |
+| `Jobs` yields all of a LISTEN's cells that precede another job's turn, not one | Round 0 halved; 5 to 10% less later | yes |
+| `summarize_lane` walks cells, not readings; a scene remembers each rehearsed summary | The planner's share fell from 5.5% to 4.7% | yes |
+| `cells` cached, growth steps from a table, a `Struct` for a receipt | 4% less | yes |
+| `gather` no longer evaluates its inner functions' annotations on each call | 2% less | yes |
+| A list for the ready jobs, and no closure in round 0 | 1.5 KB a sensor less at the peak | yes |
+| Resuming a sender at once when it asks for no acknowledgement | 3% less, before guarding against a power cut in between | no |
+| Waking the sensors in roster order at a round's start | none | no |
+| Grouping a slot's listeners by frequency, and searching the sender's neighbours for each | None in quiet rounds; twice the time in some with growth | no |
+| The medium and the hot firmware modules compiled by mypyc | 19% less | no |
+| The heap on huge pages, as `hostpages.py` had it | 7% less, and 14% in quiet rounds | no, as before |
+| malloc on huge pages, by environment | 9% more | no |
+| Debian's build of Python in place of an unoptimized one | 8% less | the user's choice |
+
+The old index kept a listener in its cells for 16 rounds, as it would want them again. Now no cell recurs, so it
+held 16 rounds of stale entries. The first index by slot was swept at each round's end. That cost 4 KB a sensor
+in round 0, when every sensor listens for a restart in slots in which nobody sends.
+
+With 514 links a node the two indexes cost the same, 3.85 against 3.88 a round. The medium alone takes 0.19 with
+16 links and 1.19 with 514; asking each neighbour takes 0.22 and 3.74. The dense mesh lost many reports in those
+runs, so its figures hold far more retries.
+
+The first guess was that the stale index explained the slower rounds, and the second that a native medium would
+mend them. The profile is flat instead: the medium has a third of the samples, the firmware over half, the station
+6%, and no line over 6%. A quiet round runs 26 million bytecodes. Even a medium that cost nothing would leave
+0.35. mypyc needs a C compiler at installation, and it broke on a `msgspec.Struct` and on an attribute that
+changes across a `yield`. A fifth does not pay for that. What is left to gain is in the protocol: fewer steps a
+sensor.
+
+`oddspan run` on one host, all processes, as the difference between runs of 100 and of 4 rounds:
+
+| code | site | CPU-seconds a round |
+|---|---|---|
+| 06183f1 | `steady` | 0.39 |
+| the second protocol, as first written | `steady` | 0.63 |
+| with these changes | `steady` | 0.52 and 0.55 |
+| | `drift` | 0.60 |
+| | `field` | 0.76 |
