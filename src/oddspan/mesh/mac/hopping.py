@@ -1,5 +1,6 @@
 """Frequencies, and the other choices that two nodes must make alike without talking."""
 
+from functools import lru_cache
 from hashlib import shake_128
 from typing import Final
 
@@ -16,9 +17,10 @@ def frequency(node: int, slot: int) -> int:
     return _SEQUENCE[(slot + node * 1237) % _LENGTH]
 
 
-def cells(node: int, first: int, count: int, stride: int = 1) -> list[int]:
-    """For a LISTEN whose base is `first`."""
-    return [at * FREQUENCIES + frequency(node, first + at) for at in range(0, count * stride, stride)]
+@lru_cache(maxsize=256)
+def cells(node: int, first: int, count: int, stride: int = 1) -> tuple[int, ...]:
+    """For a LISTEN whose base is `first`. Siblings ask for the same ones, as do all who await an offer."""
+    return tuple([at * FREQUENCIES + frequency(node, first + at) for at in range(0, count * stride, stride)])
 
 
 def beacon_frequencies(node: int) -> tuple[int, int]:
