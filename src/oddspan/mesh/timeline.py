@@ -190,13 +190,17 @@ class Timeline:
 
     def growth(self, number: int) -> list[tuple[int, int]]:
         """The steps of growth that fall in this round, each with its slot."""
-        rounds = ceil(self.growth_steps / self.growth_pace)
-        place = rounds - self.rounds_left(number)
-        if not 0 <= place < rounds:
-            return []
-        length = self._growth_slots
-        start = self.train() - self.growth_pace * length
-        return [(place * self.growth_pace + each, start + each * length) for each in range(self.growth_pace)]
+        return self._growth_by_rounds_left.get(self.rounds_left(number), [])
+
+    @cached_property
+    def _growth_by_rounds_left(self) -> dict[int, list[tuple[int, int]]]:
+        pace = self.growth_pace
+        rounds, length = ceil(self.growth_steps / pace), self._growth_slots
+        start = self.train() - pace * length
+        return {
+            rounds - place: [(place * pace + each, start + each * length) for each in range(pace)]
+            for place in range(rounds)
+        }
 
     def opens_shift(self, number: int) -> bool:
         return not self.rounds_left(number - 1)
