@@ -9,9 +9,14 @@ or else a POLL. Either frame goes to its parent, and its children overhear it:
 So a report that arrives costs no acknowledgement, and a loss costs one short frame and the repeat.
 """
 
+# Otherwise each call of `gather` would evaluate its inner functions' annotations.
+from __future__ import annotations
+
 from collections.abc import Collection
 from operator import attrgetter
-from typing import Final, NamedTuple
+from typing import Final
+
+from msgspec import Struct
 
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.frames import AGGREGATOR, KIND, PART, PASS, POLL, REPORT, STANDING_PASS, Assembly
@@ -33,7 +38,7 @@ _TURN: Final = attrgetter("cell", "polls")
 """Of two children with one cell, the one nearer to being given up is heard."""
 
 
-class Receipt(NamedTuple):
+class Receipt(Struct, gc=False):
     confirmed: bool
     """If not, it may be that only the parent's one frame was lost."""
     tag: int
