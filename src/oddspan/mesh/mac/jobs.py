@@ -5,7 +5,6 @@ wins. The loser, like any step whose slot has passed, gets the result of a lost 
 """
 
 from bisect import bisect_left
-from collections import deque
 from typing import Any, Final, Protocol
 
 from oddspan.mesh.radio import CHARGE, FREQUENCIES, LISTEN, SEND, TAKE_TIME, TELL, WAIT, Steps
@@ -27,7 +26,7 @@ class Jobs:
     __slots__ = ("_ready", "_steps")
 
     def __init__(self) -> None:
-        self._ready: deque[tuple[Job, Any]] = deque()
+        self._ready: list[tuple[Job, Any]] = []
         self._steps: dict[Job, tuple[int, int, tuple[Any, ...]]] = {}
         """Each job's next slot, its precedence in that slot, and its step."""
 
@@ -37,7 +36,7 @@ class Jobs:
 
     def stop(self, job: Job) -> None:
         self._steps.pop(job, None)
-        self._ready = deque(each for each in self._ready if each[0] is not job)
+        self._ready = [each for each in self._ready if each[0] is not job]
 
     def run(self, clock: Clock) -> Steps[None]:
         """Until every job has ended."""
@@ -45,7 +44,7 @@ class Jobs:
         job: Job | None
         while True:
             while self._ready:
-                job, result = self._ready.popleft()
+                job, result = self._ready.pop(0)
                 clock.now = now
                 try:
                     step = job.send(result)
