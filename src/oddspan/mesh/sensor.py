@@ -4,6 +4,8 @@ Nearly every round of nearly every sensor is a report, an overheard confirmation
 more is a `Duty`, which lasts that one round.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 import msgspec
@@ -102,20 +104,23 @@ class Sensor:
 
     def _first_round(self, reading: int | None) -> Steps[None]:
         """If the survey proves badly wrong, the gateway has a tree grown at once, and the round starts again."""
-        link, jobs, plan = self.link, Jobs(), (FIRST_PLAN, self._first_plan)
-
-        def restart() -> Steps[None]:
-            yield from self._growth.grow(enumerate(link.timeline.restart), lambda: jobs.stop(attempt))
-            if route := self._growth.take():
-                self._move(route)
-                link.origin = link.timeline.restart.stop
-                self.relay.plan = plan if route.spine else None
-                yield from self._round(reading)
-
-        self.relay.plan = plan if link.route.spine else None
+        jobs = Jobs()
+        self._take_first_plan()
         attempt = jobs.start(self._round(reading))
-        jobs.start(restart())
-        yield from jobs.run(link)
+        jobs.start(self._restart(reading, partial(jobs.stop, attempt)))
+        yield from jobs.run(self.link)
+
+    def _restart(self, reading: int | None, joined: Callable[[], None]) -> Steps[None]:
+        link = self.link
+        yield from self._growth.grow(enumerate(link.timeline.restart), joined)
+        if route := self._growth.take():
+            self._move(route)
+            link.origin = link.timeline.restart.stop
+            self._take_first_plan()
+            yield from self._round(reading)
+
+    def _take_first_plan(self) -> None:
+        self.relay.plan = (FIRST_PLAN, self._first_plan) if self.link.route.spine else None
 
     def _round(self, reading: int | None) -> Steps[None]:
         link, relay, timeline = self.link, self.relay, self.link.timeline
