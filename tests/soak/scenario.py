@@ -52,6 +52,8 @@ class Scenario:
         self.lasting = rng.random() < 0.4
         """Links that turn bad may stay so."""
         self.capacity_mah = rng.choice([None] * 9 + [0.03])
+        self.restless = rng.random() < 0.4
+        """The stations change the plan whenever another is at all cheaper."""
         vars(self).update(fixed)
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
@@ -65,7 +67,7 @@ class Scenario:
             f"gateways {self.gateways}, scale {self.scale}, byte cost {self.byte_cost}, loss {self.loss}, "
             f"bursts {self.burst_slots}, {self.round_seconds} s, short shifts {self.short_shifts}, "
             f"wrong survey {self.wrong_survey}, lasting {self.lasting}, battery {self.capacity_mah}; "
-            f"stations {self.stations}, "
+            f"restless {self.restless}, stations {self.stations}, "
             f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
             f"{self.mesh_faults} mesh and {self.process_faults} cluster faults each"
         )
@@ -101,6 +103,7 @@ class Scenario:
             (commission, "LEAST_SPINE_SENSORS", self.scale, 2),
             (commission, "_SPINE_REACH_HOPS", self.scale, 2),
             (absence, "_MOST_ERRANDS", self.scale, 24),
+            (absence, "_MOST_NAMED", self.scale, 8),
             (plan, "_BLIND_NAMES", self.byte_cost, 1),
             (plan, "_BLIND_CELLS", self.byte_cost, 8),
         ]
@@ -111,6 +114,8 @@ class Scenario:
                 patches.enter_context(patch.object(module, name, max(least, getattr(module, name) // factor)))
             for module in plan, refine:
                 patches.enter_context(patch.object(module, "PASS_UC", cost.PASS_UC / self.byte_cost))
+            if self.restless:
+                patches.enter_context(patch.multiple(plan, REVIEW_ROUNDS=1, PAYBACK_ROUNDS=10**6))
             yield
 
 

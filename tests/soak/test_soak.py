@@ -11,6 +11,9 @@ from tests.soak.simulation import simulate
 QUICK = {"stormy_rounds": 16, "speed": 10, "round_seconds": 30}
 MESH_ONLY = {"protocol": "detector", "shape": "strip", "sensors": 50, "scale": 20, "loss": 0.05}
 MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "process_faults": 0}
+HARD_PRESSED = MESH_ONLY | {"sensors": 80, "scale": 40, "byte_cost": 100, "restless": True, "loss": 0.15}
+HARD_PRESSED |= {"round_seconds": 20, "mesh_faults": 3, "stormy_rounds": 24}
+MISCOUNT = "counts do not match|miscounted|wrong|outside"
 CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "process_faults": 3}
 
 
@@ -36,8 +39,12 @@ def test_a_seed_repeats_its_run():
 @pytest.mark.parametrize(
     ("bug", "fixed", "complaint"),
     [
-        (planted.double_count, MESH_ONLY, "counts do not match|miscounted|wrong"),
-        (planted.dropped_subtree, MESH_ONLY, "counts do not match|miscounted|wrong|no power"),
+        (planted.double_count, MESH_ONLY, MISCOUNT),
+        (planted.stale_contributors, MESH_ONLY, MISCOUNT + "|no power"),
+        (planted.stale_plan_merged, HARD_PRESSED, MISCOUNT),
+        (planted.mixed_files, HARD_PRESSED, MISCOUNT),
+        (planted.dropped_subtree, HARD_PRESSED, MISCOUNT),
+        (planted.counted_by_both_gateways, HARD_PRESSED | {"gateways": 3}, MISCOUNT + "|do not add up"),
         (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
         (planted.always_certain, MESH_ONLY, "not as certain"),
         (planted.gives_up_on_the_absent, MESH_ONLY | {"sensors": 20}, "not complete"),

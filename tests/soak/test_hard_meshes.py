@@ -1,0 +1,22 @@
+"""Meshes at the edge of what a round can carry, whose rounds must be complete again after the faults."""
+
+import pytest
+
+from tests.soak.simulation import simulate
+
+STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
+STORM |= {"round_seconds": 30, "speed": 10, "stormy_rounds": 30, "mesh_faults": 1, "process_faults": 0.3}
+MESHES = {
+    "137 aggregators on one gateway": {"protocol": "classic", "shape": "star", "sensors": 137},
+    "a deep strip in 20 s rounds": {"shape": "strip", "sensors": 146, "degree": 5, "round_seconds": 20},
+    "a thin disc in 120 s rounds": {"shape": "disc", "sensors": 100, "degree": 3, "round_seconds": 120},
+    "three gateways that all hear each sensor": {"shape": "disc", "sensors": 17, "degree": 16, "gateways": 3},
+    "a dense chain with two gateways": {"shape": "chain", "sensors": 144, "degree": 22, "gateways": 2},
+    "every reading shipped": {"protocol": "packed", "shape": "disc", "sensors": 100, "degree": 3},
+}
+
+
+@pytest.mark.parametrize("case", MESHES)
+def test_the_mesh_recovers(case):
+    result = simulate(list(MESHES).index(case), **STORM | MESHES[case])
+    assert result.statuses["complete"] and result.statuses["partial"]
