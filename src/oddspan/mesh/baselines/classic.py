@@ -13,7 +13,7 @@ from oddspan.mesh.sensor import Sensor
 class Counts(relay.Counts):
     def __init__(self, kinds: Kinds) -> None:
         super().__init__(kinds)
-        self.most_forwarded = self.most_planless = 0
+        self.most_forwarded, self.most_planless = 1, 0
 
 
 class ClassicSensor(Sensor):
@@ -26,7 +26,9 @@ class ClassicSensor(Sensor):
         self._plan = FIRST_PLAN, self._first_plan
 
     def _round(self, reading: int | None) -> Steps[None]:
-        self.relay.plan = self.relay.plan or self._plan
+        self._plan, route = self.relay.plan or self._plan, self.link.route
+        # A leaf of the gateway has nothing to merge or pass on, and calls to hundreds would not fit a round.
+        self.relay.plan = self._plan if route.parent_ring or route.children else None
         return super()._round(reading)
 
     def _move(self, route: Route) -> None:
