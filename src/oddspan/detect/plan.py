@@ -47,7 +47,7 @@ PAD: Final = 0.2
 CLOSE_CALL: Final = 0.25
 """The chance of a second pass, if every recent round had less than CLOSE_MARGIN of the margins to spare."""
 CLOSE_MARGIN: Final = 0.4
-SURVEY_PARTS: Final = (6, 12)
+SURVEY_PARTS: Final = (6, 8, 12)
 """Buckets to the deciding distance. With fewer, the bounds are so loose that a pull which may not guess the
 top-n cut, as in a round's last pass, names most of the readings."""
 HURRIED_MARGIN: Final = 2.5

@@ -38,7 +38,7 @@ from oddspan.mesh.timeline import PATIENCE_PERIODS, WAVE_REPEATS
 
 _CUT_STEPS: Final = 2
 """The children of an aggregator that is cut off listen only this long: enough to let an offer in to it."""
-_POOR_LOSS: Final = 0.24
+_POOR_LOSS: Final = 0.3
 _LOSS_ROUNDS: Final = 4
 _WEIGHTY_VALUES: Final = 8
 """With so many values, a sensor in doubt takes any offer: they are too many for the gateway to name each often."""

@@ -4,6 +4,7 @@ A value's key is `sensor * kinds + kind`. A kind is a channel, or one of the two
 No code refers to an earlier round, so there is no reference to lose.
 """
 
+from itertools import pairwise
 from typing import Final
 
 from oddspan.detect.bits import unzigzag, zigzag
@@ -12,7 +13,7 @@ from oddspan.errors import DecodeError
 Values = dict[int, int]
 """By key."""
 
-_WIDTH_BITS: Final = 6
+_WIDTH_BITS: Final = 5
 _WIDTH: Final = (1 << _WIDTH_BITS) - 1
 _MOST_VALUE_BITS: Final = 32
 
@@ -65,14 +66,18 @@ def encode(values: Values, origin: int) -> bytes:
         return b""
     keys = sorted(values)
     codes = [value + value if value >= 0 else ~(value + value) for value in map(values.__getitem__, keys)]
-    gaps = [after - before for before, after in zip(keys[:1] + keys, keys, strict=False)]
+    gaps = [after - before - 1 for before, after in pairwise(keys)]
     first = zigzag(keys[0] - origin)
-    first_bits, gap_bits, code_bits = first.bit_length(), max(gaps).bit_length(), max(codes).bit_length() or 1
+    first_bits, gap_bits, code_bits = (
+        first.bit_length(),
+        max(gaps, default=0).bit_length(),
+        max(codes).bit_length() or 1,
+    )
     word, width = 1, gap_bits + code_bits
-    for gap, code in zip(reversed(gaps), reversed(codes), strict=True):
+    for gap, code in zip(reversed(gaps), reversed(codes), strict=False):
         word = word << width | gap << code_bits | code
-    word = word << first_bits | first
-    for bits in first_bits, gap_bits, code_bits:
+    word = (word << code_bits | codes[0]) << first_bits | first
+    for bits in first_bits, gap_bits, code_bits - 1:
         word = word << _WIDTH_BITS | bits
     return word.to_bytes((word.bit_length() + 7) // 8)
 
@@ -81,18 +86,23 @@ def decode(data: bytes, origin: int) -> Values:
     if not data:
         return {}
     word = int.from_bytes(data)
-    code_bits, gap_bits, first_bits = word & _WIDTH, word >> 6 & _WIDTH, word >> 12 & _WIDTH
+    code_bits, gap_bits, first_bits = (
+        (word & _WIDTH) + 1,
+        word >> _WIDTH_BITS & _WIDTH,
+        word >> 2 * _WIDTH_BITS & _WIDTH,
+    )
     word >>= 3 * _WIDTH_BITS
     key = origin + unzigzag(word & (1 << first_bits) - 1)
     word >>= first_bits
     width, code_mask = gap_bits + code_bits, (1 << code_bits) - 1
-    if key < 0 or not 0 < code_bits <= _MOST_VALUE_BITS or not word or (word.bit_length() - 1) % width:
+    values, entry_mask = {key: unzigzag(word & code_mask)}, (1 << width) - 1
+    word >>= code_bits
+    if key < 0 or not word or (word.bit_length() - 1) % width:
         raise DecodeError("a list of values is out of range")
-    values, entry_mask = {}, (1 << width) - 1
     while word > 1:
         entry = word & entry_mask
         word >>= width
-        key += entry >> code_bits
+        key += 1 + (entry >> code_bits)
         code = entry & code_mask
         values[key] = ~(code >> 1) if code & 1 else code >> 1
     return values

@@ -118,12 +118,12 @@ class Absence:
     def beacons(self, heard: Set[int], number: int) -> list[Errand]:
         errands = [
             Errand(parent, each, 0, Means.PARENTS_BEACONS)
-            for each, parent in sorted(self._parents.items())
+            for each, parent in sorted(self._parents.items(), key=lambda pair: -self._since.get(pair[0], 0))
             if each not in heard and number - self._since.get(each, -_PARENTS_ROUNDS) < _PARENTS_ROUNDS
         ]
         # A helper's turn is the rarer, so it wins where one sensor has both.
         helped = [Errand(*pair, 0, Means.BEACONS) for pair in self._helped(heard, number).items()]
-        return [*{errand.helper: errand for errand in errands[:_MOST_ERRANDS] + helped}.values()]
+        return [*{errand.helper: errand for errand in errands[: 2 * _MOST_TRAINS] + helped}.values()]
 
     def _helped(self, heard: Set[int], number: int) -> dict[int, int]:
         """The helpers that send a train in this round, each with its target. No target hears two.

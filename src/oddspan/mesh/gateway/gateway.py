@@ -277,7 +277,8 @@ class Gateway:
 
     def _rescue(self, errands: list[Errand]) -> Steps[None]:
         link, relay, timeline, window = self.link, self.relay, self.link.timeline, self._window
-        errands = list({each.helper: each for each in (*errands, *self._beacons())}.values())
+        if window:  # The final call may come too late for a wave.
+            errands = _one_each(self._beacons(), errands)
         self._errands[window], self._window, self._rescues = errands, window + 1, self._rescues + 1
         feeds = self._call(Call(Purpose.RESCUE, window, errands=errands))
         feeds += relay.waved(window, errands)
@@ -319,7 +320,9 @@ class Gateway:
         if finish or not self._letting_go:
             # Those that no rescue was held for can still find a way for the next round.
             lately = [] if self._rescues else self.absence.lately_missing(heard, link.round)
-            self._errands[None] = self._beacons() + self.absence.offers(lately, heard, False, link.round)
+            self._errands[None] = _one_each(
+                self.absence.offers(lately, heard, False, link.round), self._beacons()
+            )
             self._call(self._final(changed or self._stale, self._errands[None]))
         else:
             self.absence.expect_nobody()
@@ -392,3 +395,8 @@ class Gateway:
             child.standing != Standing.PROVEN or not self._calls for child in link.route.children.values()
         ):
             yield from beacons.train(link, link.base + start, self._around.links)
+
+
+def _one_each(first: list[Errand], second: list[Errand]) -> list[Errand]:
+    """A helper has one errand in a call. The second list wins."""
+    return list({each.helper: each for each in (*first, *second)}.values())

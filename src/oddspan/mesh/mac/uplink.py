@@ -103,6 +103,7 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
     Returns the cell for this node's own report: the first from `cell` on that is free, and that its parent expects.
     """
     period, number = link.timeline.period, flags & PASS
+    first = cell
     pending, promised, polled = {feed.node: feed for feed in feeds}, cell, 0
 
     def hear(slot: int, frame: Frame | None) -> None:
@@ -145,6 +146,9 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
                 promised = _promise(
                     cell, period, pending.values(), polled >= _HOPEFUL_POLLS and bool(lacking), limit
                 )
+            elif not lacking and link.route.ring == 1 and cell > first + 2 * period:
+                cell += period  # A gateway is patient, and its neighbours' charge is the dearest.
+                continue
             head = bytes((POLL | flags,)) + confirmations(feeds) + bytes(((promised - cell) // period,))
             wanted = _wanted(lacking, polled > 1)
             # A child that is still gathering hears no poll, so its own cell must stay its own.

@@ -51,7 +51,7 @@ def delay_steps(wear: int, parent: Offer, salt: int) -> int:
     if parent.ring == 0 and parent.spine:
         return REST_STEPS
     tired = min(_MOST_WEAR_STEPS, max(0, round((wear - (parent.wear or wear)) * _OCTAVE_STEPS / WEAR_OCTAVE)))
-    return _DELAY_STEPS + tired + draw(2, salt)
+    return _DELAY_STEPS + (not parent.spine) + tired + draw(2, salt)
 
 
 class Appointment(NamedTuple):
