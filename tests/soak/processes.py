@@ -67,13 +67,23 @@ class SimulatedHost(hostpaced.PacedHost):
     def slot(self):
         return self._medium.now if self._running else 0
 
-    def awaits(self, name):
-        """Whether it waits for that host, and has had all that was sent on their present connection."""
-        end, neighbour = self._endpoint.ends.get(name), self._border.neighbours.get(host_index(name))
+    def _has_all_from(self, name):
+        """Whether it runs, and has had all that the host sent on their present connection."""
+        end = self._endpoint.ends.get(name)
         drained = end and not end.coming and end.other.owner.ends.get(self._endpoint.name) is end.other
-        return bool(drained and self._running and not self._endpoint.paused) and (
-            neighbour in self._medium.awaited and not neighbour.silent
-        )
+        return bool(drained and self._running and not self._endpoint.paused)
+
+    def awaits(self, name):
+        neighbour = self._border.neighbours.get(host_index(name))
+        return self._has_all_from(name) and neighbour in self._medium.awaited and not neighbour.silent
+
+    def overcounts(self, other):
+        """Whether it takes the other to have frames that were lost. The two may then await each other."""
+        name, others_name = self._endpoint.name, other._endpoint.name
+        if not (self._has_all_from(others_name) and other._has_all_from(name)) or self._booted < self._lived:
+            return False
+        sent = self._border.neighbours[host_index(others_name)].last_frame_to
+        return sent > other._border.neighbours[host_index(name)].last_frame_from
 
     def _crossing(self, host, crossing):
         """A replay seldom shows in a verdict, so it is caught here."""

@@ -11,7 +11,7 @@ from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
-from itertools import combinations
+from itertools import permutations
 from unittest.mock import patch
 
 import msgspec
@@ -121,9 +121,11 @@ class World:
                 break
         else:
             raise BrokenPromise("the processes keep each other busy while no time passes")
-        for one, other in combinations([name for name in self.shelves if name in self._processes], 2):
+        for one, other in permutations([name for name in self.shelves if name in self._processes], 2):
             stuck = self._processes[one].awaits(other) and self._processes[other].awaits(one)
             require(not stuck, f"{one} and {other} await each other")
+            overcounts = self._processes[one].overcounts(self._processes[other])
+            require(not overcounts, f"{one} counts frames that {other} never had")
         for entry in self.stations.rounds[len(self.saved) :]:
             self.saved.append(decision := Decision.decode(entry.body))
             check_round(self.scenario, decision)

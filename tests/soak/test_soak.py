@@ -49,7 +49,11 @@ def test_a_seed_repeats_its_run():
         (planted.always_certain, MESH_ONLY, "not as certain"),
         (planted.gives_up_on_the_absent, MESH_ONLY | {"sensors": 20}, "not complete"),
         (planted.replayed_slots, CLUSTER_ONLY | {"hosts": 3}, "but was heard in slot"),
-        (planted.lost_frames_counted, CLUSTER_ONLY | {"sensors": 40, "hosts": 3}, "await each other"),
+        (
+            planted.lost_frames_counted,
+            CLUSTER_ONLY | {"sensors": 40, "hosts": 3},
+            "await each other|never had",
+        ),
         (planted.skipped_sync, CLUSTER_ONLY, "have not synced"),
         (
             planted.vote_before_catching_up,
