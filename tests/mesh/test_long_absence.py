@@ -1,0 +1,40 @@
+"""Nodes that return after their parents have stopped calling, or at an awkward time."""
+
+from oddspan.mesh.mac.link import Route
+from oddspan.mesh.routing.offers import Request, adopt
+from oddspan.mesh.timeline import Timeline
+from oddspan.sim.world import settings_for
+from tests.mesh.scenes import event, played, power, unreached
+from tests.sites import random_site
+
+
+def test_sensors_that_three_gateways_hear_are_woken_although_all_three_call_them(tmp_path):
+    site = random_site(tmp_path, "disc", 17, gateways=3, degree=19, rounds=40, loss=0)
+    sensors = {3, 4, 5}
+    decisions = played(site, *power(site, sensors, 2, 1, "off"), *power(site, sensors, 20, 1, "on")).decisions
+    assert (unreached(decisions[20]), unreached(decisions[-1])) == (sensors, set())
+
+
+def test_sensors_that_have_searched_blindly_for_forty_rounds_are_back_within_thirty(tmp_path):
+    site, sensors = random_site(tmp_path, "strip", 60, rounds=72, loss=0), {5, 15, 45, 55}
+    events = power(site, sensors, 1, 1, "off") + power(site, sensors, 1, 2, "on")
+    for number, loss in (1, 1), (41, 0):
+        events += [event(site, number, 1, "link_loss", sensor, value=loss) for sensor in sensors]
+    decisions = played(site, *events).decisions
+    assert (unreached(decisions[41]), unreached(decisions[-1])) == (sensors, set())
+
+
+def test_a_gateway_that_reboots_while_a_tree_grows_joins_no_sensor(tmp_path):
+    site = random_site(tmp_path, "disc", 100, rounds=40, loss=0)
+    timeline = Timeline.of(settings_for(site, "detector"), site.extent)
+    first = next(number for number in range(site.rounds) if timeline.growth(number))
+    reboot = power(site, [site.sensors], first + 1, 0, "off") + power(
+        site, [site.sensors], first + 1, 1, "on"
+    )
+    assert played(site, *reboot).decisions[-1].status == "complete"
+
+
+def test_a_sensor_never_adopts_its_own_parent():
+    route = Route(0, parent=7, port=0, slot=100, ring=2)
+    adopt(route, {7: Request(0, 80), 8: Request(1, 79)})
+    assert list(route.children) == [8]
