@@ -15,7 +15,7 @@ stations, and 20 to 80 rounds of faults. Each seed leaves out some kinds of faul
 
 | where | faults |
 |---|---|
-| mesh | a sensor, a relay, a region, a gateway or everything off and on, at any slot; mass reboots; links, nodes or the whole mesh lossy or dead; the mesh cut in two; bursts |
+| mesh | a sensor, a relay, a region, a gateway or everything off and on, at any slot; mass reboots; links, nodes or the whole mesh lossy or dead; the mesh cut in two; bursts; loss in one direction or on some frequencies; a survey that is wrong from round 0; two thirds of a gateway's links dead; a dead zone that moves; repeated brownouts; battery changes, and batteries that run out |
 | readings | gaps, steps, ties, stuck gauges, wild values, the 32-bit limits |
 | hosts | killed, paused, cut off both ways or one, back with an old checkpoint or none; a slow network |
 | stations | killed, paused, cut off both ways or one, two leaders, power lost in a write or everywhere; a full, slow, old, empty or corrupt disk, within the fault bound |
@@ -26,45 +26,67 @@ histogram. The histogram shows a miscount even where no verdict turns on it. Ans
 failure too, although the station would set them aside. The stations' harness checks that there is one gapless
 log, synced on two disks.
 
-Then the faults stop. Saving must resume within 15 s plus three rounds (of at least 5 s each). Within 150 rounds
-there must be five complete rounds in a row, with every station caught up. The bound covers two turns of the
-gateway's slowest retry, which is 64 rounds. The same bound applies to the baselines `classic` and `packed`.
+Then the faults stop. On two seeds in five, links may stay bad for good, except those of a random forest that
+leaves each sensor a way. Saving must resume within 15 s plus three rounds (of at least 5 s each). Within 150 rounds
+there must be five complete rounds in a row, with every station caught up. The bound was set for the first
+protocol, and the second is held to it. So are the baselines `classic` and `packed`.
 
 ## Making a small mesh behave like a large one
 A mesh of 100 sensors ships its values to the gateway and decides in one pass, which would leave most of the
 protocol untested. The simulation changes prices and limits, on which no verdict may depend.
 
-| price of a value | trunk height, strip of 40 / 120 | disc of 40 / 120 |
-|---|---|---|
-| as in the product | 0 / 0 | 0 / 0 |
-| 10 times | 4 / 10 | 2 / 4 |
-| 30 times | 5 / 13 | 3 / 6 |
+A seed divides the firmware's limits by 1 to 40: the values that a sensor forwards, the least mesh that gets a
+spine, and the numbers of missing sensors at which offers become open. Half of the seeds cut a shift to about 14
+rounds. Passes are cheaper for the planner, and on two seeds in five it changes the plan whenever another is cheaper.
 
-With only that, 5% of rounds took more than one query (245 of 4,921). With cheaper passes and tighter limits in
-the planner, 22% do. Some seeds keep the product's prices.
+That last knob came from a planted bug. Without it, a stale plan that was merged showed on none of 30 seeds of a
+small strip, and on 1 of 12 harsher ones. A plan goes stale only if it changes as a final call is lost.
 
 ## Planted bugs
-Seeds 0 to 35, at 8089964; `python benchmarks/soak.py --planted 36`. With no bug planted, none of them failed.
+The tests look for each of these on scenarios that favour it, and fail if 100 seeds do not show it.
+`python -m benchmarks.soak --planted N` counts the ordinary seeds that show each.
 
-| bug | seeds that fail | first seen by |
+| bug | first seen by |
+|---|---|
+| the gateway adds a named value that a summary has counted | counts against coverage |
+| summaries of different passes are taken to be of the same readings | counts against coverage |
+| a summary for an older plan is merged | counts against coverage |
+| a parent keeps a child's older, longer list of contributors | counts against coverage |
+| the contributors of a summary that was left out are listed | counts against coverage |
+| a sensor is counted by two gateways | the lists against the roster |
+| silence means "unchanged" | a wrong verdict |
+| every outlier is `certain` | `certain` |
+| absent sensors get no beacons | no recovery |
+| a restarted host replays slots | frames from a slot already lived |
+| a host counts [frames that were lost](lost-hosts.md#three-ways-to-give-up-a-healthy-host) | the two hosts' counts |
+| a skipped sync | served without two syncs |
+| a vote before catching up | too few disks hold a saved round |
+
+With the first protocol, lost frames that were counted left two hosts waiting for each other on one seed in five. With
+the second, 100 seeds and several other mixes of faults showed no such wait, and we do not know why. So the
+simulation now compares the two hosts' counts directly, which shows the bug before it does harm.
+
+## What it found in the second protocol
+The first 100 seeds, played without the cluster, failed 18 times. The first two rows are the only miscounts.
+
+| symptom | cause | the rule now |
 |---|---|---|
-| a summary sent again is counted twice | 23 | counts against coverage |
-| a subtree is counted under both parents | 0, and 1 at an earlier commit | counts against coverage |
-| a sensor is counted by two gateways | 1 | the lists against the roster |
-| a plan's version number wraps | 5 | counts against coverage |
-| a silent subtree is listed as covered | 18 | counts against coverage |
-| silence means "unchanged" | 25 | a wrong verdict |
-| every outlier is `certain` | 29 | `certain` |
-| absent sensors are never called again | 14 | no recovery |
-| a restarted host replays slots | 4 | frames from a slot already lived |
-| a skipped sync | 36 | served without two syncs |
-| a vote before catching up | 3 | too few disks hold a saved round |
+| a wrong list of contributors | a child took any call as proof that its parent had its last report, but the call may have cut that pass short | the call says whether the parent has it |
+| the same, after that fix | siblings listen in one slot, and one took the other's call with its confirmation | a call counts only if addressed to the listener |
+| the gateway crashed | booted after a tree's first step, it looked for a parent like a sensor | it sits that tree out |
+| single sensors stayed away for 150 rounds | a blind search looked in 1 round of 16, and a helper's train came in 1 of 4: 85 rounds a hop | a search lasts 4 rounds, and rests grow slowly |
+| the same, at a border | both gateways sent a helper in the same round, and the trains jammed each other every time | each gateway draws its round, and no target hears two of its helpers |
+| two sensors were each other's parent | one missed a change of shift. Each one's radio acknowledged the other while listening for its parent | nobody adopts its own parent |
+| `classic` on a star never had a whole round | the oldest of the calls that shared a beat always won it | siblings take turns, and the gateway's leaves send their values |
 
-The rare ones show how weak a short run is: the 14 seeds among the tests would probably miss them. The tests
-look for eight of these on scenarios that favour them, and for
-[lost frames that are counted](lost-hosts.md#three-ways-to-give-up-a-healthy-host).
+As in the first protocol, the meshes that never recovered had a rule that does the same in every round.
 
-## What it found
+The tests of promises about an absent gateway found more. Its return cost up to 5,680 of 6,000 sensors in a round. It
+made open offers for sensors that its neighbours covered, aggregators whose own gateway was merely late took them, and
+the robbed gateway did the same back. Now a sensor changes gateway only after it has ended a round without a way, and a
+rebooted gateway waits to be told who is missing. With both, a return after 12 rounds cost nothing.
+
+## What it found in the first protocol
 We expected double counts. It found no lost or changed round, and its first 600,000 rounds showed no miscount. The
 next 218,000 showed [one](lost-hosts.md#a-slot-lived-twice). Every other real bug was a crash or a mesh that never
 came back, and the first run failed on 24 of 99 seeds. Requiring recovery found far more than checking verdicts did.
@@ -86,7 +108,8 @@ Most of these are one kind: a rule that does the same in every round, so that wh
 `classic` found five of them first. All its nodes are trunk, so it reaches limits with 100 sensors that the
 detector would reach only with thousands.
 
-## The long run
+## The first protocol's long runs
+These seeds drew other faults than they do now.
 `python benchmarks/soak.py --rounds 100000 --first-seed N --jobs 11` takes about 750 s on a shared Intel Xeon.
 `--seed N` replays one seed. Rounds are those of the seeds that passed; the failed ones played more.
 
@@ -128,4 +151,4 @@ that are traced in [replanting.md](replanting.md).
 - Sockets, TLS, SQLite, threads and the web are not in it. Computing takes no time, so no station is ever late
   because it is busy.
 - While faults last it checks that rounds are right, not how much they cover.
-- Batteries do not run out, and meshes have at most 150 sensors.
+- Meshes have at most 150 sensors. It found none of the faults of a gateway's return, which cost rounds and then heal.
