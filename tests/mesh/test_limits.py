@@ -47,10 +47,11 @@ def reboot(site, node, slot, seconds=2):
 
 
 def test_a_reboot_costs_under_10_000_uc_and_the_sensor_is_usually_covered_in_its_first_whole_round(tmp_path):
-    site, rng = random_site(tmp_path, "strip", 700, rounds=28, degree=14), np.random.default_rng(0)
+    """Each is off for up to eight rounds. Beacons come only once a round has missed it."""
+    site, rng = random_site(tmp_path, "strip", 700, rounds=34, degree=14), np.random.default_rng(0)
     nodes = rng.choice(site.sensors, 60, replace=False).tolist()
     slots = rng.integers(2 * site.round_slots, 22 * site.round_slots, len(nodes)).tolist()
-    reboots = [reboot(site, node, slot) for node, slot in zip(nodes, slots, strict=True)]
+    reboots = [reboot(site, node, slot, rng.uniform(3, 240)) for node, slot in zip(nodes, slots, strict=True)]
     result = played(site, *(each for pair in reboots for each in pair), warmup=0)
     assert (result.meters.total_uc - play(site, warmup=0).meters.total_uc)[nodes].mean() < 10_000
     covered = [on.a not in unreached(result.decisions[on.slot // site.round_slots + 1]) for _, on in reboots]

@@ -107,6 +107,8 @@ class Duty:
         self._owed = reach != Reach.OPEN
         """Whether the values that it named may be lost, unless it sends them again."""
         self._aggregator = self._done = self._joined = False
+        self._named = False
+        """An offer has said that the gateway lacks it, and it has not joined since."""
         self._called = False
         """Whether a call has come since the last window."""
         self._due: int | None = None
@@ -123,7 +125,9 @@ class Duty:
         """What this round adds to its rounds out of touch: more where it is sure of that."""
         if self._aggregator:
             return 0 if self._tag or self._joined else 2
-        return 0 if self._link.synced >= self._link.base else 1 + (self.reach == Reach.ADRIFT)
+        if self.reach in (Reach.CUT, Reach.ADRIFT):
+            return 2  # A parent that is cut off has no better clock.
+        return int(self._link.synced < self._link.base)
 
     def forward(self, window: int, wave: Wave | None) -> Self:
         """Attend the windows from this one on, of which it may already have the wave."""
@@ -259,7 +263,7 @@ class Duty:
             else:
                 wave = yield from self._wave_of_parent(start, wave)
             passed = [errand for own in relay.errands_below(wave.errands).values() for errand in own]
-            news = self._aggregator or passed or wave.way == Way.ADRIFT
+            news = self._aggregator or passed or wave.way in (Way.CUT, Way.ADRIFT)
             if news and link.route.children.keys() - relay.reports.keys():
                 yield from waves.send(link, start, Wave(wave.way, passed), WAVE_REPEATS)
             if wave.way in (Way.CUT, Way.ADRIFT):
@@ -299,6 +303,8 @@ class Duty:
             return wave
         elif self.reach == Reach.ADRIFT:
             self.reach = Reach.UNSURE
+        if self.reach == Reach.CUT and self._memory.stranded:
+            return Wave(Way.CUT)
         return Wave(Way.ADRIFT if self.reach == Reach.ADRIFT else Way.OPEN)
 
     def _note_beacon(self, errands: list[Errand]) -> None:
@@ -326,7 +332,9 @@ class Duty:
     def _seek(self, window: int) -> Steps[None]:
         link, memory, timeline = self._link, self._memory, self._link.timeline
         steps = {Reach.UNSURE: 1, Reach.CUT: _CUT_STEPS}.get(self.reach, timeline.window_steps)
-        for step in range(steps):
+        for step in range(timeline.window_steps):
+            if step >= steps + self._named:
+                return
             slot = link.origin + timeline.rescue_step(window, step)
             if slot < link.now:
                 continue
@@ -335,6 +343,7 @@ class Duty:
                 for sender, offer in (yield from offers.hear_offers(link, slot))
             ]
             heard = [each for each in heard if self._accepts(*each)]
+            self._named |= any(offer.target == link.node for _, offer in heard)
             if self.reach == Reach.OPEN:
                 return
             keep = link.route if link.route.children else None
@@ -345,7 +354,7 @@ class Duty:
             return
         (link.route, parent), self._joined = joined, True
         spreads, self.reach = parent.open, Reach.OPEN
-        self._owed |= parent.target == link.node
+        self._owed, self._named = self._owed or self._named, False
         memory.sent = memory.known = None
         memory.under_aggregator, self._called, self._due = False, True, None
         self._relay.reports.pop(link.route.parent, None)
@@ -371,7 +380,7 @@ class Duty:
         if offer.target == self._link.node or not offer.open:
             return offer.target == self._link.node
         if self.reach == Reach.UNSURE:
-            return len(self._relay.named) >= _WEIGHTY_VALUES
+            return self._named or len(self._relay.named) >= _WEIGHTY_VALUES
         # A parent that has found a way brings its children along, unless it has none of their reports.
         return sender != self._link.route.parent or (self._owed and not self._aggregator)
 

@@ -33,6 +33,8 @@ _PARENTS_ROUNDS: Final = 10
 _MOST_TRAINS: Final = 16
 """From helpers in one round: for those missing for less than _RECENT_ROUNDS, and as many for the rest."""
 _RECENT_ROUNDS: Final = 24
+_WAKING_SENSORS: Final = 4
+"""So many that come back together, after more than a round away, mean that an outage has ended."""
 
 
 class Absence:
@@ -45,6 +47,8 @@ class Absence:
         """Those that it heard in the last round."""
         self._since: dict[int, int] = {}
         """The sensors in its survey that no gateway is known to hear, and the first round that lacked each."""
+        self._waking = -1
+        """While a region is waking up, helpers send trains in every round: up to this one."""
         self._parents: dict[int, int] = {}
         """Those of them that a parent has reported silent."""
 
@@ -71,6 +75,8 @@ class Absence:
             edges = np.array(unreached, np.int64).ravel()
             sensors = self._nodes[:-1]
             absent = sensors[np.searchsorted(edges, sensors, "right") % 2 == 1].tolist()
+        if sum(number - self._since[each] > 1 for each in self._since.keys() & heard) >= _WAKING_SENSORS:
+            self._waking = number + 1
         self._since = {each: self._since.get(each, number) for each in absent if each not in heard}
         self._expected = heard
         self._parents = {each: parent for each, parent in self._parents.items() if each in self._since}
@@ -131,7 +137,8 @@ class Absence:
         All helpers share their frequencies and their time, so each gateway draws its own round for them.
         """
         graph, nodes, gateway = self._graph, self._nodes, int(self._nodes[-1])
-        if number % HELPED_ROUNDS != draw(HELPED_ROUNDS, gateway, number // HELPED_ROUNDS):
+        turn = draw(HELPED_ROUNDS, gateway, number // HELPED_ROUNDS)
+        if number % HELPED_ROUNDS != turn and number > self._waking:
             return {}
         rng, helpers, served, barred = Random(number), dict[int, int](), set[int](), set[int]()
         due = [each for each, since in self._since.items() if since < number and each not in heard]
