@@ -133,7 +133,7 @@ shared one core. Each change that was kept left a digest of the decisions, the a
 |---|---|---|
 | Listeners indexed by slot and forgotten as it passes; neighbours in arrays | 7% less CPU; 164 MiB in place of 262 | yes |
 | `Jobs` yields all of a LISTEN's cells that precede another job's turn, not one | Round 0 halved; 5 to 10% less later | yes |
-| `summarize_lane` walks cells, not readings; a scene remembers each rehearsed summary | The planner's share fell from 5.5% to 4.7% | yes |
+| `summarize_lane` walks cells, not readings; a scene remembers each rehearsed summary | About 1% less, judged from two profiles | yes |
 | `cells` cached, growth steps from a table, a `Struct` for a receipt | 4% less | yes |
 | `gather` no longer evaluates its inner functions' annotations on each call | 2% less | yes |
 | A list for the ready jobs, and no closure in round 0 | 1.5 KB a sensor less at the peak | yes |
@@ -156,7 +156,7 @@ runs, so its figures hold far more retries.
 The first guess was that the stale index explained the slower rounds, and the second that a native medium would
 mend them. The profile is flat instead: the medium has a third of the samples, the firmware over half, the station
 6%, and no line over 6%. A quiet round runs 26 million bytecodes. Even a medium that cost nothing would leave
-0.35. mypyc needs a C compiler at installation, and it broke on a `msgspec.Struct` and on an attribute that
+about 0.35. mypyc needs a C compiler at installation, and it broke on a `msgspec.Struct` and on an attribute that
 changes across a `yield`. A fifth does not pay for that. What is left to gain is in the protocol: fewer steps a
 sensor.
 
@@ -169,3 +169,10 @@ sensor.
 | with these changes | `steady` | 0.52 and 0.55 |
 | | `drift` | 0.60 |
 | | `field` | 0.76 |
+
+At 913ad3a, with more repair in the firmware and a load of 23 to 30, the three sites took 0.60, 0.69 and 0.86.
+
+There `benchmarks/one_machine.py`, over 12 rounds and confined to three cores, wrote the same files on 1 and 8
+hosts for 6,000 sensors, and on 1 and 10 for 60,000. The large run on one host peaked at 19.1 KB a sensor over
+all processes. With the index swept once a round it had been 23.4. The peak is in round 0, when each sensor runs
+its round and listens for a restart as two jobs. Three cores say nothing of how ten hosts scale.
