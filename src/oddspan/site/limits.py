@@ -25,7 +25,8 @@ MAX_READINGS_BYTES: Final = 20_000_000_000
 MAX_SPANS: Final = 1_000
 MIN_SPAN_SENSORS: Final = 100
 MAX_SPAN_SENSORS: Final = 60_000
+
 HOP_SLOTS: Final = 110
-"""What each hop adds to a round with a repair and a second query. Deeper meshes get a notice."""
-WORKING_SLOTS: Final = 6000
-"""A longer round gives the mesh no more time than this."""
+"""What each hop adds to a round with a rescue and a second query. A mesh whose round is shorter gets a notice."""
+ROOMY_HOPS: Final = 54
+"""A deeper mesh gets a notice however long its round, as the timeline leaves its parents no time to poll."""

@@ -151,10 +151,13 @@ class TableSite(Site):
         if (self.home < 0).any():
             notices.append(f"sensors with no path to a gateway: {some(self.names, self.home < 0)}")
         hops = round(self.raw_bytes(np.arange(self.sensors)).max() / float(hop_bytes(np.array(0.0))))
-        if hops * limits.HOP_SLOTS > min(self.round_slots, limits.WORKING_SLOTS):
+        depth = f"the furthest sensor is {hops} hops out, retries included"
+        if hops > limits.ROOMY_HOPS:
+            notices.append(f"{depth}, so lost frames can delay verdicts and cost coverage. Add a gateway")
+        elif hops * limits.HOP_SLOTS > self.round_slots:
             notices.append(
-                f"the furthest sensor is {hops} hops out, retries included, which leaves a round little or "
-                "no time for repairs and second queries. Add a gateway, or make the rounds longer"
+                f"{depth}, so a round seldom has time to both rescue missing sensors and ask a second query. "
+                "Add a gateway, or make the rounds longer"
             )
         counts = np.bincount(self.channel_of, minlength=len(self.channels))
         for channel, count in zip(self.channels, counts, strict=True):
