@@ -1,5 +1,7 @@
 # The dearest rounds
 
+*The rotation's orders and the trunk described here have gone. Their code last stood at 06183f1.*
+
 Each round must stay below 20% of raw collection. In a whole day of `drift` (seed 71, commit aaded89) round 2,486
 took 20.4%, with no fault. It was replayed with every pass logged.
 

@@ -1,5 +1,7 @@
 # A tree too slow for its own orders
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 Three seeds in 5,857 of the fault simulation never recovered: 70194, 102981 and 103286. All were `packed`, on a disc

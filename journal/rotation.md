@@ -1,5 +1,7 @@
 # Rotating relays
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 On a fixed tree the gateway's neighbours work every round and die first. The gateway cannot see batteries, so
 it keeps a ledger from its charge model and reshapes the tree a few routes at a time, every 16 rounds.
 

@@ -1,5 +1,7 @@
 # Repairing once the round is decided
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 With a reboot a round, the built-in bridge covered 0.9958 where the reference site `faults` covers 0.9995

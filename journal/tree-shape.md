@@ -1,5 +1,7 @@
 # The shape of the tree, and where counts begin
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 A site lives as long as its worst-off sensor, and the tree decides who that is. On the reference span a
 vibration sensor costs about 580 µC a round as a bare leaf, so no tree does better. A plain shortest-path tree
 metered 1,588 µC: it gives the gateway's neighbours every child that they can hear.

@@ -1,5 +1,7 @@
 # A trunk or none
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 Two benchmarks showed the first tree choosing badly. A chain of 100 hops refused every round. And on the
 built-in bridge `packed` outlived `detector` at 200 and 600 sensors, although its tree is one that `detector`
 may use.

@@ -1,5 +1,7 @@
 # Deciding a round whose coverage changes late
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 On `faults`, five fresh seeds often passed and sometimes did not, so five seeds were no measure. On 128 (724, and 1001
