@@ -3,8 +3,9 @@
     python -m benchmarks.radio_cost [SITE...] [--jobs 8] [--plots docs]
 
 Without a site it plays the built-in bridge. It prints Markdown, and draws bytes by purpose, charge by hop,
-and life against the size of one span of the built-in bridge. `raw` has no deadline. The baselines are slow to
-simulate, so on a large site they play fewer rounds than the detector, unless --every-round is given.
+and life against the size of one span of the built-in bridge. By default each of its gateway's eight
+neighbours has time for one shift, as a shorter run would show only the relay on shift. `raw` has no deadline.
+It and `classic` are slow, so on a large site they play fewer rounds, unless --every-round is given.
 """
 
 import argparse
@@ -26,6 +27,7 @@ from scipy.sparse.csgraph import dijkstra
 
 from benchmarks.outcome import measure
 from benchmarks.tables import print_table
+from oddspan.mesh.timeline import SHIFT_ROUNDS
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -42,13 +44,14 @@ PURPOSES = {
     "clock": "#cc79a7",
     "ack": "#bbbbbb",
 }
-MOST_READINGS = {"detector": math.inf, "packed": 800_000, "classic": 150_000, "raw": 150_000}
+MOST_READINGS = {"detector": math.inf, "packed": math.inf, "classic": 150_000, "raw": 150_000}
 """Sensors times rounds."""
 SLOWNESS = {"detector": 1, "packed": 2, "classic": 10, "raw": 1}
 """To simulate. The slowest jobs start first."""
 LEAST_ROUNDS = 4
-WARMUP = 20
-"""Left out of the figures. A short run leaves out its first half."""
+WARMUP = 30
+"""The first shift is left out of the figures. A short run leaves out its first half."""
+ROUNDS = WARMUP + 8 * SHIFT_ROUNDS
 PROMISED_YEARS = 3
 FULL_COVERAGE = 0.999
 
@@ -185,10 +188,10 @@ def plot_life(by_size, path):
 
 
 def play_all(groups, options):
-    """`groups` gives a folder and its rounds for each label. Returns outcomes by label and protocol."""
+    """`groups` gives a folder for each label. Returns outcomes by label and protocol."""
     jobs = {
-        (label, protocol): Job.of(folder, protocol, rounds, options.every_round)
-        for label, (folder, rounds) in groups.items()
+        (label, protocol): Job.of(folder, protocol, options.rounds, options.every_round)
+        for label, folder in groups.items()
         for protocol in PROTOCOLS
     }
     # Reading a site starts threads in polars, after which a forked process can hang.
@@ -225,9 +228,8 @@ def size_cell(outcome):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("sites", nargs="*", type=Path)
-    parser.add_argument("--rounds", type=int, default=120)
-    parser.add_argument("--sizes", type=int, nargs="*", default=[200, 600, 2000, 6000, 12_000, 24_000])
-    parser.add_argument("--size-rounds", type=int, default=40)
+    parser.add_argument("--rounds", type=int, default=ROUNDS)
+    parser.add_argument("--sizes", type=int, nargs="*", default=[200, 600, 2000, 6000])
     parser.add_argument("--every-round", action="store_true")
     parser.add_argument("--seed", type=int, default=301, help="of the losses, and of the built-in bridge")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
@@ -245,8 +247,7 @@ def main():
         if len(sites) < len(options.sites):
             parser.error("the sites' folders must have different names")
         sites = sites or {"built-in bridge": bridge(Bridge.sensors_per_span)}
-        groups = {name: (folder, options.rounds) for name, folder in sites.items()}
-        groups |= {size: (bridge(size), options.size_rounds) for size in sorted(options.sizes)}
+        groups = sites | {size: bridge(size) for size in sorted(options.sizes)}
         played = play_all(groups, options)
         depths = [hops(load_site(folder)) for folder in sites.values()]
     results = {name: played[name] for name in sites}

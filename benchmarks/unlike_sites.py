@@ -5,6 +5,7 @@
 
 No node fails in any of them. Unless its name says otherwise, a case is a strip of 3,000 sensors with about 24
 neighbours each and 5% loss, whose readings have four modes; k is 10, d is 60 steps and n is 20.
+The figures are of the second shift. Its busiest sensor rests in later ones, so they give no battery life.
 """
 
 import argparse
@@ -92,7 +93,7 @@ def run(options, name):
         "coverage": f"{outcome.coverage:.4f}",
         "share of raw": f"{outcome.share:.1%}",
         "worst round": f"{outcome.worst_share:.1%}",
-        "life, years": f"{outcome.years.min():.2f}",
+        "busiest radio, µC": f"{outcome.radio_uc.max():,.0f}",
         "median life": f"{np.median(outcome.years):.1f}",
         "p99, s": f"{outcome.p99_s:.1f}",
         "wrong": len(outcome.wrong),
@@ -106,8 +107,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="*", help="default: all of " + ", ".join(CASES).replace("%", "%%"))
     parser.add_argument("--protocol", choices=["detector", "packed", "classic"], default="detector")
-    parser.add_argument("--rounds", type=int, default=60)
-    parser.add_argument("--warmup", type=int, default=20)
+    parser.add_argument("--rounds", type=int, default=78)
+    parser.add_argument("--warmup", type=int, default=30)
     parser.add_argument("--seed", type=int, default=201)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--each-round", action="store_true")
