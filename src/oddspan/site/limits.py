@@ -27,6 +27,6 @@ MIN_SPAN_SENSORS: Final = 100
 MAX_SPAN_SENSORS: Final = 60_000
 
 HOP_SLOTS: Final = 110
-"""What each hop adds to a round with a rescue and a second query. A mesh whose round is shorter gets a notice."""
+"""What each hop adds to a round with a rescue and a second query. A shorter round gets a notice."""
 ROOMY_HOPS: Final = 54
 """A deeper mesh gets a notice however long its round, as the timeline leaves its parents no time to poll."""
