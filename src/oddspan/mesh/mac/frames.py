@@ -22,6 +22,8 @@ WAVE: Final = 0xC0
 OFFER: Final = 0xD0
 RESTART: Final = OFFER | 1
 """An offer for the tree that replaces the survey's in round 0."""
+GROWTH: Final = OFFER | 2
+"""An offer for the next shift's tree."""
 JOIN: Final = 0xE0
 """Up, a request to join. Down, an appointment to the spine."""
 BEACON: Final = 0xF0

@@ -144,13 +144,17 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
             lacking = [feed for feed in pending.values() if feed.missed]
             if cell >= promised:
                 promised = _promise(
-                    cell, period, pending.values(), polled >= _HOPEFUL_POLLS and bool(lacking), limit
+                    cell,
+                    period,
+                    pending.values(),
+                    polled >= _HOPEFUL_POLLS and any(not each.heard for each in lacking),
+                    limit,
                 )
             elif not lacking and link.route.ring == 1 and cell > first + 2 * period:
                 cell += period  # A gateway is patient, and its neighbours' charge is the dearest.
                 continue
             head = bytes((POLL | flags,)) + confirmations(feeds) + bytes(((promised - cell) // period,))
-            wanted = _wanted(lacking, polled > 1)
+            wanted = _wanted(lacking, polled > 0)
             # A child that is still gathering hears no poll, so its own cell must stay its own.
             for feed in sorted(pending.values(), key=_TURN):
                 if feed.assembly is None and 0 < feed.cell - cell <= len(wanted):
@@ -183,7 +187,7 @@ def _promise(cell: int, period: int, pending: Collection[Feed], hopeless: bool, 
     """When to speak to the parent next: after the latest child, or when one that seems dead will be given up."""
     periods = (max(feed.cell for feed in pending) + 1 - cell) // period + 1
     if hopeless:
-        periods = max(periods, min(feed.polls for feed in pending if feed.missed))
+        periods = max(periods, min(feed.polls for feed in pending if feed.missed and not feed.heard))
     return cell + period * max(1, min(periods, _LONGEST_PROMISE_SLOTS // period, (limit - cell) // period))
 
 

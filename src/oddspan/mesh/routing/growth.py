@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Mapping
 from math import log2
 from typing import Final, NamedTuple
 
-from oddspan.mesh.mac.frames import JOIN, OFFER, RESTART
+from oddspan.mesh.mac.frames import GROWTH, JOIN, RESTART
 from oddspan.mesh.mac.hopping import draw, frequency
 from oddspan.mesh.mac.link import Child, Link, Route, Standing
 from oddspan.mesh.radio import CHARGE, SEND, Steps
@@ -131,7 +131,7 @@ class Growth:
         """The steps in which it will offer."""
         self._landmarks: frozenset[int] = frozenset()
         """Those for which it has yet to appoint a successor."""
-        self._wear, self._tag = 0, OFFER
+        self._wear, self._tag = 0, GROWTH
         self._failures = 0
         """Its requests to join this tree that came to nothing."""
         self._lenient = 0
@@ -161,7 +161,7 @@ class Growth:
 
         With `joined`, the tree is to replace the survey's within round 0, and that is called on joining it.
         """
-        link, self._tag = self._link, OFFER if joined is None else RESTART
+        link, self._tag = self._link, GROWTH if joined is None else RESTART
         for step, slot in steps:
             if link.base + slot < link.now:
                 self._offers = [each + (each >= step) for each in self._offers]
@@ -177,7 +177,7 @@ class Growth:
     def _step_slots(self) -> int:
         """Up to the appointments. Where there is time, each request follows a probe, which poor links fail."""
         timeline = self._link.timeline
-        return timeline.step_slots + timeline.ports * (self._tag == OFFER)
+        return timeline.step_slots + timeline.ports * (self._tag == GROWTH)
 
     def _seek(self, step: int, slot: int) -> Steps[None]:
         link, around, timeline = self._link, self._around, self._link.timeline
@@ -191,7 +191,7 @@ class Growth:
             return
         self._wear = wear_of((yield (CHARGE,)), around.sample_uc)
         joined = yield from offers.join(
-            link, around, slot + timeline.offer_slots, heard, None, self._wear, self._tag == OFFER
+            link, around, slot + timeline.offer_slots, heard, None, self._wear, self._tag == GROWTH
         )
         if joined is None:
             self._failures += 1
@@ -214,7 +214,7 @@ class Growth:
         if self._failures:
             # Links are poor here, so its neighbours may need more chances, and without probes.
             self._offers += [
-                first + count + each * (_DELAY_STEPS if self._tag == OFFER else 1) for each in (1, 2)
+                first + count + each * (_DELAY_STEPS if self._tag == GROWTH else 1) for each in (1, 2)
             ]
         if parent.spine:
             for frame in (
@@ -237,7 +237,7 @@ class Growth:
             route.gateway, route.slot, route.ring, route.spine, exclusive, self._wear, page, around.pages
         )
         place = draw(link.timeline.offer_slots, link.node, slot)
-        probes = step < self._lenient if self._tag == OFFER else None
+        probes = step < self._lenient if self._tag == GROWTH else None
         requests = yield from offers.offer(link, slot, place, content, around.links, self._tag, probes)
         if not exclusive:
             offers.adopt(route, requests)
@@ -245,7 +245,7 @@ class Growth:
             yield from self._appoint(route, slot + self._step_slots, requests)
             if exclusive and (not self._landmarks or step == self._offers[-1]):
                 self._landmarks = frozenset()
-                first = step + (REST_STEPS if self._tag == OFFER else 1)
+                first = step + (REST_STEPS if self._tag == GROWTH else 1)
                 self._offers = list(range(first, first + around.offers))
             elif not self._landmarks and route.ring:
                 self._offers = self._offers[: max(around.offers, self._offers.index(step) + 1)]
