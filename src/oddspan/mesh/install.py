@@ -6,9 +6,8 @@ from typing import Final, NamedTuple
 import msgspec
 
 from oddspan.errors import DecodeError
-from oddspan.mesh.baselines import classic, raw
+from oddspan.mesh.baselines import classic, raw, rotation
 from oddspan.mesh.baselines.packed import firmware as packed
-from oddspan.mesh.baselines.packed import rotation
 from oddspan.mesh.collect.relay import Counts, Digest
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.gateway.gateway import Gateway
@@ -36,7 +35,9 @@ class _Parts(NamedTuple):
 
 
 _BASELINES: Final = {
-    "classic": _Parts(classic.ClassicSensor, digest=classic.Counts),
+    "classic": _Parts(
+        classic.ClassicSensor, rotation.SpinesGateway, classic.Counts, first_tree=rotation.first_tree
+    ),
     "packed": _Parts(
         packed.PackedSensor, packed.PackedGateway, Counts, rotation.stretch, rotation.first_tree
     ),

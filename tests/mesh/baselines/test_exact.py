@@ -6,7 +6,7 @@ from oddspan.mesh.mac.frames import purpose
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import played
+from tests.mesh.scenes import played, routes_of
 from tests.sites import random_site
 
 BASELINES = ["packed", "classic", "raw"]
@@ -29,8 +29,11 @@ def test_on_the_built_in_bridge(tmp_path, protocol):
     assert [decision.status for decision in result.decisions] == ["complete"] * 3
 
 
-def test_under_classic_no_value_travels_by_name_even_across_a_change_of_shift(tmp_path):
-    site = random_site(tmp_path, "strip", 150, rounds=27, degree=12)
+def test_under_classic_only_the_gateways_leaves_send_values_even_across_a_change_of_shift(tmp_path):
+    site = random_site(tmp_path, "strip", 150, rounds=34, degree=12)
     result = played(site, protocol="classic", purpose=purpose)
     assert {decision.status for decision in result.decisions} == {"complete"}
-    assert not any(airtime.purposes.get("values") for airtime in result.meters.airtime)
+    leaves, frame_bytes = len(routes_of(site, "classic")[site.sensors].children), 25
+    assert (
+        max(airtime.purposes.get("values", 0) for airtime in result.meters.airtime) < 2 * leaves * frame_bytes
+    )

@@ -1,4 +1,5 @@
 from collections import defaultdict
+from contextlib import suppress
 from types import SimpleNamespace
 
 import numpy as np
@@ -6,10 +7,16 @@ import pytest
 from msgspec.structs import astuple
 
 from oddspan.detect.bits import Writer, zigzag
-from oddspan.mesh.baselines.packed import firmware, rotation
+from oddspan.mesh.baselines import rotation
+from oddspan.mesh.baselines.packed import firmware
 from oddspan.mesh.baselines.packed.blocks import Chain
 from oddspan.mesh.baselines.packed.firmware import Packer, Unpacker
 from oddspan.mesh.collect.messages import Purpose
+from oddspan.mesh.mac.link import Link, Route
+from oddspan.mesh.routing.growth import Appointment
+from oddspan.mesh.routing.offers import Neighbourhood, Request
+from oddspan.mesh.settings import Settings
+from oddspan.mesh.timeline import Timeline
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -82,7 +89,7 @@ def test_a_gateways_reboot_costs_no_more_than_its_own_round(tmp_path):
 
 
 def test_blocks_that_do_not_fit_a_report_come_with_later_passes(tmp_path, monkeypatch, seen):
-    monkeypatch.setattr(firmware, "MOST_REPORT_BYTES", 300)
+    monkeypatch.setattr(firmware, "MOST_REPORT_BYTES", 450)
     assert statuses(played(strip(tmp_path, 3), protocol="packed")) == {"complete"}
     assert [bool(seen.queries[number]) for number in range(3)] == [True, False, False]
 
@@ -112,6 +119,24 @@ def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(
     assert np.mean([decision.covered for decision in result.decisions]) > 0.999 * 400
     assert [len(shift) for shift in shifts] == [spines] * 2
     assert shifts[0].isdisjoint(shifts[1])
+
+
+def test_a_neighbour_that_does_not_acknowledge_leaves_its_share_to_the_next(tmp_path, monkeypatch):
+    monkeypatch.setattr(rotation, "SPINE_SENSORS", 200)
+    route, timeline = (
+        Route(0, -1, 0, 500, 0),
+        Timeline.of(Settings("packed", 3000, 1, 400), strip(tmp_path, 1).extent),
+    )
+    growth = rotation.Spines(Link(400, route, timeline), Neighbourhood(0, b"", b"", 4, 1, 0, (80, 80)), 400)
+    growth._link.enter(0)
+    growth.root()
+    steps = growth._appoint(route, 10, {node: Request(node, 400, wear=node) for node in range(1, 5)})
+    shares, acknowledged = {}, None
+    with suppress(StopIteration):
+        while True:
+            _, _, _, node, payload, _ = steps.send(acknowledged)
+            shares[node], acknowledged = set(Appointment.decode(payload).landmarks), node != 2
+    assert shares == {1: {0}, 2: {1}, 3: {1}}
 
 
 def state_bytes(packer):

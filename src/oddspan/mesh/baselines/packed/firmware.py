@@ -13,11 +13,10 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.baselines.packed import blocks
 from oddspan.mesh.baselines.packed.blocks import Block, Chain
-from oddspan.mesh.baselines.packed.rotation import Spines
+from oddspan.mesh.baselines.rotation import SpinesGateway
 from oddspan.mesh.collect.messages import FIRST_PLAN, NOBODY, Call, Purpose, Report
 from oddspan.mesh.collect.relay import MOST_FORWARDED, Relay
 from oddspan.mesh.collect.values import Kinds, Values
-from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.jobs import Jobs
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.mac.uplink import Feed
@@ -138,10 +137,9 @@ class PackedSensor(Sensor):
         self.relay = self.memory.digest = Packer(self.link, self.relay.kinds)
 
 
-class PackedGateway(Gateway):
+class PackedGateway(SpinesGateway):
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
-        self._growth = Spines(self.link, self._around, len(self.absence.own))
         self._unpacker = Unpacker(self.link, self.relay.kinds)
         self._unpacker.plan, self.relay = self.relay.plan, self._unpacker
 

@@ -1,15 +1,17 @@
 """The trees and times that suit reports of many frames.
 
-Blocks do not shrink as they merge, so one spine for a whole mesh would take too long, and too much memory, in
-the first round of a shift. The gateway puts as few of its neighbours on shift as can carry that round.
+Neither `packed`'s blocks nor `classic`'s pulls shrink as they merge, so one spine for a whole mesh would take
+too long, and too much memory. The gateway puts as few of its neighbours on shift as can carry them.
 """
 
 from dataclasses import replace
+from itertools import islice
 from math import ceil
-from typing import Final
+from typing import Any, Final
 
 from msgspec import structs
 
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.hopping import frequency
 from oddspan.mesh.mac.link import Child, Link, Route
 from oddspan.mesh.radio import SEND, Steps
@@ -20,9 +22,10 @@ from oddspan.mesh.routing.offers import Neighbourhood, Request
 from oddspan.mesh.timeline import APPOINT_SLOTS, Timeline
 
 SPINE_SENSORS: Final = 3200
-"""For each spine. Their first blocks of a shift come to about 8 KB."""
+"""For each spine. Their first blocks of a shift, under `packed`, come to about 8 KB."""
 _FRAME_VALUES: Final = 120
 """About so many fill a frame, in the other rounds."""
+_APPOINT_TRIES: Final = 2
 
 
 def stretch(timeline: Timeline) -> Timeline:
@@ -70,19 +73,26 @@ class Spines(Growth):
         self._count = min(ceil(sensors / SPINE_SENSORS), APPOINT_SLOTS)
 
     def _appoint(self, route: Route, start: int, requests: dict[int, Request]) -> Steps[None]:
-        link, landmarks, waiting = self._link, sorted(self._landmarks), []
-        nodes = sorted(requests, key=lambda node: requests[node].wear)[: self._count]
+        """A neighbour that does not acknowledge may never have joined, so its share goes to the next."""
+        link, landmarks = self._link, sorted(self._landmarks)
+        nodes = sorted(requests, key=lambda node: requests[node].wear)
+        count, appointed = min(self._count, len(nodes)), 0
+        slots = iter(range(max(start, link.now), min(start + APPOINT_SLOTS, link.end)))
         for row, node in enumerate(nodes):
-            own = frozenset(landmarks[row % len(landmarks) :: len(nodes)])
-            appointment = Appointment(own, max(0, route.slot - link.timeline.gap * (1 + row)))
-            route.children[node] = Child(requests[node].port, appointment.slot, aggregator=True)
-            waiting.append((node, appointment))
-        for slot in range(max(start, link.now), min(start + APPOINT_SLOTS, link.end)):
-            if not waiting:
+            if appointed == count:
                 break
-            node, appointment = waiting.pop(0)
-            if (yield SEND, slot, frequency(link.node, slot), node, appointment.encode(), True):
-                self._landmarks = frozenset()
-            else:
-                waiting.append((node, appointment))
-            link.now = slot + 1
+            share = frozenset(landmarks[appointed % len(landmarks) :: count])
+            appointment = Appointment(share, max(0, route.slot - link.timeline.gap * (1 + row)))
+            for slot in islice(slots, _APPOINT_TRIES):
+                route.children[node] = Child(requests[node].port, appointment.slot, aggregator=True)
+                acknowledged = yield SEND, slot, frequency(link.node, slot), node, appointment.encode(), True
+                link.now = slot + 1
+                if acknowledged:
+                    self._landmarks, appointed = frozenset(), appointed + 1
+                    break
+
+
+class SpinesGateway(Gateway):
+    def __init__(self, *installed: Any) -> None:
+        super().__init__(*installed)
+        self._growth = Spines(self.link, self._around, len(self.absence.own))
