@@ -38,6 +38,8 @@ from oddspan.mesh.timeline import PATIENCE_PERIODS, WAVE_REPEATS
 
 _CUT_STEPS: Final = 2
 """The children of an aggregator that is cut off listen only this long: enough to let an offer in to it."""
+_EAGER_ROUNDS: Final = 4
+"""After so many rounds without a way, a sensor listens through a whole window only once in as many."""
 _POOR_LOSS: Final = 0.3
 _LOSS_ROUNDS: Final = 4
 _WEIGHTY_VALUES: Final = 8
@@ -75,8 +77,8 @@ class Memory:
         self.around, self.digest = around, digest
         self.under_aggregator = False
         """Its parent is one, and so sends a wave in every round."""
-        self.stranded = False
-        """It ended the last round without a way."""
+        self.stranded = 0
+        """How many rounds in a row it has ended without a way."""
         self.loss = 0.0
         """The share of its recent reports that met a loss."""
         self.unsure_of_plan = False
@@ -332,6 +334,8 @@ class Duty:
     def _seek(self, window: int) -> Steps[None]:
         link, memory, timeline = self._link, self._memory, self._link.timeline
         steps = {Reach.UNSURE: 1, Reach.CUT: _CUT_STEPS}.get(self.reach, timeline.window_steps)
+        if memory.stranded > _EAGER_ROUNDS and (link.round % _EAGER_ROUNDS or window):
+            steps = 1
         for step in range(timeline.window_steps):
             if step >= steps + self._named:
                 return

@@ -139,7 +139,7 @@ class Sensor:
         else:
             yield from self._grow()
         self.misses = self.misses + duty.misses if duty and duty.misses else 0
-        self.memory.stranded = duty is not None and duty.reach != Reach.OPEN
+        self.memory.stranded = self.memory.stranded + 1 if duty and duty.reach != Reach.OPEN else 0
         yield from self._upkeep(duty.beacons if duty else None)
 
     def _forward(self, feeds: list[Feed], own: bytes) -> Steps[Duty | None]:

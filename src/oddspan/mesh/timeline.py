@@ -59,6 +59,8 @@ class Timeline:
     top: int
     ports: int
     offer_slots: int
+    crowd_slots: int
+    """When a tree grows in a dense mesh, so many offer at once that they need this many slots more."""
     windows: tuple[int, ...]
     """When each wave leaves the gateway. Offers follow once it has reached the leaves."""
     window_steps: int
@@ -83,9 +85,11 @@ class Timeline:
         ports = min(MOST_PORTS, max(extent.most_links, extent.gateway_links))
         levels = ceil(1.25 * hops) + 1
         gap = max(2, min(_GAP_SLOTS, min(_SPINE_SLOTS, slots // 5) // levels))
+        gap -= gap == period  # Or every late child would share its parent's cell.
         top = gap * levels + min(hops, 3) * (gap + ports // 2) + ports * SPINE_STRIDE
         top = min(max(top, extent.gateway_links + 4 * gap), slots * 2 // 5)
-        offer_slots = max(3, min(48, max(extent.usual_links // 10, min(6, ports))))
+        offer_slots = max(3, min(6, ports))
+        crowd_slots = max(0, min(48, extent.usual_links // 10) - offer_slots)
         step = offer_slots + ports + RETRY_SLOTS
 
         beat = max(period + 1, min(2 * period, 2 * _PERIOD_SLOTS) - 1)
@@ -104,7 +108,9 @@ class Timeline:
         train = 2 * beacon_slots + ports + RETRY_SLOTS
         rings = max(0, min(levels + 3, (slots - top) // train - 2))
         steps = ceil(2.5 * hops) + 24
-        pace = max(1, min(ceil(steps / _GROWTH_ROUNDS), slots // 5 // (step + ports + APPOINT_SLOTS)))
+        pace = max(
+            1, min(ceil(steps / _GROWTH_ROUNDS), slots // 5 // (step + crowd_slots + ports + APPOINT_SLOTS))
+        )
         return cls(
             round_slots=slots,
             period=period,
@@ -113,6 +119,7 @@ class Timeline:
             top=top,
             ports=ports,
             offer_slots=offer_slots,
+            crowd_slots=crowd_slots,
             windows=tuple(starts[:WINDOWS]),
             window_steps=window_steps,
             ticks=tuple(range(_TICK_SLOTS + top, slots - _TICK_SLOTS // 3, _TICK_SLOTS)),
@@ -134,7 +141,7 @@ class Timeline:
     def restart(self) -> range:
         """In round 0, the steps in which a tree is grown at once if need be. The round starts again at their stop."""
         start = self.top + (PATIENCE_PERIODS + 6) * self.period
-        length = self.step_slots + APPOINT_SLOTS
+        length = self.step_slots + self.crowd_slots + APPOINT_SLOTS
         stop = start + self.restart_steps * length
         return range(start, stop if stop + 3 * self.top < self.round_slots else start, length)
 
@@ -182,7 +189,7 @@ class Timeline:
 
     @property
     def _growth_slots(self) -> int:
-        return self.step_slots + self.ports + APPOINT_SLOTS
+        return self.step_slots + self.crowd_slots + self.ports + APPOINT_SLOTS
 
     def latest_offer(self, hops: int) -> int:
         """The step of growth after which a sensor this far out must not tarry, or the tree would miss its edge."""

@@ -122,7 +122,7 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
         while pending and (feed := min(pending.values(), key=_TURN)).cell <= cell:
             slot = feed.cell
             # A late child that shares this node's cell gets it half of the time.
-            if slot == cell and not (feed.missed and draw(2, slot)):
+            if slot == cell and not (feed.missed and draw(2, link.node, slot)):
                 break
             feed.cell, feed.missed = slot + period, True
             if link.now <= slot < link.end and feed.assembly is None:

@@ -30,6 +30,9 @@ _EAGER_SEARCHES: Final = 4
 _LONGEST_REST_ROUNDS: Final = 60
 
 
+_HOPEFUL_ROUNDS: Final = 32
+
+
 class Beacon(NamedTuple):
     sender: int
     offer: Offer
@@ -56,6 +59,8 @@ def scan_in_time(link: Link) -> Steps[Beacon | None]:
     """One round's search by a sensor whose clock is nearly right. It scans only when a train could come."""
     timeline, route, length = link.timeline, link.route, link.timeline.beacon_slots
     spread = error_slots(link) // (length // 2)
+    # After a long silence a train in its ring's turn is the likely one, and the others get one look each.
+    eager = link.now - link.synced < _HOPEFUL_ROUNDS * timeline.round_slots
     trains = (
         (timeline.train(route.parent_ring), route.parent),
         (timeline.train(), route.parent),
@@ -65,6 +70,7 @@ def scan_in_time(link: Link) -> Steps[Beacon | None]:
         (link.base + start + half * length + (1 + shift) * length // 2 - (sender < 0), frequency)
         for start, sender in trains
         for half, frequency in enumerate(beacon_frequencies(sender))
+        if start != timeline.train() or eager or half == link.round % 2
         for shift in range(-spread, spread + 1)
     )
     for slot, frequency in looks:

@@ -177,7 +177,7 @@ class Growth:
     def _step_slots(self) -> int:
         """Up to the appointments. Where there is time, each request follows a probe, which poor links fail."""
         timeline = self._link.timeline
-        return timeline.step_slots + timeline.ports * (self._tag == GROWTH)
+        return timeline.step_slots + timeline.crowd_slots + timeline.ports * (self._tag == GROWTH)
 
     def _seek(self, step: int, slot: int) -> Steps[None]:
         link, around, timeline = self._link, self._around, self._link.timeline
@@ -191,7 +191,13 @@ class Growth:
             return
         self._wear = wear_of((yield (CHARGE,)), around.sample_uc)
         joined = yield from offers.join(
-            link, around, slot + timeline.offer_slots, heard, None, self._wear, self._tag == GROWTH
+            link,
+            around,
+            slot + offers.offer_slots(timeline, self._tag),
+            heard,
+            None,
+            self._wear,
+            self._tag == GROWTH,
         )
         if joined is None:
             self._failures += 1
@@ -236,7 +242,7 @@ class Growth:
         content = Offer(
             route.gateway, route.slot, route.ring, route.spine, exclusive, self._wear, page, around.pages
         )
-        place = draw(link.timeline.offer_slots, link.node, slot)
+        place = draw(offers.offer_slots(link.timeline, self._tag), link.node, slot)
         probes = step < self._lenient if self._tag == GROWTH else None
         requests = yield from offers.offer(link, slot, place, content, around.links, self._tag, probes)
         if not exclusive:

@@ -161,6 +161,10 @@ def _read_wear(source: Reader) -> int:
     return source.fixed(16) if source.flag() else 0
 
 
+def offer_slots(timeline: Timeline, tag: int) -> int:
+    return timeline.offer_slots + timeline.crowd_slots * (tag != OFFER)
+
+
 def offer(
     link: Link,
     step: int,
@@ -172,12 +176,12 @@ def offer(
 ) -> Steps[dict[int, Request]]:
     """Make an offer in the step that begins in this slot. Returns the requests of those who joined."""
     timeline = link.timeline
-    slot = step + place % timeline.offer_slots
-    if slot < link.now or step + timeline.step_slots + (probes is not None) * timeline.ports > link.end:
+    slot, joins = step + place % offer_slots(timeline, tag), step + offer_slots(timeline, tag)
+    if slot < link.now or joins + timeline.join_slots + (probes is not None) * timeline.ports > link.end:
         return {}
     yield SEND, slot, frequency(EVERYONE, slot), BROADCAST, bytes((tag,)) + content.encode(link.node), False
     link.now = slot + 1
-    return (yield from admit(link, step + timeline.offer_slots, links, probes))
+    return (yield from admit(link, joins, links, probes))
 
 
 def admit(link: Link, start: int, links: int, probes: bool | None = None) -> Steps[dict[int, Request]]:
@@ -216,7 +220,7 @@ def hear_all(link: Link, node: int, start: int, count: int) -> Steps[list[Frame]
 def hear_offers(link: Link, step: int, tag: int = OFFER) -> Steps[list[tuple[int, Offer]]]:
     """With their senders."""
     offers = []
-    for _, sender, _, payload in (yield from hear_all(link, EVERYONE, step, link.timeline.offer_slots)):
+    for _, sender, _, payload in (yield from hear_all(link, EVERYONE, step, offer_slots(link.timeline, tag))):
         if payload and payload[0] == tag:
             with suppress(DecodeError):
                 offers.append((sender, Offer.decode(payload[1:], sender)))
