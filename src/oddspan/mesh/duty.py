@@ -378,8 +378,9 @@ class Duty:
         self._relay.named |= held
 
     def _accepts(self, sender: int, offer: Offer) -> bool:
-        # Its own gateway may only be late, and would then count it too.
-        if offer.gateway != self._link.route.gateway and not self._memory.stranded:
+        # While it hears its parent, its own gateway may only be late, and would then count it too.
+        in_touch = self._link.synced >= self._link.base and not self._memory.stranded
+        if offer.gateway != self._link.route.gateway and in_touch:
             return False
         if offer.target == self._link.node or not offer.open:
             return offer.target == self._link.node
