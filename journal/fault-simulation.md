@@ -77,6 +77,7 @@ The first 100 seeds, played without the cluster, failed 18 times. The first two 
 | single sensors stayed away for 150 rounds | a blind search looked in 1 round of 16, and a helper's train came in 1 of 4: 85 rounds a hop | a search lasts 4 rounds, and rests grow slowly |
 | the same, at a border | both gateways sent a helper in the same round, and the trains jammed each other every time | each gateway draws its round, and no target hears two of its helpers |
 | two sensors were each other's parent | one missed a change of shift. Each one's radio acknowledged the other while listening for its parent | nobody adopts its own parent |
+| a sensor with a good clock stayed away | it overheard a parent that had dropped it, so it never felt lost, and by then the gateway sent only beacons | one that has long had no way looks for beacons too |
 | `classic` on a star never had a whole round | the oldest of the calls that shared a beat always won it | siblings take turns, and the gateway's leaves send their values |
 
 As in the first protocol, the meshes that never recovered had a rule that does the same in every round.

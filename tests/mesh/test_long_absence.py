@@ -1,11 +1,16 @@
 """Nodes that return after their parents have stopped calling, or at an awkward time."""
 
+from unittest.mock import patch
+
+import numpy as np
+
 from oddspan.mesh.mac.link import Route
+from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.routing.offers import Request, adopt
 from oddspan.mesh.timeline import Timeline
 from oddspan.sim.world import settings_for
-from tests.mesh.scenes import event, played, power, unreached
-from tests.sites import random_site
+from tests.mesh.scenes import event, played, power, routes_of, unreached
+from tests.sites import random_site, write_site
 
 
 def test_sensors_that_three_gateways_hear_are_woken_although_all_three_call_them(tmp_path):
@@ -38,3 +43,15 @@ def test_a_sensor_never_adopts_its_own_parent():
     route = Route(0, parent=7, port=0, slot=100, ring=2)
     adopt(route, {7: Request(0, 80), 8: Request(1, 79)})
     assert list(route.children) == [8]
+
+
+def test_a_sensor_that_hears_its_parent_and_has_long_been_unheard_looks_for_beacons(tmp_path):
+    """Each possible parent has another child, so its frames are confirmations. No new tree comes to help."""
+    site = write_site(tmp_path, np.zeros((36, 5)), [(0, 5), (1, 5), (0, 2), (1, 2), (0, 3), (1, 4)])
+    parent = routes_of(site)[2].parent
+    other = 1 - parent
+    events = [event(site, 1, 0, "one_way_loss", 2, parent, 1)]
+    events += [event(site, number, 0, "link_loss", 2, other, loss) for number, loss in ((1, 1), (16, 0))]
+    with patch.object(Growth, "root"):
+        decisions = played(site, *events).decisions
+    assert (unreached(decisions[15]), unreached(decisions[-1])) == ({2}, set())

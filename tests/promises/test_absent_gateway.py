@@ -57,9 +57,9 @@ def test_a_short_partition_moves_few_sensors_and_costs_nothing_once_it_is_over(s
 def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_guests(site, wire, away):
     wire.cut = range(AWAY_FROM, AWAY_FROM + away)
     death = wire.cut.stop + 3
-    decisions = played(site, *power(site, span(site, 2), death, 3, "off"), rounds=death + 4).decisions
+    decisions = played(site, *power(site, span(site, 2), death, 3, "off"), rounds=death + 10).decisions
     guests = wire.guests[death - 1] if away > 3 else set()
-    assert len(unreached(decisions[-2]) - span(site, 2)) <= len(guests) // 100
+    assert max(len(unreached(each) - span(site, 2)) for each in decisions[death + 2 :]) <= len(guests) // 100
     assert all(unreached(decision) <= span(site, 2) | guests for decision in decisions[death:])
     assert unreached(decisions[-1]) == span(site, 2) - {site.sensors + 2}
 

@@ -36,6 +36,8 @@ _REBOOTED_ROUNDS: Final = 2
 """The same after a reboot. Its children have most likely moved on, unless they rebooted too."""
 _UNEASY_MISSES: Final = 2
 """From this many on, it looks for beacons besides its usual round."""
+_UNEASY_STRANDED: Final = 8
+"""The same after so many rounds without a way. It may still overhear a parent that has dropped it."""
 _TRAIN_ROUNDS: Final = 8
 _MOST_TRAINS: Final = 12
 """A train costs 2,000 µC. A sensor sends one in so many rounds, and can save up so many."""
@@ -192,7 +194,8 @@ class Sensor:
     def _upkeep(self, errand: Errand | None) -> Steps[None]:
         """The end of the round: beacons, for itself or for the missing."""
         link, timeline, number = self.link, self.link.timeline, self.link.round
-        if self.misses >= _UNEASY_MISSES and (beacon := (yield from beacons.scan_in_time(link))):
+        uneasy = self.misses >= _UNEASY_MISSES or self.memory.stranded >= _UNEASY_STRANDED
+        if uneasy and (beacon := (yield from beacons.scan_in_time(link))):
             yield from self._rejoin(beacon)
         calling = self._calling >= number and not self.misses and self._misses_a_child()
         start = link.base + timeline.train()
