@@ -1,0 +1,140 @@
+"""A sensor's whole state, packed, at its peak within a round."""
+
+from functools import lru_cache
+from types import FunctionType, GeneratorType, MethodType
+
+import numpy as np
+import pytest
+
+from oddspan.detect.bits import Writer
+from oddspan.mesh.collect import messages, values
+from oddspan.mesh.radio import SEND
+from oddspan.mesh.timeline import Timeline
+from oddspan.site.load import load_site
+from oddspan.site.model import Event
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
+from tests.mesh.patches import booted
+from tests.mesh.scenes import event, played, routes_of, subtree
+
+LIMIT_BYTES = 16 * 1024
+_FEW_VALUES = 50
+
+
+@lru_cache(maxsize=4096)
+def _set_bytes(members):
+    out = Writer()
+    messages._write_set(out, members, min(members))
+    return len(out.to_bytes())
+
+
+def packed_bytes(thing, seen):
+    """All that it refers to, the variables of its unfinished steps included, and each object once.
+
+    Values and sets of sensors are packed as on the air. Code and the timeline never change, so they take no RAM.
+    """
+    if thing is None or isinstance(thing, int | float):
+        return 1 + thing.bit_length() // 8 if isinstance(thing, int) else 4 * (thing is not None)
+    if id(thing) in seen or isinstance(thing, FunctionType | MethodType | type | Timeline):
+        return 0
+    seen[id(thing)] = thing
+    if isinstance(thing, bytes):
+        return 2 + len(thing)
+    if isinstance(thing, set | frozenset) and thing:
+        return _set_bytes(frozenset(thing))
+    if isinstance(thing, dict) and thing and all(type(each) is int for each in (*thing, *thing.values())):
+        return 2 + len(values.encode(thing, min(thing)))
+    return 1 + sum(packed_bytes(part, seen) for part in _parts(thing))
+
+
+def _parts(thing):
+    if isinstance(thing, GeneratorType):
+        return [*thing.gi_frame.f_locals.values(), thing.gi_yieldfrom] if thing.gi_frame else []
+    if isinstance(thing, dict):
+        return [*thing, *thing.values()]
+    if isinstance(thing, list | tuple):
+        return thing
+    slots = [name for kind in type(thing).__mro__ for name in getattr(kind, "__slots__", ())]
+    fields = [value for name, value in getattr(thing, "__dict__", {}).items() if not name.endswith("_")]
+    return [*fields, *(getattr(thing, name, None) for name in slots)]
+
+
+class Measured:
+    """State grows with what is heard, and stays until after the next frame is sent, so that is when it is measured."""
+
+    def __init__(self, sensor, sizes):
+        self.sensor, self.sizes, self.flash = sensor, sizes, sensor.flash
+
+    def run(self, slot):
+        steps, result, relay = self.sensor.run(slot), None, self.sensor.relay
+        while True:
+            step = steps.send(result)
+            if step[0] == SEND and (relay.reports or len(relay.named) + len(relay.kept) > _FEW_VALUES):
+                self.sizes.append(packed_bytes([self.sensor, steps], {}))
+            result = yield step
+
+
+def peak_bytes(site, *events, rounds):
+    sizes = []
+    with booted(lambda sensor: Measured(sensor, sizes)):
+        decisions = played(site, *events, rounds=rounds).decisions
+    assert decisions[-1].covered > 0.95 * site.sensors
+    return max(sizes)
+
+
+def bridge(folder, edit=lambda settings: settings):
+    write_generated(folder, Bridge(spans=1, rounds=8, seed=3))
+    (folder / "site.toml").write_text(edit((folder / "site.toml").read_text()))
+    return load_site(folder)
+
+
+def test_the_measure_finds_what_only_an_unfinished_step_holds():
+    def inner(held):
+        yield held[0]
+
+    def outer():
+        yield from inner([bytes(5000), {key: 1 << 20 for key in range(1000)}])
+
+    next(steps := outer())
+    assert 5000 + 1000 * 22 // 8 < packed_bytes(steps, {}) < 8000
+
+
+def test_a_sensors_state_fits_while_the_busiest_relays_reboot(tmp_path):
+    site = bridge(tmp_path / "site")
+    routes = routes_of(site)
+    busiest = sorted(range(site.sensors), key=lambda node: -len(subtree(routes, node)))[:12]
+    events = [event(site, 3, 0, "link_loss", -1, -1, 0.3), event(site, 4, 0, "link_loss", -1, -1, 0.05)]
+    for place, node in enumerate(busiest):
+        number, second = 1 + place % 3, 2 * (place // 3)
+        events += [event(site, number, second, "sensor_off", node), event(site, number + 1, 9, "sensor_on", node)]
+    assert 2000 < peak_bytes(site, *events, rounds=6) < LIMIT_BYTES
+
+
+def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
+    """Half of the links have a bad band. A tenth are dead, and nearly as many are poor or work one way only."""
+    site, rng, events = bridge(tmp_path / "site"), np.random.default_rng(0), []
+    links = site.links(np.arange(site.sensors))
+    for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True):
+        if rng.random() < 0.5:
+            band = tuple(((rng.integers(16) + np.arange(rng.integers(1, 7))) % 16).tolist())
+            events.append(Event(0, "frequency_loss", a, b, rng.uniform(0.3, 0.9), band))
+        if b < site.sensors and (fate := rng.random()) < 0.18:
+            action, loss = ("link_loss", 1.0 if fate < 0.1 else 0.6) if fate < 0.15 else ("one_way_loss", 0.9)
+            events.append(Event(0, action, a, b, loss))
+    assert 2000 < peak_bytes(site, *events, rounds=4) < LIMIT_BYTES
+
+
+@pytest.mark.parametrize("steps", [1, 3])
+def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path, steps):
+    def lowered(settings):
+        lines = []
+        for line in settings.splitlines():
+            if not line.startswith("threshold"):
+                lines.append(line)
+            if line.startswith("resolution"):
+                lines.append(f"threshold = {steps * float(line.split('=')[1].split('#')[0]):.6g}")
+        return "\n".join(lines)
+
+    site = bridge(tmp_path / "site", lowered)
+    assert {channel.threshold_steps for channel in site.channels} == {steps}
+    assert 2000 < peak_bytes(site, rounds=4) < LIMIT_BYTES
