@@ -37,7 +37,12 @@ def test_a_leafs_value_beyond_32_bits_is_refused():
 @pytest.mark.parametrize("origin", [0, 1000, 6_000_000])
 def test_named_values_survive(origin):
     rng = random.Random(origin)
-    lists = [{}, *({7: value} for value in EXTREMES), dict.fromkeys(range(40), 0), {0: -1, 6_000_000: 2**31 - 1}]
+    lists = [
+        {},
+        *({7: value} for value in EXTREMES),
+        dict.fromkeys(range(40), 0),
+        {0: -1, 6_000_000: 2**31 - 1},
+    ]
     for size in range(1, 200, 7):
         most = 1 << rng.randrange(32)
         lists.append({key: rng.randrange(-most, most) for key in rng.sample(range(20_000), size)})
@@ -46,10 +51,21 @@ def test_named_values_survive(origin):
 
 
 def report_of(sensors, blank=()):
-    return Report({12: -5}, Contributors(frozenset(sensors), frozenset(blank)), [b"ab", b""], (2, 40), True, False, 17, 300)
+    return Report(
+        {12: -5},
+        Contributors(frozenset(sensors), frozenset(blank)),
+        [b"ab", b""],
+        (2, 40),
+        True,
+        False,
+        17,
+        300,
+    )
 
 
-@pytest.mark.parametrize("sensors", [[], [0], range(6000), range(0, 6000, 7), [*range(50), *range(90, 400), 999]])
+@pytest.mark.parametrize(
+    "sensors", [[], [0], range(6000), range(0, 6000, 7), [*range(50), *range(90, 400), 999]]
+)
 def test_a_report_survives_whole_and_as_changes(sensors):
     report, last = report_of(sensors, list(sensors)[:3]), report_of(range(30, 100), [31]).contributors
     for known in None, last:
@@ -58,7 +74,12 @@ def test_a_report_survives_whole_and_as_changes(sensors):
 
 def test_contributors_that_have_not_changed_cost_next_to_nothing():
     report = report_of(range(0, 6000, 7))
-    assert len(report.encode(60, 180, 45, report.contributors)) < 20 < 300 < len(report.encode(60, 180, 45, None))
+    assert (
+        len(report.encode(60, 180, 45, report.contributors))
+        < 20
+        < 300
+        < len(report.encode(60, 180, 45, None))
+    )
 
 
 def test_changes_against_a_list_that_the_parent_lacks_are_refused():
@@ -120,7 +141,10 @@ def test_a_long_report_is_put_together_from_parts_in_any_order(size):
     [
         (values.encode({5: 70, 9: -3}, 0), lambda data: values.decode(data, 0)),
         (report_of(range(50)).encode(6, 18, 45, None), lambda data: Report.decode(data, 6, 18, 45, None)),
-        (Call(Purpose.FINAL, 0, [b"plan"], (3, 4), errands=ERRANDS).encode(5), lambda data: Call.decode(data, 5)),
+        (
+            Call(Purpose.FINAL, 0, [b"plan"], (3, 4), errands=ERRANDS).encode(5),
+            lambda data: Call.decode(data, 5),
+        ),
         (Wave(Way.OPEN, ERRANDS).encode(), Wave.decode),
         (Offer(1, 400, 9, target=3).encode(5), lambda data: Offer.decode(data, 5)),
         (Request(9, 400, 30_000, (0, 800)).encode(), Request.decode),

@@ -6,12 +6,13 @@ import numpy as np
 import pytest
 
 from oddspan.mesh.install import Kit
-from oddspan.mesh.radio import LISTEN, SEND
+from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SEND
 from oddspan.mesh.timeline import SHIFT_ROUNDS
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
+from tests.mesh.patches import booted
 from tests.mesh.scenes import event, played, routes_of, unreached
 from tests.sites import random_site
 
@@ -41,19 +42,38 @@ def test_the_worst_off_sensor_lasts_six_years_over_a_whole_rotation(tmp_path):
 
 
 def reboot(site, node, slot, seconds=2):
-    return event(site, 0, slot / 100, "sensor_off", node), event(
-        site, 0, slot / 100 + seconds, "sensor_on", node
-    )
+    off, on = slot / 100, slot / 100 + seconds
+    return event(site, 0, off, "sensor_off", node), event(site, 0, on, "sensor_on", node)
+
+
+class Metered:
+    """Notes what a sensor spends from a boot without the clock to its first reading."""
+
+    def __init__(self, firmware, costs):
+        self.firmware, self.costs, self.flash = firmware, costs, firmware.flash
+
+    def run(self, slot):
+        steps, result = self.firmware.run(slot), None
+        before = (yield (CHARGE,)) if slot is None else None
+        while True:
+            step = steps.send(result)
+            if step[0] == SAMPLE and before is not None:
+                self.costs.append((yield (CHARGE,)) - before)
+                before = None
+            result = yield step
 
 
 def test_a_reboot_costs_under_10_000_uc_and_the_sensor_is_usually_covered_in_its_first_whole_round(tmp_path):
     """Each is off for up to eight rounds. Beacons come only once a round has missed it."""
-    site, rng = random_site(tmp_path, "strip", 700, rounds=34, degree=14), np.random.default_rng(0)
+    site, rng = random_site(tmp_path, "strip", 700, rounds=38, degree=14), np.random.default_rng(0)
     nodes = rng.choice(site.sensors, 60, replace=False).tolist()
     slots = rng.integers(2 * site.round_slots, 22 * site.round_slots, len(nodes)).tolist()
     reboots = [reboot(site, node, slot, rng.uniform(3, 240)) for node, slot in zip(nodes, slots, strict=True)]
-    result = played(site, *(each for pair in reboots for each in pair), warmup=0)
-    assert (result.meters.total_uc - play(site, warmup=0).meters.total_uc)[nodes].mean() < 10_000
+    costs = []
+    with booted(lambda firmware: Metered(firmware, costs)):
+        result = played(site, *(each for pair in reboots for each in pair))
+    assert len(costs) == len(nodes)
+    assert np.mean(costs) < 10_000
     covered = [on.a not in unreached(result.decisions[on.slot // site.round_slots + 1]) for _, on in reboots]
     assert np.mean(covered) > 0.75
     assert not unreached(result.decisions[-1])

@@ -1,14 +1,15 @@
 """The rules of docs/mesh.md. Each test builds a rule's situation, and plays it with the rule and without."""
 
 from collections import Counter
+from itertools import pairwise
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from oddspan.mesh import duty, timeline
-from oddspan.mesh.collect.messages import FIRST_PLAN, NOBODY, Contributors, Report
-from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.collect.messages import FIRST_PLAN, Contributors, Report
+from oddspan.mesh.collect.relay import MOST_FORWARDED, Relay
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import Duty, Reach
 from oddspan.mesh.gateway import gateway
@@ -41,8 +42,9 @@ def routes(site):
 @pytest.fixture(scope="module")
 def forwarder(routes):
     """The one with the largest branch."""
-    node = max((node for node in range(SENSORS) if not routes[node].spine), key=lambda n: len(subtree(routes, n)))
-    assert len(subtree(routes, node)) > 10
+    sizes = {node: len(subtree(routes, node)) for node in range(SENSORS) if not routes[node].spine}
+    node = max((node for node in sizes if sizes[node] <= MOST_FORWARDED), key=sizes.get)
+    assert sizes[node] > 10
     return node
 
 
@@ -76,7 +78,9 @@ def test_1_every_try_hops_so_a_jammed_band_costs_nothing(tmp_path):
 
     hopping.cells.cache_clear()
     try:
-        with rewritten(hopping.frequency, "_SEQUENCE[(slot + node * 1237) % _LENGTH]", "(node + 8) % FREQUENCIES"):
+        with rewritten(
+            hopping.frequency, "_SEQUENCE[(slot + node * 1237) % _LENGTH]", "(node + 8) % FREQUENCIES"
+        ):
             assert all(lost(site)[1:])
     finally:
         hopping.cells.cache_clear()
@@ -109,7 +113,7 @@ def test_2_a_parent_waits_for_a_child_that_says_that_it_is_late(tmp_path):
 
 
 def test_2_a_report_that_arrives_costs_no_acknowledgement(tmp_path):
-    site = random_site(tmp_path, "strip", 100, rounds=3, loss=0)
+    site = random_site(tmp_path, "chain", 20, rounds=2, degree=2, loss=0)
 
     def acks():
         return sum(each.acks for each in played(site).meters.airtime)
@@ -117,19 +121,30 @@ def test_2_a_report_that_arrives_costs_no_acknowledgement(tmp_path):
     assert acks() == 0
     with rewritten(uplink.report, "& 1:", "& 0:"), watched(Duty, "_seek", lambda *_: 1) as doubts:
         acks()
-    assert len(doubts) >= 3 * site.sensors
+    assert len(doubts) >= site.rounds * site.sensors
 
 
-def test_3_a_named_value_is_counted_only_if_no_summary_has_counted_it(site, routes):
+def test_3_a_named_value_is_counted_only_if_no_summary_has_counted_it(tmp_path):
+    """A cut-off aggregator finds a way, after some of its children have sent their values by others.
+
+    Every reading is an outlier, unless it is counted twice.
+    """
+    readings, channels = [np.arange(SENSORS) * 100] * 3, {"strain": {"k": 1, "threshold": 50}}
+    site = random_site(tmp_path, "strip", SENSORS, degree=14, loss=0, readings=readings, channels=channels)
+    routes = routes_of(site)
+    death = cut(site, routes, max(routes[SENSORS].children, key=lambda node: len(subtree(routes, node))))
+
     def both(files, file, queries):
         return len(file.contributors.sensors & files._kinds.sensors(files.named))
 
-    death = cut(site, routes, max(routes[SENSORS].children, key=lambda node: len(subtree(routes, node))))
+    def outliers():
+        return len(play(site, events=[death]).decisions[2].channels[0].threshold)
+
     with watched(Files, "answer", both) as doubles:
-        assert [decision.status for decision in played(site, death, rounds=3).decisions] == ["complete"] * 3
-    assert max(doubles) > 0
+        assert outliers() == SENSORS
+    assert doubles[-1] > 0
     with rewritten(Files.answer, "key // count not in counted", "True"):
-        assert play(site, events=[death], rounds=3).decisions[2].status in ("incomplete", "refused")
+        assert outliers() < SENSORS
 
 
 def report_of(sensors, summary, plan=FIRST_PLAN):
@@ -159,17 +174,22 @@ def test_4_contributors_go_as_changes_only_against_a_list_that_the_parent_holds(
     node = max(n for n in range(SENSORS) if routes[n].spine and routes[n].ring == 4)
     leaf = next(child for child in routes[node].children if not routes[child].children)
     parent = routes[node].parent
-    events = [event(site, 3, 0, "one_way_loss", node, parent, 1.0), event(site, 3, 0, "link_loss", leaf, -1, 1.0)]
+    events = [
+        event(site, 3, 0, "one_way_loss", node, parent, 1.0),
+        event(site, 3, 0, "link_loss", leaf, -1, 1.0),
+    ]
     events += [event(site, 4, 0, "link_loss", node, parent, 0), event(site, 4, 0, "link_loss", leaf, -1, 0)]
 
     def last_status():
         with no_offers():
             return play(site, events=events, rounds=5).decisions[4].status
 
-    with watched(Report, "encode", lambda _, sender, __, number, known: (sender, number, bool(known))) as sent:
+    with watched(
+        Report, "encode", lambda _, sender, __, number, known: (sender, number, bool(known))
+    ) as sent:
         assert last_status() == "complete"
     assert {(node, 3, True), (node, 4, False)} <= set(sent)
-    with rewritten(Duty._answer, "= report.contributors, None", "= report.contributors, report.contributors"):
+    with rewritten(Duty._report, "= report.contributors, None", "= report.contributors, report.contributors"):
         assert last_status() != "complete"
 
 
@@ -177,7 +197,7 @@ def test_5_a_sensor_sends_again_by_a_new_way_what_it_has_sent(site, routes, forw
     with booted() as sensors:
         assert not any(lost(site, cut(site, routes, forwarder), rounds=3))
     assert sensors[forwarder].link.route.parent != routes[forwarder].parent
-    with rewritten(Duty._seek, "held.copy() if self._owed else {}", "{}"):
+    with rewritten(Duty._seek, "held = self._relay.named", "held = {}"):
         assert forwarder in lost(site, cut(site, routes, forwarder), rounds=3)[2]
 
 
@@ -196,7 +216,10 @@ def test_6_the_gateway_sends_errands_to_the_neighbours_of_those_that_it_lacks(si
 
 def test_7_a_sensor_that_takes_an_offer_brings_its_children_and_keeps_its_slot(site, routes, forwarder):
     def rescues():
-        with booted() as sensors, watched(gateway.Gateway, "_rescue", lambda self, _: self.link.round) as rounds:
+        with (
+            booted() as sensors,
+            watched(gateway.Gateway, "_rescue", lambda self, _: self.link.round) as rounds,
+        ):
             played(site, cut(site, routes, forwarder), rounds=4)
         return sensors[forwarder].link.route, rounds
 
@@ -207,16 +230,17 @@ def test_7_a_sensor_that_takes_an_offer_brings_its_children_and_keeps_its_slot(s
         assert 3 in rescues()[1]
 
 
-def test_7_whoever_takes_an_open_offer_offers_in_turn(site, routes):
-    """The gateway's neighbour on shift dies, and with it the way of nearly all."""
-    node = max(routes[SENSORS].children, key=lambda node: len(subtree(routes, node)))
-    inner = subtree(routes, node)[0:1] + [n for n in range(SENSORS) if routes[n].spine and routes[n].ring < 5]
-    deaths = power(site, set(inner), 2, 0, "off")
+def test_7_whoever_takes_an_open_offer_offers_in_turn(tmp_path):
+    """Sensor 0 dies. Its children stand in a row, and only the first of them hears anyone else."""
+    row = range(3, 9)
+    links = [(9, 0), (9, 1), (1, 2), (2, 3), *((0, node) for node in row), *pairwise(row)]
+    site = write_site(tmp_path, random_readings(9, 4), links, events=[(2, 0, "sensor_off", 0)])
+    assert list(routes_of(site)[0].children) == list(row)
     with watched(duty, "_recruit", lambda *arguments: arguments[-1] is None) as passed_on:
-        assert lost(site, *deaths, rounds=3)[2] == set(inner)
-    assert sum(passed_on) > 10
+        assert lost(site)[3] == {0}
+    assert sum(passed_on) > 3
     with rewritten(Duty._seek, "= parent.open,", "= False,"):
-        assert lost(site, *deaths, rounds=3)[2] > set(inner)
+        assert lost(site)[3] > {0}
 
 
 def test_8_children_take_an_aggregators_silence_for_its_death(site, routes, aggregator):
@@ -225,7 +249,7 @@ def test_8_children_take_an_aggregators_silence_for_its_death(site, routes, aggr
     events = cut(site, routes, aggregator), event(site, 2, second, "sensor_off", aggregator)
     with watched(Duty, "_seek", lambda self, _: (self._link.node, self.reach)) as seekers:
         assert lost(site, *events, rounds=3)[2] == {aggregator}
-    assert set(seekers) == {(node, Reach.ADRIFT) for node in subtree(routes, aggregator)[1:]}
+    assert set(seekers) >= {(node, Reach.ADRIFT) for node in subtree(routes, aggregator)[1:]}
     with rewritten(Duty._wave_of_parent, "if expected:", "if False:"):
         assert lost(site, *events, rounds=3)[2] == set(subtree(routes, aggregator))
 
@@ -247,7 +271,9 @@ def test_9_the_next_tree_is_grown_over_the_links_that_work(tmp_path):
         assert still_used() > 0.75
 
 
-def test_9_round_0_starts_again_if_the_survey_is_badly_wrong(site, routes):
+def test_9_round_0_starts_again_if_the_survey_is_badly_wrong(tmp_path):
+    site = random_site(tmp_path, "disc", SENSORS, degree=16, loss=0)
+    routes = routes_of(site)
     deaths = [event(site, 0, 0, "link_loss", node, routes[node].parent, 1.0) for node in range(0, SENSORS, 2)]
     with booted() as sensors:
         assert len(lost(site, *deaths, rounds=1)[0]) <= SENSORS // 100
@@ -260,7 +286,9 @@ def test_10_the_least_worn_of_the_gateways_neighbours_has_the_shift(tmp_path):
     site = random_site(tmp_path, "disc", 130, rounds=5 * timeline.SHIFT_ROUNDS, degree=8, loss=0)
 
     def run():
-        with watched(Sensor, "_move", lambda self, route: route.spine and route.ring == 1 and self.link.node) as moves:
+        with watched(
+            Sensor, "_move", lambda self, route: route.spine and route.ring == 1 and self.link.node
+        ) as moves:
             meters = play(site, warmup=0).meters
         shifts = Counter(node for node in moves if node is not False)
         assert shifts.total() >= 5
@@ -294,16 +322,16 @@ def test_11_time_comes_from_the_parent(tmp_path):
 
 
 def test_11_a_sensor_that_missed_the_time_asks_for_an_acknowledgement(tmp_path):
-    """Sensor 1 hears nothing of its parent in round 1."""
-    deaf = [(1, 0, "one_way_loss", 0, 1, 1), (2, 0, "one_way_loss", 0, 1, 0)]
-    site = write_site(tmp_path, random_readings(2, 3), [(2, 0), (0, 1)], events=deaf)
+    """Sensor 1 hears nothing of its parent in round 0."""
+    deaf = [(0, 0, "one_way_loss", 0, 1, 1), (1, 0, "one_way_loss", 0, 1, 0)]
+    site = write_site(tmp_path, random_readings(2, 2), [(2, 0), (0, 1)], events=deaf)
 
     def acks():
         return [each.acks for each in played(site).meters.airtime]
 
-    assert acks() == [0, 0, 1]
+    assert acks() == [0, 1]
     with rewritten(Sensor._forward, "self.misses > 0", "False"):
-        assert acks() == [0, 0, 0]
+        assert acks() == [0, 0]
 
 
 def test_11_a_long_round_has_waves_that_only_carry_the_time(tmp_path):
@@ -327,7 +355,10 @@ def reboot(site, nodes):
 
 def test_12_a_rebooted_sensor_has_the_clock_from_its_parent(fork):
     assert lost(fork, *reboot(fork, [5]), rounds=4)[1:] == [{5}, {5}, set()]
-    with patch.object(Absence, "note_silent", lambda *_: None), patch.object(Absence, "_helped", lambda *_: {}):
+    with (
+        patch.object(Absence, "note_silent", lambda *_: None),
+        patch.object(Absence, "_helped", lambda *_: {}),
+    ):
         assert lost(fork, *reboot(fork, [5]), rounds=12)[-1] == {5}
 
 

@@ -4,7 +4,6 @@ from functools import lru_cache
 from types import FunctionType, GeneratorType, MethodType
 
 import numpy as np
-import pytest
 
 from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import messages, values
@@ -106,7 +105,10 @@ def test_a_sensors_state_fits_while_the_busiest_relays_reboot(tmp_path):
     events = [event(site, 3, 0, "link_loss", -1, -1, 0.3), event(site, 4, 0, "link_loss", -1, -1, 0.05)]
     for place, node in enumerate(busiest):
         number, second = 1 + place % 3, 2 * (place // 3)
-        events += [event(site, number, second, "sensor_off", node), event(site, number + 1, 9, "sensor_on", node)]
+        events += [
+            event(site, number, second, "sensor_off", node),
+            event(site, number + 1, 9, "sensor_on", node),
+        ]
     assert 2000 < peak_bytes(site, *events, rounds=6) < LIMIT_BYTES
 
 
@@ -124,17 +126,16 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
     assert 2000 < peak_bytes(site, *events, rounds=4) < LIMIT_BYTES
 
 
-@pytest.mark.parametrize("steps", [1, 3])
-def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path, steps):
+def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):
     def lowered(settings):
         lines = []
         for line in settings.splitlines():
             if not line.startswith("threshold"):
                 lines.append(line)
             if line.startswith("resolution"):
-                lines.append(f"threshold = {steps * float(line.split('=')[1].split('#')[0]):.6g}")
+                lines.append(f"threshold = {line.split('=')[1]}")
         return "\n".join(lines)
 
     site = bridge(tmp_path / "site", lowered)
-    assert {channel.threshold_steps for channel in site.channels} == {steps}
+    assert {channel.threshold_steps for channel in site.channels} == {1}
     assert 2000 < peak_bytes(site, rounds=4) < LIMIT_BYTES

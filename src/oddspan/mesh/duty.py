@@ -233,6 +233,16 @@ class Duty:
         cell_of: Callable[[int], int],
     ) -> Steps[None]:
         """Send the report of a pass. `cell_of` turns a node's first slot into its first cell in this pass."""
+        link = self._link
+        payloads = frames.report_frames(
+            number | AGGREGATOR, uplink.confirmations(feeds) + self._report(queries)
+        )
+        yield PAUSE, cell
+        self._await_call(cell_of(link.timeline.top))
+        parent_cell = cell_of(link.route.parent_slot)
+        yield from uplink.report(link, number, cell, payloads, parent_cell, False, LONG_PATIENCE_PERIODS)
+
+    def _report(self, queries: list[bytes] | None) -> bytes:
         link, relay, memory = self._link, self._relay, self._memory
         report, parts = relay.merged(queries)
         unanswered = report._replace(contributors=NOBODY, short=True)
@@ -246,11 +256,8 @@ class Duty:
             report = unanswered
         body = report.encode(link.node, link.node * relay.kinds.count, link.round, memory.known)
         memory.sent, memory.known = report.contributors, None
-        payloads = frames.report_frames(number | AGGREGATOR, uplink.confirmations(feeds) + body)
-        yield PAUSE, cell
-        self._await_call(cell_of(link.timeline.top))
-        parent_cell = cell_of(link.route.parent_slot)
-        yield from uplink.report(link, number, cell, payloads, parent_cell, False, LONG_PATIENCE_PERIODS)
+        relay.drop_summaries()
+        return body
 
     # Windows
 
@@ -395,8 +402,10 @@ class Duty:
         link, relay = self._link, self._relay
         cell = yield from uplink.gather(link, RESCUE_PASS, cell, feeds, link.limit)
         grafted |= relay.absorb_rescued(feeds)
-        body = uplink.confirmations(feeds) + values.encode(relay.named, link.node * relay.kinds.count)
-        payloads = frames.report_frames(RESCUE_PASS | AGGREGATOR * grafted, body)
+        payloads = frames.report_frames(
+            RESCUE_PASS | AGGREGATOR * grafted,
+            uplink.confirmations(feeds) + values.encode(relay.named, link.node * relay.kinds.count),
+        )
         self._aggregator |= grafted
         yield PAUSE, cell
         if self._aggregator:

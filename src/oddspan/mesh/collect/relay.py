@@ -156,6 +156,7 @@ class Relay:
         except DecodeError:
             feed.body = None
             return None
+        feed.body = b""
         if len(self.named) + len(named) <= MOST_NAMED or self.link.route.parent < 0:
             self.named.update(named)
         return named
@@ -193,6 +194,10 @@ class Relay:
         return Report(
             self.named, Contributors(sensors, blank), [], plan, stale, short, earliest, self.link.route.slot
         ), parts
+
+    def drop_summaries(self) -> None:
+        """Its own report holds them now."""
+        self.reports = {node: each and each._replace(summaries=[]) for node, each in self.reports.items()}
 
     def below(self, child: int) -> set[int]:
         report = self.reports.get(child)

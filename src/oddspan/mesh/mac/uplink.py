@@ -72,6 +72,7 @@ class Feed:
         self.tag = 0
         """The first byte of its report; 0 for a leaf's."""
         self.body: bytes | None = None
+        """Emptied once it has been read, as a sensor has no room for two copies."""
 
     def hear(self, slot: int, payload: bytes, number: int, period: int) -> None:
         tag = payload[0] if payload else POLL
@@ -84,7 +85,7 @@ class Feed:
         elif tag & KIND == PART:
             self.assembly = self.assembly or Assembly()
             if whole := self.assembly.add(payload):
-                self.tag, self.body = tag, whole[CONFIRM_BYTES:]
+                self.tag, self.body, self.assembly = tag, whole[CONFIRM_BYTES:], None
         elif tag & KIND == POLL and len(payload) > 1 + CONFIRM_BYTES:
             self.cell, self.missed = slot + max(1, payload[1 + CONFIRM_BYTES]) * period, False
         else:
