@@ -20,7 +20,7 @@ def listen(*slots):
 
 
 def run(jobs, frames=(), messages=(), now=0, end=100):
-    """Returns the radio's uses as (slot, what). Each SEND is acknowledged; `frames` and `messages` are slots."""
+    """The radio's uses, as (slot, what). Each SEND is acknowledged; `frames` and `messages` are slots."""
     steps, used, result, waiting = jobs.run(SimpleNamespace(now=now, end=end)), [], None, list(messages)
     while True:
         try:

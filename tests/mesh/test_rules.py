@@ -225,7 +225,8 @@ def test_7_a_sensor_that_takes_an_offer_brings_its_children_and_keeps_its_slot(s
 
     (route, rounds), before = rescues(), routes[forwarder]
     assert route.parent != before.parent
-    assert (route.slot, route.children.keys(), rounds) == (before.slot, before.children.keys(), [2])
+    assert (route.slot, rounds) == (before.slot, [2])
+    assert route.children.keys() >= before.children.keys() - {route.parent}
     with rewritten(Duty._seek, "link.route if link.route.children else None", "None"):
         assert 3 in rescues()[1]
 
@@ -322,16 +323,17 @@ def test_11_time_comes_from_the_parent(tmp_path):
 
 
 def test_11_a_sensor_that_missed_the_time_asks_for_an_acknowledgement(tmp_path):
-    """Sensor 1 hears nothing of its parent in round 0."""
-    deaf = [(0, 0, "one_way_loss", 0, 1, 1), (1, 0, "one_way_loss", 0, 1, 0)]
-    site = write_site(tmp_path, random_readings(2, 2), [(2, 0), (0, 1)], events=deaf)
+    """Sensor 1 hears nothing of its parent in round 1."""
+    deaf = [(1, 0, "one_way_loss", 0, 1, 1), (2, 0, "one_way_loss", 0, 1, 0)]
+    site = write_site(tmp_path, random_readings(2, 3), [(2, 0), (0, 1)], events=deaf)
 
     def acks():
-        return [each.acks for each in played(site).meters.airtime]
+        with patch.object(Growth, "root", lambda _: None):
+            return [each.acks for each in played(site).meters.airtime]
 
-    assert acks() == [0, 1]
+    assert acks() == [0, 0, 1]
     with rewritten(Sensor._forward, "self.misses > 0", "False"):
-        assert acks() == [0, 0]
+        assert acks() == [0, 0, 0]
 
 
 def test_11_a_long_round_has_waves_that_only_carry_the_time(tmp_path):

@@ -30,7 +30,7 @@ def _set_bytes(members):
 def packed_bytes(thing, seen):
     """All that it refers to, the variables of its unfinished steps included, and each object once.
 
-    Values and sets of sensors are packed as on the air. Code and the timeline never change, so they take no RAM.
+    Values and sets are packed as on the air. Code and the timeline are constant, and take no RAM.
     """
     if thing is None or isinstance(thing, int | float):
         return 1 + thing.bit_length() // 8 if isinstance(thing, int) else 4 * (thing is not None)
@@ -59,7 +59,7 @@ def _parts(thing):
 
 
 class Measured:
-    """State grows with what is heard, and stays until after the next frame is sent, so that is when it is measured."""
+    """What a sensor hears stays until its next frame is sent, so that is when its state is measured."""
 
     def __init__(self, sensor, sizes):
         self.sensor, self.sizes, self.flash = sensor, sizes, sensor.flash
@@ -113,7 +113,7 @@ def test_a_sensors_state_fits_while_the_busiest_relays_reboot(tmp_path):
 
 
 def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
-    """Half of the links have a bad band. A tenth are dead, and nearly as many are poor or work one way only."""
+    """Half of the links have a bad band. A tenth are dead, and nearly as many are poor or one-way."""
     site, rng, events = bridge(tmp_path / "site"), np.random.default_rng(0), []
     links = site.links(np.arange(site.sensors))
     for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True):

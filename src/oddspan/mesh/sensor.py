@@ -40,7 +40,7 @@ _UNEASY_STRANDED: Final = 8
 """The same after so many rounds without a way. It may still overhear a parent that has dropped it."""
 _TRAIN_ROUNDS: Final = 8
 _MOST_TRAINS: Final = 12
-"""A train costs 2,000 µC. A sensor sends one in so many rounds, and can save up so many."""
+"""A train costs 2,300 µC. A sensor sends one in so many rounds, and can save up so many."""
 _BLIND_ERROR_SLOTS: Final = 48
 """A clock that may be further out is no help in timing a scan."""
 
@@ -198,6 +198,8 @@ class Sensor:
         if uneasy and (beacon := (yield from beacons.scan_in_time(link))):
             yield from self._rejoin(beacon)
         calling = self._calling >= number and not self.misses and self._misses_a_child()
+        if errand and errand.means == Means.PARENTS_BEACONS:  # The next round's errand may be lost.
+            self._calling = max(self._calling, number + 1)
         start = link.base + timeline.train()
         if (calling or errand) and start >= link.now and self._may_train():
             target = errand.target if errand and errand.means == Means.BEACONS and not calling else None
@@ -206,7 +208,7 @@ class Sensor:
     def _move(self, route: Route) -> None:
         """Take its place in a new tree."""
         self.link.route, self.misses = route, 0
-        self.memory.under_aggregator, self.memory.unsure_of_plan = False, self.link.round > 0
+        self.memory.under_aggregator, self.memory.unsure_of_plan = not route.parent_ring, self.link.round > 0
         self.memory.sent = self.memory.known = self.relay.plan = None
         self.relay.listed = {}
 

@@ -34,7 +34,8 @@ _GAP_SLOTS: Final = 16
 """Between a child's slot and its parent's: enough for one poll, so that most losses delay nobody else."""
 _SPINE_SLOTS: Final = 600
 """A deeper spine gets narrower gaps."""
-_BEACON_SLOTS: Final = 32
+_BEACON_SLOTS: Final = 36
+"""A longer train costs its sender more, and lets a rebooted sensor scan more sparsely."""
 _TICK_SLOTS: Final = 3000
 """Two clocks can part by the guard in 110 s, so this survives two lost ticks."""
 _GROWTH_ROUNDS: Final = 27

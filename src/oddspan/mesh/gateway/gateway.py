@@ -314,7 +314,7 @@ class Gateway:
         )
         if finish is not None and changed:
             self._former, relay.plan = relay.plan, ((self._row, link.round), finish.plan)
-        self._usual_asks = max(self._asks, 2 * (relay.plan is None or not link.round))
+        self._usual_asks = max(self._asks, 2 * (relay.plan is None))
         heard = self.files.heard(self.files.latest)
         self.absence.close_round(link.round, heard, finish.unreached if finish else None)
         if finish or not self._letting_go:
