@@ -71,9 +71,18 @@ Rotation is thus within 3 to 6% of perfect.
 
 ## What is still weak
 
-- Each of those runs lost over 2,000 sensors for one round. On `drift` one of the two spines had not formed, and
-  the other had to carry a whole first round. A relay's death in a shift's first round did the same on `faults`.
+- A shift's first round has little time to spare. On `faults` one of them lacked 2,083 sensors. Each run above
+  also lost over 2,000 in one round; on `drift` one of the two spines had not formed. The gateway now passes an
+  unacknowledged appointment on, which took such a round of `field` from 2,200 lost to 149.
+- On `field`, rounds 30 to 49 cover 0.996. The wider gaps leave round 0 no time to grow a tree at once, so
+  `packed` starts on the survey's tree and takes 8 rounds to get within 25 sensors.
 - At 6,000 sensors a test holds an aggregator's blocks, model and lists under 12 KiB. At 24,000 on one gateway,
   with six spines, they are 10.8 KB in most rounds. They are 16.7 KB in a shift's first round, which lacks a
   quarter of the sensors, and 18 to 31 KB in the first shift. So `packed` does not keep to 16 KiB there.
 - Shorter first blocks would ease both. Their names and values each look about 1.5 bits longer than they need be.
+
+## `classic` needs the same spines
+
+Its pulls do not shrink as they merge either. With one spine it decided none of 4 rounds of `drift`. With two,
+one of the first two rounds of a shift was still too late. It now takes one for each 1,500 sensors, and decided
+all of 33 rounds, across a change of shift.

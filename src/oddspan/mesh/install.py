@@ -36,7 +36,7 @@ class _Parts(NamedTuple):
 
 _BASELINES: Final = {
     "classic": _Parts(
-        classic.ClassicSensor, rotation.SpinesGateway, classic.Counts, first_tree=rotation.first_tree
+        classic.ClassicSensor, classic.ClassicGateway, classic.Counts, first_tree=rotation.first_tree
     ),
     "packed": _Parts(
         packed.PackedSensor, packed.PackedGateway, Counts, rotation.stretch, rotation.first_tree

@@ -121,13 +121,12 @@ def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(
     assert shifts[0].isdisjoint(shifts[1])
 
 
-def test_a_neighbour_that_does_not_acknowledge_leaves_its_share_to_the_next(tmp_path, monkeypatch):
-    monkeypatch.setattr(rotation, "SPINE_SENSORS", 200)
+def test_a_neighbour_that_does_not_acknowledge_leaves_its_share_to_the_next(tmp_path):
     route, timeline = (
         Route(0, -1, 0, 500, 0),
         Timeline.of(Settings("packed", 3000, 1, 400), strip(tmp_path, 1).extent),
     )
-    growth = rotation.Spines(Link(400, route, timeline), Neighbourhood(0, b"", b"", 4, 1, 0, (80, 80)), 400)
+    growth = rotation.Spines(Link(400, route, timeline), Neighbourhood(0, b"", b"", 4, 1, 0, (80, 80)), 2)
     growth._link.enter(0)
     growth.root()
     steps = growth._appoint(route, 10, {node: Request(node, 400, wear=node) for node in range(1, 5)})

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from oddspan.mesh.baselines.rotation import SpinesGateway
 from oddspan.mesh.collect import relay
 from oddspan.mesh.collect.messages import FIRST_PLAN
 from oddspan.mesh.collect.values import Kinds
@@ -34,3 +35,9 @@ class ClassicSensor(Sensor):
     def _move(self, route: Route) -> None:
         self._plan = self.relay.plan or self._plan
         super()._move(route)
+
+
+class ClassicGateway(SpinesGateway):
+    def _spine_sensors(self) -> int:
+        """A pull may name most of a spine's sensors, and must leave time for the round's other passes."""
+        return 1500

@@ -68,9 +68,9 @@ class Spines(Growth):
 
     __slots__ = ("_count",)
 
-    def __init__(self, link: Link, around: Neighbourhood, sensors: int) -> None:
+    def __init__(self, link: Link, around: Neighbourhood, count: int) -> None:
         super().__init__(link, around)
-        self._count = min(ceil(sensors / SPINE_SENSORS), APPOINT_SLOTS)
+        self._count = min(count, APPOINT_SLOTS)
 
     def _appoint(self, route: Route, start: int, requests: dict[int, Request]) -> Steps[None]:
         """A neighbour that does not acknowledge may never have joined, so its share goes to the next."""
@@ -95,4 +95,7 @@ class Spines(Growth):
 class SpinesGateway(Gateway):
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
-        self._growth = Spines(self.link, self._around, len(self.absence.own))
+        self._growth = Spines(self.link, self._around, ceil(len(self.absence.own) / self._spine_sensors()))
+
+    def _spine_sensors(self) -> int:
+        return SPINE_SENSORS
