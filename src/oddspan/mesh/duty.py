@@ -43,7 +43,7 @@ _EAGER_ROUNDS: Final = 4
 _POOR_LOSS: Final = 0.3
 _LOSS_ROUNDS: Final = 4
 _WEIGHTY_VALUES: Final = 8
-"""With so many values, a sensor in doubt takes any offer: they are too many for the gateway to name each often."""
+"""With so many values, a sensor in doubt takes any offer: the gateway cannot name each often enough."""
 _OVERDUE_PERIODS: Final = PATIENCE_PERIODS + 6
 
 

@@ -1,7 +1,7 @@
 """One sensor's firmware: the order of its round. docs/mesh.md has the rules, and the table of its states.
 
-Nearly every round of nearly every sensor is a report, an overheard confirmation and a few idle listens. Anything
-more is a `Duty`, which lasts that one round.
+Nearly every round of nearly every sensor is a report, an overheard confirmation and a few idle listens.
+Anything more is a `Duty`, which lasts that one round.
 """
 
 from collections.abc import Callable
@@ -16,7 +16,7 @@ from oddspan.mesh.collect.relay import Digest, Relay
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import Duty, Memory, Reach
 from oddspan.mesh.mac import frames, uplink
-from oddspan.mesh.mac.frames import AGGREGATOR, STANDING_PASS
+from oddspan.mesh.mac.frames import STANDING_PASS
 from oddspan.mesh.mac.hopping import frequency
 from oddspan.mesh.mac.jobs import Jobs
 from oddspan.mesh.mac.link import Link, Route, Standing
@@ -105,7 +105,7 @@ class Sensor:
                 yield from self._rejoin(beacon)
 
     def _first_round(self, reading: int | None) -> Steps[None]:
-        """If the survey proves badly wrong, the gateway has a tree grown at once, and the round starts again."""
+        """If the survey proves badly wrong, a tree is grown at once, and the round starts again."""
         jobs = Jobs()
         self._take_first_plan()
         attempt = jobs.start(self._round(reading))
@@ -183,7 +183,7 @@ class Sensor:
         return None
 
     def _grow(self) -> Steps[None]:
-        """What falls at fixed times, whatever else is going on: the ticks of a long round, and the next tree."""
+        """What falls at fixed times, whatever else goes on: the ticks of a long round, and the next tree."""
         link, timeline = self.link, self.link.timeline
         for start in timeline.ticks:
             if (yield from waves.hear(link, start, 1)) or not self.misses:

@@ -14,7 +14,7 @@ from oddspan.mesh.settings import Settings
 from oddspan.site.survey import Extent
 
 PATIENCE_PERIODS: Final = 12
-"""Polls before a child counts as silent: 1 in 10,000 live ones at 30% loss. A dead one delays its path as long."""
+"""Polls before a child counts as silent: 1 in 10,000 live ones at 30% loss. A dead one costs this wait."""
 MOST_PORTS: Final = 24
 """The neighbours that get a slot of their own to join in, and a bit of their own in a confirmation."""
 RETRY_SLOTS: Final = 4
@@ -27,7 +27,7 @@ SPINE_STRIDE: Final = 3
 WINDOWS: Final = 3
 """Chances of rescue in a round. Each costs every forwarder's child one idle listen."""
 SHIFT_ROUNDS: Final = 48
-"""Growing a tree costs a sensor about 1,500 µC. Longer shifts save on that, and wear the relays less evenly."""
+"""Growing a tree costs a sensor about 1,500 µC. Longer shifts save on that, and wear relays less evenly."""
 _PERIOD_SLOTS: Final = 12
 _POLLS_IN_A_SPELL: Final = 5
 _GAP_SLOTS: Final = 16
@@ -55,7 +55,7 @@ class Timeline:
     period: int
     """A node that is late, or that polls, does so this many slots after its last try."""
     beat: int
-    """An aggregator listens for a call this often. It shares no factor with the period, so no clash recurs."""
+    """An aggregator listens for a call this often. It is coprime with the period, so no clash recurs."""
     gap: int
     top: int
     ports: int
@@ -140,7 +140,7 @@ class Timeline:
 
     @property
     def restart(self) -> range:
-        """In round 0, the steps in which a tree is grown at once if need be. The round starts again at their stop."""
+        """In round 0, the steps that grow a tree at once if need be. The round starts again at their stop."""
         start = self.top + (PATIENCE_PERIODS + 6) * self.period
         length = self.step_slots + self.crowd_slots + APPOINT_SLOTS
         stop = start + self.restart_steps * length
@@ -184,7 +184,7 @@ class Timeline:
 
     @cached_property
     def crowded(self) -> bool:
-        """Whether a tick or a step of growth can come before the last wave, as in a short round or a deep mesh."""
+        """Whether a tick or a step of growth can precede the last wave: in a short round or a deep mesh."""
         first = min((*self.ticks, self.train() - self.growth_pace * self._growth_slots))
         return bool(self.windows) and first <= self.windows[-1] + self.lag(0)
 
@@ -193,7 +193,7 @@ class Timeline:
         return self.step_slots + self.crowd_slots + self.ports + APPOINT_SLOTS
 
     def latest_offer(self, hops: int) -> int:
-        """The step of growth after which a sensor this far out must not tarry, or the tree would miss its edge."""
+        """After this step of growth a sensor this far out must not tarry, or the tree would miss its edge."""
         return self.growth_steps - _SPARE_STEPS - 2 * max(0, self.hops - hops)
 
     def growth(self, number: int) -> list[tuple[int, int]]:
@@ -214,5 +214,5 @@ class Timeline:
         return not self.rounds_left(number - 1)
 
     def rounds_left(self, number: int) -> int:
-        """In this shift, after this round. The first shift ends as soon as it can, as its tree is only the survey's."""
+        """In this shift, after this round. The first shift ends early, as its tree is only the survey's."""
         return (ceil(self.growth_steps / self.growth_pace) + 2 - number) % self.shift_rounds

@@ -176,17 +176,17 @@ class Purpose(IntEnum):
 class Call(NamedTuple):
     purpose: Purpose
     start: int = 0
-    """Of a QUERY: added to each node's first slot, it gives the slot of its reply. Of a RESCUE: the window."""
-    queries: list[bytes] = []
+    """Of a QUERY: what each node adds to its first slot, to get its reply's. Of a RESCUE: the window."""
+    queries: list[bytes] = []  # noqa: RUF012
     """Those of a QUERY, or a FINAL's plan."""
     plan: PlanId | None = None
-    forget: list[int] = []
+    forget: list[int] = []  # noqa: RUF012
     """Sensors that another gateway has counted."""
-    errands: list[Errand] = []
+    errands: list[Errand] = []  # noqa: RUF012
     hurried: bool = False
     """Replies come with half the usual gaps. That is quicker, and costs more waiting."""
     confirms: bool = False
-    """The sender has this child's latest report, so the next may list only the changes to its contributors."""
+    """The sender has this child's latest report, so the next may list only changes to its contributors."""
     gateway: int = 0
     """The row of the one that it comes from."""
 
@@ -236,7 +236,7 @@ class Way(IntEnum):
 
 class Wave(NamedTuple):
     way: Way
-    errands: list[Errand] = []
+    errands: list[Errand] = []  # noqa: RUF012
     gateway: int = 0
     """The row of the sender's."""
 

@@ -32,11 +32,11 @@ from oddspan.mesh.mac.uplink import LONG_PATIENCE_PERIODS, Feed
 from oddspan.mesh.timeline import PATIENCE_PERIODS
 
 MOST_FORWARDED: Final = 96
-"""A node with more values aggregates. They fill three frames, which is about what a summary and its calls cost."""
+"""A node with more values aggregates. They fill three frames, about what a summary and its calls cost."""
 MOST_PLANLESS: Final = 400
 """An aggregator without the plan forwards up to this many values. More wait for a query."""
 MOST_NAMED: Final = 1500
-"""With what else a sensor holds, more would overflow its 16 KiB. The rest are dropped, and so are unreached."""
+"""More would overflow a sensor's 16 KiB. The rest are dropped, and so are unreached."""
 _POLLS: Final = (0, 4, 4, PATIENCE_PERIODS, PATIENCE_PERIODS)
 """By the child's standing."""
 _WAVED_PATIENCE_PERIODS: Final = 5
@@ -92,7 +92,7 @@ class Relay:
         self.forwarded: dict[int, Values] = {}
         """What each child has named in this round, which says where to send an errand."""
         self.reports: dict[int, Report | None] = {}
-        """The aggregators among its children, with their latest reports; None for one that has just joined."""
+        """The aggregators among its children, with their latest reports; None for a new one."""
         self.listed: dict[int, Contributors] = {}
         """What each child listed last, in any round."""
         self.current: set[int] = set()

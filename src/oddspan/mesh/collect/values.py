@@ -1,4 +1,4 @@
-"""Named values: exact readings that carry their sensors' numbers, and so may travel any way, any number of times.
+"""Named values: exact readings that carry their sensors' numbers, so may go any way, any number of times.
 
 A value's key is `sensor * kinds + kind`. A kind is a channel, or one of the two that follow the channels.
 No code refers to an earlier round, so there is no reference to lose.
@@ -24,7 +24,7 @@ class Kinds:
         self.blank = channels
         """The sensor has no reading in this round."""
         self.note = channels + 1
-        """Not a reading: the sensor's parent has not heard it. The value is the parent's number less its own."""
+        """No reading: the sensor's parent has not heard it. The value is that one's number less its own."""
         self.count = channels + 2
 
     def sensors(self, values: Values) -> set[int]:

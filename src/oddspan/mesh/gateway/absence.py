@@ -46,7 +46,7 @@ class Absence:
         self._expected: Set[int] = self.own
         """Those that it heard in the last round."""
         self._since: dict[int, int] = {}
-        """The sensors in its survey that no gateway is known to hear, and the first round that lacked each."""
+        """The surveyed sensors that no gateway is known to hear, and the first round that lacked each."""
         self._waking = -1
         """While a region is waking up, helpers send trains in every round: up to this one."""
         self._parents: dict[int, int] = {}
@@ -88,7 +88,7 @@ class Absence:
         """A helper's offer names all of its missing neighbours, in a slot in which they hear no other.
 
         Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, any of
-        the others may hold it, so they hear a few offers too, and as many once the first try has left them out.
+        the others may hold it, so they hear a few offers too, and as many once a first try has missed them.
         """
         if not targets:
             return []

@@ -1,7 +1,7 @@
 """What a gateway has gathered in a round: summaries, and values that came by name.
 
 Summaries are filed under their contributors, and an Answer is always taken from a single file, so counts of
-different sets of readings are never mixed. A named value is added to a file only if that file lacks its sensor.
+different sets of readings are never mixed. A named value is added only to a file that lacks its sensor.
 """
 
 from typing import NamedTuple

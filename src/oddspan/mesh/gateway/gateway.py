@@ -132,7 +132,7 @@ class Gateway:
         self._attempt = [self._jobs.start(self._round()), self._jobs.start(self._attend())]
 
     def _restart(self) -> Steps[None]:
-        """Round 0 tests the survey. If much of it is wrong, mending the tree would take longer than a new one."""
+        """Round 0 tests the survey. If much of it is wrong, a new tree is quicker than mending."""
         link = self.link
         yield PAUSE, link.timeline.restart.start
         if len(self.absence.newly_missing(self.files.heard(self.files.latest))) * _WRONG_SURVEY_PART <= len(
@@ -385,7 +385,7 @@ class Gateway:
             yield from self._train(timeline.train())
 
     def _keeps_its_tree(self) -> bool:
-        """A new tree does not grow far beyond its own mesh, so it would cut many guests off for a round or two."""
+        """A new tree stops soon beyond its own mesh, so it would cut many guests off for a round or two."""
         shift = self.link.round // self.link.timeline.shift_rounds
         return self.absence.guests * _LARGE_PART > len(self.absence.own) and (shift + 1) % _HOSTING_SHIFTS > 0
 

@@ -11,7 +11,7 @@ from typing import Final
 from oddspan.mesh.radio import MAX_PAYLOAD
 
 POLL: Final = 0x80
-"""Confirmations, the periods until the sender's next frame, then a port and a part for each frame that it lacks."""
+"""Confirmations, the periods until the next frame, then a port and a part for each frame that is lacking."""
 REPORT: Final = 0x90
 """Confirmations, then the report."""
 PART: Final = 0xA0

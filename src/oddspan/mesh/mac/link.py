@@ -62,7 +62,7 @@ class Link:
         self.node, self.route, self.timeline = node, route, timeline
         self.now = self.base = self.end = 0
         self.origin = 0
-        """Where first slots and windows count from: the round's `base`, unless the round has started again."""
+        """Where first slots and windows count from: the round's `base`, unless it has started again."""
         self.synced = 0
         """When it last took the time."""
 

@@ -1,7 +1,7 @@
 """Getting a report from child to parent.
 
-A node has a cell in every period, from its first slot on. In each it sends its report, if every child's is in,
-or else a POLL. Either frame goes to its parent, and its children overhear it:
+A node has a cell in every period, from its first slot on. In each it sends its report, if every child's is
+in, or else a POLL. Either frame goes to its parent, and its children overhear it:
 
 - To the parent, a POLL says "I am alive; come back in so many periods".
 - To the children, both confirm whose reports are in, and a POLL names the frames to send again, one a slot.
@@ -101,7 +101,7 @@ def confirmations(feeds: list[Feed]) -> bytes:
 def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> Steps[int]:
     """Hear each feed's report, or give it up. At `limit` it stops waiting.
 
-    Returns the cell for this node's own report: the first from `cell` on that is free, and that its parent expects.
+    Returns the cell for this node's own report: the first free one from `cell` on that its parent expects.
     """
     period, number = link.timeline.period, flags & PASS
     first = cell
@@ -185,7 +185,7 @@ def _wanted(lacking: list[Feed], again: bool) -> list[tuple[Feed, int]]:
 
 
 def _promise(cell: int, period: int, pending: Collection[Feed], hopeless: bool, limit: int) -> int:
-    """When to speak to the parent next: after the latest child, or when one that seems dead will be given up."""
+    """When to speak to the parent next: after the latest child, or when one that seems dead is given up."""
     periods = (max(feed.cell for feed in pending) + 1 - cell) // period + 1
     if hopeless:
         periods = max(periods, min(feed.polls for feed in pending if feed.missed and not feed.heard))

@@ -26,7 +26,7 @@ _INHERITED_SLOTS: Final = 2
 HELPED_ROUNDS: Final = 4
 """A missing sensor gets a helper's train once in so many rounds, so a blind search lasts as many."""
 _EAGER_SEARCHES: Final = 4
-"""A round of blind search costs 12,000 µC. After so many searches, each rest is a round longer than the last."""
+"""A round of blind search costs 12,000 µC. After so many, each rest is a round longer than the last."""
 _LONGEST_REST_ROUNDS: Final = 60
 
 

@@ -1,7 +1,7 @@
 """What the installer works out from the survey: each node's neighbourhood, and the first tree.
 
-The first tree is grown by the rules of growth.py, on paper. The survey is only a first guess: every later tree
-grows over the links that really work.
+The first tree is grown by the rules of growth.py, on paper. The survey is only a first guess: every later
+tree grows over the links that really work.
 """
 
 from heapq import heappop, heappush
@@ -36,7 +36,7 @@ Ints = NDArray[np.int64]
 
 
 class Graph:
-    """The links that may carry a tree. Nodes go by their positions in the survey, where the gateway is last."""
+    """The links that may carry a tree. Nodes go by their places in the survey; the gateway is last."""
 
     def __init__(self, survey: Survey) -> None:
         self.survey, self.root = survey, len(survey.nodes) - 1

@@ -1,6 +1,6 @@
 """Growing the next shift's tree, beside the one in use and a few steps a round.
 
-The gateway offers first. Whoever joins offers in turn, after a delay that grows with its wear, so tired sensors
+The gateway offers first. Whoever joins offers in turn, after a delay that grows with its wear, so tired ones
 end up as leaves. The *spine* runs ahead without delay: each of its nodes appoints one of those who joined it
 to carry it on towards a far landmark. The gateway appoints its least worn neighbour, and that one takes no
 other child, so the rest of the gateway's neighbours have the shift off.
@@ -23,12 +23,12 @@ WEAR_OCTAVE: Final = 1024
 HOP: Final = 8
 """Distances to landmarks are in so many parts of a hop."""
 DETOUR_HOPS: Final = 6
-"""The spine goes this far round the gateway's neighbours. If that is too little, a second of them has the shift too."""
+"""The spine goes this far round the gateway's neighbours. If that is too little, two share the shift."""
 _NEAR_HOPS: Final = 2.5
 """The spine ends this near to a landmark."""
 _PRIOR_ROUNDS: Final = 50
 _USUAL_UC: Final = 200
-"""Until much has been spent, wear rests on so many rounds of this charge and the sensor's own for sampling."""
+"""Until much has been spent, wear rests on so many rounds of this charge and of the sensor's sampling."""
 _OCTAVE_STEPS: Final = 9
 """The delay of a sensor that has spent twice as much as its parent."""
 _OCTAVE_HOPS: Final = 1.25
@@ -138,7 +138,7 @@ class Growth:
         """From this step on, its offers do not insist on probes."""
 
     def root(self) -> None:
-        """Begin at a gateway. Its slot never changes, so a neighbour that misses the growth keeps its place."""
+        """Begin at a gateway. Its slot never changes, so a neighbour that misses growth keeps its place."""
         route, around = self._link.route, self._around
         self._landmarks = frozenset(range(len(around.landmarks)))
         children = {
@@ -175,7 +175,7 @@ class Growth:
 
     @property
     def _step_slots(self) -> int:
-        """Up to the appointments. Where there is time, each request follows a probe, which poor links fail."""
+        """Up to the appointments. Where there is time, a request follows a probe, which poor links fail."""
         timeline = self._link.timeline
         return timeline.step_slots + timeline.crowd_slots + timeline.ports * (self._tag == GROWTH)
 

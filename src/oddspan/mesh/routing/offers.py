@@ -130,7 +130,7 @@ class Request(NamedTuple):
     landmarks: tuple[int, ...] = ()
     """These two only in reply to a spine's offer, for it to choose who carries the spine on."""
     repeated: bool = False
-    """Not sent: the parent heard it in a retry slot. The link may be poor, and the child may have gone elsewhere."""
+    """Not sent: the parent heard it in a retry slot. The link may be poor, or the child gone elsewhere."""
 
     def encode(self) -> bytes:
         out = Writer()
@@ -187,8 +187,8 @@ def offer(
 def admit(link: Link, start: int, links: int, probes: bool | None = None) -> Steps[dict[int, Request]]:
     """Listen for requests in the join slots that begin at `start`.
 
-    Unless `probes` is None, as many slots of probes come first. If it is true, only those who get a probe through
-    are listened for.
+    Unless `probes` is None, as many slots of probes come first. If it is true, only those who get a probe
+    through are listened for.
     """
     ports, requests = link.timeline.ports, {}
     heard = yield from hear_all(link, link.node, start + ports * (probes is False), min(links, ports))
