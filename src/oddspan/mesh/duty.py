@@ -291,16 +291,17 @@ class Duty:
         """An aggregator that has a way gets a call between any two windows."""
         called, self._called = self._called, False
         if self._done:
-            return Wave(Way.DONE, self._errands[None])
+            return Wave(Way.DONE, self._errands.get(None, []))
         if self._due is None or (called and self._link.now < self._due):
             return Wave(Way.OPEN, self._errands.get(window, []))
         self.reach = Reach.ADRIFT
         return Wave(Way.CUT)
 
     def _wave_of_parent(self, start: int, wave: Wave | None) -> Steps[Wave]:
-        link, expected = self._link, self._memory.under_aggregator
+        link, expected = self._link, self._memory.under_aggregator and not self._done
         expected = expected and link.origin + start + link.timeline.lag(link.route.parent_slot) >= link.now
         wave = wave or (yield from waves.hear(link, start, self._memory.wave_listens))
+        self._done |= wave is not None and wave.way == Way.DONE
         if wave is None:
             if expected:
                 self.reach, self._owed = Reach.ADRIFT, True

@@ -141,6 +141,8 @@ class Sensor:
         else:
             yield from self._grow()
         self.misses = self.misses + duty.misses if duty and duty.misses else 0
+        if link.synced >= link.base:  # While it hears its parent, it must go on relaying.
+            self.misses = min(self.misses, LOST_MISSES - 1)
         self.memory.stranded = self.memory.stranded + 1 if duty and duty.reach != Reach.OPEN else 0
         yield from self._upkeep(duty.beacons if duty else None)
 
