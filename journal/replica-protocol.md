@@ -78,6 +78,21 @@ It stays because the benchmark has no mesh, no HTTP clients and no lost TCP segm
 worth little in a round of 30 s. A fixed timeout of any length fails on a disk whose sync outlasts it, as each
 vote then looks like a death. So a beat says how long its sender's writes take, and peers wait three times that.
 
+## Denying what may be saved elsewhere
+
+The promise check paused a leader, and sent it acknowledgements of alarms that rose meanwhile. On resuming it answered
+404 to 32 of them. `serving` only says that a station caught up after its start, and `saving` is as stale as the rest.
+
+| option | verdict |
+|---|---|
+| 503 for an id from a round that the station has not seen | A mistyped id then gets 503 everywhere, for as long as it lies ahead |
+| Wait out the silence timeout, and trust `saving` | Another pause, or a long catch-up, gives the wrong answer again |
+| Save an empty note as a barrier | Right, but each 404 would cost syncs and a place in the log for ever |
+| Poll one voter through the beats | Chosen: one round trip, no write, and no timing in the argument |
+
+Only the last was built. Empty pages are not polled: a reader pages until one comes, and must be able to finish at the
+last station that is up.
+
 ## Mistakes
 
 A chunk was at first taken only from a peer that had been heard lately. On a slow link the beats queue behind

@@ -71,6 +71,52 @@ def test_saving_resumes_after_losing_any_one_station_and_it_rejoins(loss, name):
     assert len(stations.rounds) - statuses(stations).count("complete") <= 1
 
 
+@pytest.mark.parametrize("name", "abc")
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_station_that_fell_behind_learns_how_far_the_log_reaches_and_saves_no_note(loss, name):
+    stations, rounds = saving()
+    LOSSES[loss](stations, name)
+    stations.run(8, rounds)
+    stations.start(name)
+    saved, bound = len(stations.rounds), stations.machines[name].keeper.most_saved()
+    assert stations.status(name).rounds < saved or loss == "mute"
+    stations.run(0.5)
+    stations.heal()
+    assert stations.run_until(bound.done, 5) is not None
+    assert settles(stations)
+    assert saved <= bound.result() <= len(stations.rounds)
+    assert stations.notes == []
+
+
+def test_a_beat_from_before_a_poll_does_not_answer_it():
+    stations = idle()
+    keeper = stations.machines["a"].keeper
+    assert stations.run_until(keeper.most_saved().done, 1) is not None
+    LOSSES["mute"](stations, "a")
+    assert stations.run_until(keeper.most_saved().done, 5) is None
+
+
+def test_a_round_that_only_a_lost_leader_knows_to_be_saved_counts_in_a_poll():
+    stations = idle()
+    stations.cuts.add(("a", "c"))
+    stations.decide("a", exact(0))
+    assert stations.run_until(lambda: stations.rounds, 5) is not None
+    stations.isolate("a")
+    stations.kill("a")
+    assert stations.status("b").rounds == 0
+    bound = stations.machines["c"].keeper.most_saved()
+    assert stations.run_until(bound.done, 1) is not None
+    assert bound.result() == 1
+
+
+def test_one_of_a_fixed_pair_needs_no_answer_to_a_poll():
+    stations = idle("ab")
+    stations.kill("b")
+    bound = stations.machines["a"].keeper.most_saved()
+    stations.step()
+    assert bound.result(0) == 0
+
+
 def test_whatever_links_are_cut_one_leader_stays_and_saves_if_any_link_works_both_ways():
     directions = list(permutations("abc", 2))
     for mask in range(1, 64):

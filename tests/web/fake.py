@@ -170,6 +170,11 @@ class FakeBackend:
             await asyncio.sleep(0.01)
         self.log.save_note(note)
 
+    async def most_saved(self):
+        while self.frozen:
+            await asyncio.sleep(0.01)
+        return self.log.tip.rounds
+
     def health(self):
         return list(self.log.health)
 

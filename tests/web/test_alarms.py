@@ -10,7 +10,7 @@ import pytest
 
 from oddspan.station.alarms_notes import Act, encode_note
 from oddspan.station.decision import ranges
-from oddspan.web import keeper, routes_alarms
+from oddspan.web import keeper, routes_alarms, service
 from oddspan.web.ledger import Ledger
 from oddspan.web.models import ChangeKind
 from tests.web.fake import Log, served
@@ -225,6 +225,42 @@ def test_an_acknowledgement_is_confirmed_only_once_it_is_saved(cluster, monkeypa
     (note,) = held
     cluster.save_note(note)
     assert states(url) == {ALARM: "standing"}
+
+
+def fall_behind(cluster):
+    """Station a misses an alarm, and its acknowledgement under the key "k"."""
+    cluster.backends[0].frozen = cluster.tip
+    cluster.save(outliers=[6], times=3)
+    assert post(cluster.urls[1], "acknowledge", "outlier-6-5", "k").status_code == 200
+
+
+def test_a_station_that_cannot_catch_up_denies_no_saved_alarm_or_round(cluster, monkeypatch):
+    monkeypatch.setattr(service, "CATCH_UP_S", 0.05)
+    url = cluster.urls[0]
+    fall_behind(cluster)
+    assert post(url, "acknowledge", "outlier-6-5", "k").status_code == 503
+    assert post(url, "shelve", "outlier-6-5", seconds=60).status_code == 503
+    paths = ("2", "3", "3/view")
+    assert [http.get(f"{url}/api/rounds/{path}").status_code for path in paths] == [200, 503, 503]
+
+
+@pytest.mark.parametrize(("alarm", "key", "status"), [("outlier-6-5", "k", 200), ("outlier-7-5", "l", 404)])
+def test_a_station_that_is_behind_catches_up_before_it_judges_an_id(cluster, monkeypatch, alarm, key, status):
+    monkeypatch.setattr(service, "CATCH_UP_S", 60)
+    behind = cluster.backends[0]
+    fall_behind(cluster)
+
+    def resume():
+        behind.frozen = None
+        cluster.wake()
+
+    async def most_saved():
+        asyncio.get_running_loop().call_later(0.05, resume)
+        return cluster.tip.rounds
+
+    behind.most_saved = most_saved
+    assert post(cluster.urls[0], "acknowledge", alarm, key).status_code == status
+    assert states(cluster.urls[0]) == {ALARM: "new", "outlier-6-5": "standing"}
 
 
 @pytest.mark.parametrize(

@@ -105,6 +105,11 @@ class StationBackend:
         self._pair.wake()
         await asyncio.wrap_future(saved)
 
+    async def most_saved(self) -> int:
+        bound = self._keeper.most_saved()
+        self._pair.wake()
+        return await asyncio.wrap_future(bound)
+
     def health(self) -> Sequence[HostHealth]:
         return list(self._desk.desk.health.values())
 

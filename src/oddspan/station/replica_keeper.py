@@ -27,6 +27,7 @@ from oddspan.station.replica import Replica, Report, Role, State
 from oddspan.station.replica_election import BEAT_S, Election
 from oddspan.station.replica_intake import Intake, draft_of
 from oddspan.station.replica_messages import Beat, Chunk, Fetch, Mend, Message, Patch
+from oddspan.station.replica_poll import Polls
 from oddspan.station.replica_status import Status, disagreement, hindrance
 from oddspan.station.replica_transfer import Transfer
 from oddspan.station.store import BrokenStoreError, Span, Store, StoreError, Write
@@ -82,6 +83,7 @@ class Keeper:
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
         self._decisions: deque[Decision] = deque()
         self._submitted: deque[tuple[str, bytes, Future[None]]] = deque()
+        self._polls = Polls()
         self._lags_s = deque([0.0] * 3, maxlen=3)
         self._wrote_s: float | None = None
         self._retry_s = float("-inf")
@@ -108,6 +110,10 @@ class Keeper:
         self._submitted.append((note_id, body, saved))
         return saved
 
+    def most_saved(self) -> Future[int]:
+        """No more rounds than this were saved anywhere before the call. Cancel it if it takes too long."""
+        return self._polls.ask()
+
     def step(self, now_s: float) -> list[tuple[str, Message]]:
         """`now_s` is from a monotonic clock. Raises UserError if the store is not this cluster's."""
         if self._wrote_s is not None:
@@ -115,6 +121,7 @@ class Keeper:
             self._wrote_s = None
         while self._submitted and self._submitted[0][2].done():
             self._submitted.popleft()
+        self._polls.begin()
         try:
             if not self._open and now_s >= self._retry_s:
                 self._start(now_s)
@@ -191,6 +198,7 @@ class Keeper:
         self._look_for_damage(now_s)
         self._publish()
         self._follow_notes()
+        self._polls.settle(replica, election.voters.values())
         self._stall.end()
         sends += self._transfer.requests(replica.state.saved, election.beats, now_s)
         return self._beats(self._beat, now_s) + sends
@@ -377,6 +385,8 @@ class Keeper:
             fit=election.fit,
             sound=self._transfer.fault is None,
             sighting=self.sighted[0] if self.sighted else None,
+            poll=self._polls.number,
+            poll_echo=(theirs.report.start, theirs.poll) if theirs else None,
         )
 
     def _beats(self, make: Callable[[int], Beat], now_s: float) -> list[tuple[int, Message]]:

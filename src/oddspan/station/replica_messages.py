@@ -63,6 +63,10 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """It knows of no damage in its store."""
     sighting: Sighting | None = None
     """When the latest round began, by its clock."""
+    poll: Count = 0
+    """The number of its latest poll of how far the log may reach."""
+    poll_echo: tuple[int, Count] | None = None
+    """The start and the `poll` of the last beat that it heard from the receiver."""
 
 
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):

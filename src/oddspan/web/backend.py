@@ -51,6 +51,12 @@ class Backend(Protocol):
         A note that is saved twice does no harm.
         """
 
+    async def most_saved(self) -> int:
+        """No more rounds than this were saved before the call, at any station.
+
+        It may need another station's answer. The caller cancels this when it has waited enough.
+        """
+
     def health(self) -> Sequence[HostHealth]:
         """The latest report of each host."""
 

@@ -153,9 +153,7 @@ async def _act(station: Service, request: Acknowledgement, rounds: int | None, k
 
 async def _save(station: Service, act: Act) -> bytes:
     """Returns the first note that was saved with the act's nonce."""
-    unknown = await station.ask(lambda ledger: [alarm for alarm in act.alarms if not ledger.has_alarm(alarm)])
-    if unknown:
-        raise HTTPException(404, f"no alarm has the id {unknown[0]!r}")
+    await _require_alarms(station, act.alarms)
     if not station.pulse.status.saving:
         raise Unavailable("nothing was saved, because the cluster is not saving")
     try:
@@ -167,6 +165,17 @@ async def _save(station: Service, act: Act) -> bytes:
     except TimeoutError:
         raise Unavailable("this was not saved in time; it may still be") from None
     return saved
+
+
+async def _require_alarms(station: Service, alarms: tuple[str, ...]) -> None:
+    def first_unknown(ledger: Ledger) -> str | None:
+        return next((alarm for alarm in alarms if not ledger.has_alarm(alarm)), None)
+
+    if await station.ask(first_unknown) is None:
+        return
+    await station.catch_up()
+    if (unknown := await station.ask(first_unknown)) is not None:
+        raise HTTPException(404, f"no alarm has the id {unknown!r}")
 
 
 def _sensor_number(station: Service, name: str) -> int:

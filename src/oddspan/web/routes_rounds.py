@@ -8,7 +8,7 @@ from fastapi.responses import StreamingResponse
 
 from oddspan.web.feed import PAGE_BYTES, Feed
 from oddspan.web.models import PendingRound, Problem, Round, RoundView, Status, Tally
-from oddspan.web.service import Station, answer
+from oddspan.web.service import Service, Station, answer
 
 router = APIRouter(prefix="/api")
 
@@ -38,15 +38,13 @@ async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Res
 @router.get("/rounds/{number}", response_model=Round, responses=_NOT_SAVED)
 async def one_round(station: Station, number: int) -> Response:
     """One saved round."""
-    station.require_serving()
-    return await _one(station.rounds, number)
+    return await _one(station, station.rounds, number)
 
 
 @router.get("/rounds/{number}/view", response_model=RoundView, responses=_NOT_SAVED)
 async def round_view(station: Station, number: int) -> Response:
     """One saved round, with positions and histograms."""
-    station.require_serving()
-    return await _one(station.round_views, number)
+    return await _one(station, station.round_views, number)
 
 
 @router.get("/timeline", response_model=list[Tally])
@@ -94,7 +92,8 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
     return _array(await asyncio.to_thread(render))
 
 
-async def _one(feed: Feed, number: int) -> Response:
+async def _one(station: Service, feed: Feed, number: int) -> Response:
+    await station.catch_up(number + 1)
     page = await feed.page(number, 1) if number >= 0 else []
     if not page:
         raise HTTPException(404, f"round {number} is not saved")

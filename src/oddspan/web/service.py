@@ -1,6 +1,7 @@
 """What the routes of one station share."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Annotated, Final, TypeVar
@@ -25,6 +26,8 @@ T = TypeVar("T")
 RECENT_ROUNDS: Final = 120
 LAGGING_ROUNDS: Final = 10
 """A host whose last report is this much older than the newest is taken to be down."""
+CATCH_UP_S: Final = 2.0
+"""How long a request waits for the station to catch up. More delays its move to another station."""
 
 
 class Service:
@@ -58,6 +61,23 @@ class Service:
         if not self.pulse.serving:
             reason = self.pulse.status.reason
             raise Unavailable("this station has not caught up" + (f": {reason}" if reason else ""))
+
+    async def catch_up(self, rounds: float = math.inf) -> None:
+        """Waits until all that are saved anywhere, of the first `rounds` rounds, are saved here.
+
+        Call this before denying anything: a paused or cut-off station serves without knowing that it lags.
+        """
+        self.require_serving()
+        if rounds <= self.pulse.rounds:
+            return
+        try:
+            async with asyncio.timeout(CATCH_UP_S):
+                rounds = min(rounds, await self.backend.most_saved())
+                while self.pulse.rounds < rounds:
+                    await self.pulse.changed.wait()
+        except TimeoutError:
+            raise Unavailable("this station may be behind the others, and could not catch up") from None
+        self.require_serving()
 
     async def ask(self, question: Callable[[Ledger], T]) -> T:
         self.require_serving()
