@@ -103,10 +103,10 @@ def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_proces
 
 
 def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, cluster):
-    """Its link is dead for the first rounds, so that it scans long enough to stand out."""
-    events = [(5, 1, "sensor_off", 3), (6, 10, "sensor_on", 3)]
-    events += [(6, 10, "link_loss", 3, None, 1), (10, 10, "link_loss", 3, None, 0)]
-    site = random_site(tmp_path / "site", "star", 20, rounds=30, events=events, loss=0)
+    """A dead link makes its scan long enough to stand out. No tree grows meanwhile, for it to miss."""
+    events = [(31, 1, "sensor_off", 3), (32, 10, "sensor_on", 3)]
+    events += [(32, 10, "link_loss", 3, None, 1), (36, 10, "link_loss", 3, None, 0)]
+    site = random_site(tmp_path / "site", "star", 20, rounds=40, events=events, loss=0)
     cluster = structs.replace(with_hosts(cluster, 1), lockstep=True)
 
     async def main():
