@@ -1,5 +1,7 @@
 # Knowing whose readings were counted
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 A verdict must name exactly its sensors. Relays die, orders to change parent get lost, nodes reboot with old

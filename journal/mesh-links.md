@@ -1,5 +1,7 @@
 # The link layer: who confirms what
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 Every sensor must send one frame a round, and that alone is about 7% of raw collection. An acknowledgement is

@@ -1,5 +1,7 @@
 # Lending sensors to a neighbouring gateway
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 The promise check lost 98 sensors of a healthy host when its neighbour died, a minute after a partition had

@@ -1,5 +1,7 @@
 # Leaving a region alone
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 The promise check had only lost hosts with whole meshes. When it lost one whose sensors belong to other hosts'

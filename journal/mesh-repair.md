@@ -1,5 +1,7 @@
 # Repair within the round
 
+*This mechanism has gone. Its code last stood at 06183f1.*
+
 ## The problem
 
 On `faults`, a tenth of the failures hit a gateway's neighbour, with 1,000 sensors behind it. Losing each dead
