@@ -28,4 +28,4 @@ many sensors it covers. Two branches mean two summaries, so each neighbour would
 ## What it means for measuring
 
 A run shorter than a rotation shows the charge of a sensor on shift, as if it never rested: 2.3 years on `steady` over 10 rounds.
-Life must be measured over many shifts. A gateway has about 20 neighbours, so one rotation is about 1,000 rounds.
+Life must be measured over many shifts. The reference gateway has six neighbours, so one rotation is 288 rounds.

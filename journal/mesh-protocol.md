@@ -29,7 +29,7 @@ summaries, and each summary lists its contributors. The gateway never needs to k
 | a trunk on a calendar that the gateway plans, with fixed backup parents | no | the plan rests on the survey, of which `field` has a fifth wrong |
 | sealed summaries, passed on unmerged | no | the bytes grow with the depth |
 | a tree grown by breadth alone, where any node with many values aggregates | yes, for round 0 | aggregators form many parallel branches, each with its own summary and calls |
-| **one spine, grown locally, with named values around it** | yes | the figures in [the benchmarks](../docs/benchmarks.md) |
+| **one spine, grown locally, with named values around it** | yes | the figures in [the measurements](../docs/measurements.md) |
 
 The four that were not built were settled by argument and rough sums, so they are weaker evidence than the rest of this journal.
 The trunk is the one most worth building: its fixed backups may be what [fades](mesh-fades.md) need.
@@ -48,5 +48,5 @@ The trunk is the one most worth building: its fixed backups may be what [fades](
 - **That a summary was small beside a sensor's 16 KiB.** A first measurement of the peak gave 63 KB: six copies of one summary
   were alive at once, in parts, joined, decoded and merged.
 - **That `classic` would fit the same tree.** With one spine it decided no round of `drift`. It takes one for each 1,500 sensors.
-- **That a simpler protocol would have few rules.** The seeded fault simulation found ten ways never to recover, nearly all at a border
+- **That a simpler protocol would have few rules.** The seeded fault simulation found ten faults, most of them at a border
   between two gateways or in two schedules that kept in step. Each needed a general rule. `mesh/` shrank by only a fifth.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A sensor that hears no confirmation cannot tell a lost frame from a dead parent, and the first is a hundred times as common.
+A sensor that hears no confirmation cannot tell a lost frame from a dead parent, and the first is far more common.
 If it searches at once, the mesh spends its battery on false alarms. If it waits a round, 99.99% is out of reach on `field`.
 
 ## The choice

@@ -3,7 +3,7 @@
 ## The problem
 
 A leaf's report is 2 or 3 bytes. An acknowledgement for each would add 6.4% of raw, which is half of the whole budget
-for `steady`. Yet on `field` a third of first tries fail on some links, and a child must learn quickly whether to repeat.
+for `steady`. Yet on `field` first tries often fail, and a child must learn quickly whether to repeat.
 
 ## The choice
 
