@@ -4,7 +4,7 @@ import pytest
 
 from oddspan.mesh.install import Kit
 from oddspan.sim.world import settings_for
-from tests.mesh.scenes import played, power
+from tests.mesh.scenes import played, power, routes_of, subtree, unreached
 from tests.sites import random_site
 
 
@@ -39,6 +39,22 @@ def test_sensors_keep_the_clock_in_rounds_of_any_length(tmp_path, round_seconds)
 def test_a_short_round_serves_a_mesh_that_fits_it(tmp_path, round_seconds, shape, sensors):
     site = random_site(tmp_path, shape, sensors, rounds=100, degree=10, round_seconds=round_seconds)
     assert set(statuses(site)) == {"complete"}
+
+
+@pytest.mark.parametrize(
+    ("round_seconds", "sensors", "rounds_to_mend"),
+    [(1, 12, 5), (2, 30, 4), (5, 150, 3), (15, 300, 1), (120, 300, 0)],
+)
+def test_a_dead_relay_is_routed_round_in_rounds_of_any_length(
+    tmp_path, round_seconds, sensors, rounds_to_mend
+):
+    """A short round has no time to wait for a rescue, so its offers follow the verdict."""
+    site = random_site(tmp_path, "disc", sensors, rounds=12, degree=8, round_seconds=round_seconds)
+    routes = routes_of(site)
+    relay = max(range(sensors), key=lambda node: len(subtree(routes, node)))
+    assert routes[relay].children
+    decisions = played(site, *power(site, [relay], 3, 0, "off")).decisions
+    assert all(unreached(decision) == {relay} for decision in decisions[3 + rounds_to_mend :])
 
 
 @pytest.mark.parametrize("round_seconds", [1, 2, 5, 15, 60, 120])

@@ -185,12 +185,21 @@ class Timeline:
     @cached_property
     def crowded(self) -> bool:
         """Whether a tick or a step of growth can precede the last wave: in a short round or a deep mesh."""
-        first = min((*self.ticks, self.train() - self.growth_pace * self._growth_slots))
+        first = min((*self.ticks, self._growth_start))
         return bool(self.windows) and first <= self.windows[-1] + self.lag(0)
 
     @property
     def _growth_slots(self) -> int:
         return self.step_slots + self.crowd_slots + self.ports + APPOINT_SLOTS
+
+    @property
+    def _growth_start(self) -> int:
+        """Just before the last train; or in a short round, where that would meet the waves, before them."""
+        slots = self.growth_pace * self._growth_slots
+        start = self.train() - slots
+        if len(self.windows) == 1 and self.windows[0] > max(self.top + slots, start - self.lag(0)):
+            return min(start, self.windows[0] - slots)
+        return start
 
     def latest_offer(self, hops: int) -> int:
         """After this step of growth a sensor this far out must not tarry, or the tree would miss its edge."""
@@ -204,7 +213,9 @@ class Timeline:
     def _growth_by_rounds_left(self) -> dict[int, list[tuple[int, int]]]:
         pace = self.growth_pace
         rounds, length = ceil(self.growth_steps / pace), self._growth_slots
-        start = self.train() - pace * length
+        start = self._growth_start
+        if start <= self.top:  # The shortest rounds have no room for it, and only mend their first tree.
+            return {}
         return {
             rounds - place: [(place * pace + each, start + each * length) for each in range(pace)]
             for place in range(rounds)

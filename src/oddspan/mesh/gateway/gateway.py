@@ -212,7 +212,7 @@ class Gateway:
         # Those that have had their helpers in this round, or in earlier ones, are most likely dead.
         lack = len(missing - self.relay.kinds.silent(files.named).keys() if self._rescues else missing)
         hopeful = len(self.absence.lately_missing(heard, link.round, _HELD_ROUNDS))
-        lack += hopeful * (not self._window or hopeful * _LARGE_PART > len(heard))
+        lack += hopeful * (not self._rescues or hopeful * _LARGE_PART > len(heard))
         back = link.origin + timeline.rescue_reply(self._window, timeline.top)
         # The stations may need as many passes as in the last round. Only a large gap is worth risking those.
         if (
