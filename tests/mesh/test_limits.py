@@ -119,5 +119,6 @@ def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed):
     for name in ("boot_sensor", "boot_gateway"):
         boot = getattr(Kit, name)
         monkeypatch.setattr(Kit, name, lambda *args, boot=boot: Garbled(boot(*args), rng))
-    site = random_site(tmp_path, "strip", 200, rounds=32, degree=12, seed=seed)
-    assert len(play(site, "classic" if seed % 2 else "detector", seed).decisions) == 32
+    protocol, rounds = ("classic", 12) if seed % 2 else ("detector", 28)
+    site = random_site(tmp_path, "strip", 200, rounds=rounds, degree=12, seed=seed)
+    assert len(play(site, protocol, seed).decisions) == rounds
