@@ -49,7 +49,9 @@ def test_a_dead_relay_is_routed_round_in_rounds_of_any_length(
     tmp_path, round_seconds, sensors, rounds_to_mend
 ):
     """A short round has no time to wait for a rescue, so its offers follow the verdict."""
-    site = random_site(tmp_path, "disc", sensors, rounds=12, degree=5 if sensors < 20 else 8, round_seconds=round_seconds)
+    site = random_site(
+        tmp_path, "disc", sensors, rounds=12, degree=5 if sensors < 20 else 8, round_seconds=round_seconds
+    )
     routes = routes_of(site)
     relay = max(range(sensors), key=lambda node: len(subtree(routes, node)))
     assert routes[relay].children

@@ -127,9 +127,9 @@ class Duty:
         """What this round adds to its rounds out of touch: more where it is sure of that."""
         if self._aggregator:
             return 0 if self._tag or self._joined else 2
-        if self.reach in (Reach.CUT, Reach.ADRIFT):
-            return 2  # A parent that is cut off has no better clock.
-        return int(self._link.synced < self._link.base)
+        if self.reach == Reach.CUT:
+            return 2  # An aggregator that is cut off has no better clock.
+        return 0 if self._link.synced >= self._link.base else 1 + (self.reach == Reach.ADRIFT)
 
     def forward(self, window: int, wave: Wave | None) -> Self:
         """Attend the windows from this one on, of which it may already have the wave."""

@@ -72,6 +72,7 @@ class Sensor:
         self.link = Link(node, flash.route, timeline)
         self.relay = Relay(self.link, kinds)
         self.memory = Memory(flash.around, digest)
+        self.memory.under_aggregator = flash.route.under_aggregator
         self.misses = 0
         self._channel, self._first_plan = channel, first_plan
         self._growth = Growth(self.link, flash.around)
@@ -141,8 +142,6 @@ class Sensor:
         else:
             yield from self._grow()
         self.misses = self.misses + duty.misses if duty and duty.misses else 0
-        if link.synced >= link.base:  # While it hears its parent, it must go on relaying.
-            self.misses = min(self.misses, LOST_MISSES - 1)
         self.memory.stranded = self.memory.stranded + 1 if duty and duty.reach != Reach.OPEN else 0
         yield from self._upkeep(duty.beacons if duty else None)
 
@@ -210,7 +209,7 @@ class Sensor:
     def _move(self, route: Route) -> None:
         """Take its place in a new tree."""
         self.link.route, self.misses = route, 0
-        self.memory.under_aggregator, self.memory.unsure_of_plan = not route.parent_ring, self.link.round > 0
+        self.memory.under_aggregator, self.memory.unsure_of_plan = route.under_aggregator, self.link.round > 0
         self.memory.sent = self.memory.known = self.relay.plan = None
         self.relay.listed = {}
 

@@ -46,6 +46,12 @@ class Route(Struct, array_like=True):
     parent_ring: int = 0
     spine: bool = False
     children: dict[int, Child] = {}
+    parent_spine: bool = False
+
+    @property
+    def under_aggregator(self) -> bool:
+        """For sure. Another parent may be one too, and then its reports say so."""
+        return self.parent_spine or not self.parent_ring
 
     def doubt_children(self) -> None:
         """They may have found other parents, so their silence would say nothing of their clocks."""

@@ -169,7 +169,16 @@ def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timelin
             )
         for peer, port, slot, spine in joined:
             routes[peer] = Route(
-                route.gateway, nodes[position], port, slot, route.ring + 1, route.slot, route.ring, spine
+                route.gateway,
+                nodes[position],
+                port,
+                slot,
+                route.ring + 1,
+                route.slot,
+                route.ring,
+                spine,
+                {},
+                route.spine,
             )
             route.children[nodes[peer]] = Child(port, slot, spine, Standing.NEW)
     return routes

@@ -275,7 +275,9 @@ def _preference(link: Link) -> Callable[[tuple[int, int, int, Offer]], tuple[boo
 def _route_under(timeline: Timeline, parent: int, port: int, content: Offer, keep: Route | None) -> Route:
     if keep is None:
         slot, ring = timeline.child_slot(content.slot, port, content.spine), content.ring + 1
-        return Route(content.gateway, parent, port, slot, ring, content.slot, content.ring)
+        return Route(
+            content.gateway, parent, port, slot, ring, content.slot, content.ring, parent_spine=content.spine
+        )
     children = {node: child for node, child in keep.children.items() if node != parent}
     return Route(
         content.gateway, parent, port, keep.slot, keep.ring, content.slot, content.ring, keep.spine, children
