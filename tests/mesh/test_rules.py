@@ -339,9 +339,10 @@ def test_11_a_sensor_that_missed_the_time_asks_for_an_acknowledgement(tmp_path):
 def test_11_a_long_round_has_waves_that_only_carry_the_time(tmp_path):
     site = random_site(tmp_path, "star", 40, rounds=6, loss=0, round_seconds=120)
     deaf = event(site, 2, 0, "link_loss", -1, -1, 1.0), event(site, 2, 25, "link_loss", -1, -1, 0)
-    assert not any(lost(site, *deaf)[3:])
-    with patch.object(timeline, "_TICK_SLOTS", 10**6):
-        assert lost(site, *deaf)[3]
+    with patch.object(beacons, "train", lambda *_: iter(())):
+        assert list(map(len, lost(site, *deaf)[2:])) == [site.sensors, 0, 0, 0]
+        with patch.object(timeline, "_TICK_SLOTS", 10**6):
+            assert lost(site, *deaf)[-1]
 
 
 @pytest.fixture(scope="module")
