@@ -87,6 +87,20 @@ made open offers for sensors that its neighbours covered, aggregators whose own 
 the robbed gateway did the same back. Now a sensor changes gateway only after it has ended a round without a way, and a
 rebooted gateway waits to be told who is missing. With both, a return after 12 rounds cost nothing.
 
+### Long runs
+`python -m benchmarks.soak --rounds R --first-seed N`. No run has yet been as long as the first protocol's.
+
+| commit | seeds | saved rounds | complete / partial / incomplete / refused | wrong, or crashed | not recovered | rounds to recover: median / p99 / most |
+|---|---|---|---|---|---|---|
+| ef1f8b3 | 10000 to 10533 | 29,958 | 9,135 / 14,193 / 342 / 6,288 | 0 | 1 seed | 2 / 60 / 136 |
+| 4dc7e0b | 20000 to 20192 | 9,988 | 4,107 / 3,861 / 87 / 1,933 | 0 | 1 seed | 1 / 15 / 23 |
+
+Two seeds in three had aggregators three hops out, and a quarter of the rounds took more than one query. The first
+run's failure is the sensor with a good clock, above. The second's is open. Two sensors without the clock have only two
+live links of eight or nine to the mesh, for good. The gateway draws each helper from all of their surveyed neighbours, and by then
+they search in about one round of four, so a meeting can take hundreds of rounds. More trains or shorter rests would
+mend it, at a cost in charge that we have not measured.
+
 ## What it found in the first protocol
 We expected double counts. It found no lost or changed round, and its first 600,000 rounds showed no miscount. The
 next 218,000 showed [one](lost-hosts.md#a-slot-lived-twice). Every other real bug was a crash or a mesh that never
