@@ -1,6 +1,8 @@
 import asyncio
 import random
 import sqlite3
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import groupby
 from typing import get_args
@@ -225,6 +227,22 @@ def test_an_acknowledgement_is_confirmed_only_once_it_is_saved(cluster, monkeypa
     (note,) = held
     cluster.save_note(note)
     assert states(url) == {ALARM: "standing"}
+
+
+def test_an_action_that_is_waiting_when_its_station_stops_gets_503(cluster):
+    waiting = threading.Event()
+
+    async def never(note):
+        waiting.set()
+        await asyncio.Event().wait()
+
+    cluster.backends[0].submit = never
+    with ThreadPoolExecutor() as client:
+        asked = client.submit(post, cluster.urls[0], "acknowledge")
+        assert waiting.wait(30)
+        cluster.stop(0)
+    assert asked.result().status_code == 503
+    assert "is stopping" in asked.result().json()["detail"]
 
 
 def fall_behind(cluster):

@@ -17,7 +17,8 @@ from oddspan.web import routes_alarms, routes_rounds, routes_site
 from oddspan.web.backend import Backend, Unavailable, WebOptions
 from oddspan.web.guard import Guard, origins
 from oddspan.web.models import Problem
-from oddspan.web.service import Service, answer
+from oddspan.web.service import Service, answer, unavailable
+from oddspan.web.stopping import Stopping
 
 STATIC = Path(__file__).with_name("static")
 
@@ -61,8 +62,8 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
 
     @app.exception_handler(Unavailable)
     @app.exception_handler(StoreError)
-    async def unavailable(_: Request, error: Exception) -> Response:
-        return answer(Problem(str(error)), 503, {"Retry-After": "1"})
+    async def unable(_: Request, error: Exception) -> Response:
+        return unavailable(str(error))
 
     @app.exception_handler(RequestValidationError)
     async def invalid(_: Request, error: RequestValidationError) -> Response:
@@ -70,6 +71,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
         return answer(Problem("; ".join(causes)), 422)
 
     stations = origins(options.stations.values())
+    app.add_middleware(Stopping)
     app.add_middleware(Guard, stations=stations, token=options.token)
     app.add_middleware(
         CORSMiddleware,

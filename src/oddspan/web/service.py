@@ -14,6 +14,7 @@ from oddspan.web.backend import Backend, Unavailable, WebOptions
 from oddspan.web.feed import Feed
 from oddspan.web.keeper import Keeper
 from oddspan.web.ledger import Ledger
+from oddspan.web.models import Problem
 from oddspan.web.pulse import Pulse
 from oddspan.web.stalls import Stalls
 from oddspan.web.times import Times
@@ -115,3 +116,7 @@ def answer(content: object, status: int = 200, headers: Mapping[str, str] | None
     """`content` is a model, or JSON that is already encoded."""
     body = content if isinstance(content, bytes) else msgspec.json.encode(content)
     return Response(body, status, headers, "application/json")
+
+
+def unavailable(cause: str) -> Response:
+    return answer(Problem(cause), 503, {"Retry-After": "1"})
