@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.promises import alarms, webhook
+from benchmarks.promises import alarms, events, webhook
 from benchmarks.promises import history as rules
 from benchmarks.promises.history import History
 from benchmarks.promises.outages import MOST_OF_RAW, outages, steady_shares
@@ -23,6 +23,7 @@ PROMISES = {
     "unchanged": "a round is the same on every station, for ever",
     "in order": "clients get each round once, in order, without gaps",
     "chain": "digests and times chain",
+    "time": "in real time a round bears the true time",
     "caught up": "a station answers 503 until it has caught up",
     "nothing lost": "nothing served or confirmed is lost",
     "answers": "only documented answers, and a reason for waiting",
@@ -35,6 +36,8 @@ PROMISES = {
     "stay": "after a host's return, no round loses more than 1% of the sensors",
     "alarms": "every station lists the alarms that the rounds and the confirmed actions imply",
     "webhook": "the webhook gets every change, in order, at least once",
+    "events": "all stations serve one record of events, which the webhook follows",
+    "once": "a confirmed action is saved once, however often it is sent under its key",
     "radio": "steady rounds send under 20% of raw collection's bytes",
     "evidence": "the record holds exact rounds, stream events and confirmed acknowledgements",
 }
@@ -46,12 +49,14 @@ def judge(truth, history, faults, speed):
     found = [
         *rules.verdicts(history, truth),
         *rules.one_log(history, truth.round_seconds, faults, speed),
+        *rules.true_times(history, truth.round_seconds, faults, speed),
         *rules.order(history),
         *rules.caught_up(history, faults),
         *rules.answers(history),
         *rules.nothing_lost(history),
         *alarms.listings(history, episodes, rounds),
         *webhook.breaches(history, episodes),
+        *events.breaches(history),
     ]
     for number, share in steady_shares(faults, history, truth).items():
         if share >= MOST_OF_RAW:
@@ -78,7 +83,9 @@ def report(site, record, faults_file, speed, control=None):
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
     print(f"{len(history.rounds)} rounds {dict(statuses)}, served {len(history.served):,} times")
     print(f"{len(history.events['follower'])} followers had {len(history.events['event']):,} events")
-    print(f"{len(history.confirmed):,} of {len(history.events['act']):,} acknowledgements were confirmed")
+    print(f"{len(history.confirmed):,} of {len(history.events['ack']):,} acknowledgements were confirmed")
+    tries = [event["tries"] for event in history.events["insisted"]]
+    print(f"{len(tries):,} more had a key, and were sent {sum(tries):,} times")
     print(f"{refusals:,} reads were answered with 503")
     print(f"{sum(event['code'] == 200 for event in history.events['alarms']):,} lists of alarms were read")
     if deliveries := history.events["delivery"]:
@@ -95,6 +102,7 @@ def report(site, record, faults_file, speed, control=None):
         figures = (f"{k}={v:.2f}" if isinstance(v, float) else f"{k}={v}" for k, v in outage.figures.items())
         print(f"  after round {outage.before:3}, {outage.fault['what']}:", *figures)
     judged = {"alarms": history.events["alarms"], "webhook": deliveries, "radio": shares}
+    judged |= {"time": speed == 1, "events": history.events["events"], "once": tries}
     for promise, text in PROMISES.items():
         breaches = broken.get(promise, [])
         clear = "no breach " if judged.get(promise, True) else "not judged"

@@ -8,6 +8,7 @@ import json
 import os
 import random
 import resource
+import select
 import shutil
 import signal
 import subprocess
@@ -15,6 +16,7 @@ import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import httpx
@@ -30,6 +32,7 @@ ODDSPAN = [sys.executable, "-m", "oddspan"]
 OUTAGE_S = 8.0
 CALM_S = 4.0
 RECOVERY_S = 60.0
+SECTOR = 4096
 
 
 def host_faults(site_folder, hosts):
@@ -39,6 +42,16 @@ def host_faults(site_folder, hosts):
     whole = bool((owner[: site.sensors] == owner[site.sensors + site.home]).all())
     shares = (np.flatnonzero(owner[: site.sensors] == host).tolist() for host in range(hosts))
     return [{"sensors": share, "whole_meshes": whole} for share in shares]
+
+
+def _wait(failure, condition):
+    until_s = time.monotonic() + RECOVERY_S
+    while time.monotonic() < until_s:
+        with suppress(httpx.HTTPError):
+            if condition():
+                return
+        time.sleep(0.2)
+    raise TimeoutError(f"{failure} within {RECOVERY_S:g} s")
 
 
 class Driver:
@@ -66,6 +79,13 @@ class Driver:
             if child := self.restarted.pop(target, None):
                 child.wait()
 
+    def stop(self, target):
+        """A station that is asked to stop leaves all its data in its two main files."""
+        with open(os.pidfd_open(self.processes[target]["pid"])) as ended:
+            self.signal(signal.SIGTERM, target)
+            if not select.select([ended], [], [], RECOVERY_S)[0]:
+                raise TimeoutError(f"a process did not stop within {RECOVERY_S:g} s")
+
     def start(self, *targets):
         for target in targets:
             child = subprocess.Popen(self.processes[target]["argv"], stdout=self.log, stderr=self.log)
@@ -77,20 +97,26 @@ class Driver:
     def disk(self, station):
         return Path(self.processes[station]["data"])
 
+    def get(self, station, path):
+        return httpx.get(f"{self.urls[station]}/api/{path}", trust_env=False).raise_for_status().json()
+
     def statuses(self):
-        return [httpx.get(f"{url}/api/status", trust_env=False).json() for url in self.urls]
+        return [self.get(station, "status") for station in self.stations]
 
     def settle(self, rounds=0):
         """Waits until all stations save, and some more, so that faults fall anywhere in a round."""
-        until_s = time.monotonic() + RECOVERY_S
-        while True:
-            with suppress(httpx.TransportError):
-                if all(status["saving"] and status["serving"] for status in self.statuses()):
-                    break
-            if time.monotonic() > until_s:
-                raise TimeoutError(f"the stations did not all save again within {RECOVERY_S:g} s")
-            time.sleep(0.2)
+        _wait("the stations did not all save again", self.all_save)
         time.sleep(CALM_S + rounds * self.pace_s + self.dice.uniform(0, min(self.pace_s, 10)))
+
+    def all_save(self):
+        return all(status["saving"] and status["serving"] for status in self.statuses())
+
+    def is_whole(self, station):
+        """Whether it serves all its rounds and events, and knows of no damage."""
+        for path, key, after in ("rounds", "round", -1), ("events", "number", 0):
+            while page := self.get(station, f"{path}?limit=1000&after={after}"):
+                after = page[-1][key]
+        return not self.get(station, "status")["stalls"]
 
     def roles(self):
         status, names = self.statuses()[0], [each["name"] for each in self.processes]
@@ -158,6 +184,14 @@ class Driver:
                         file.seek(self.dice.randrange(size))
                         file.write(self.dice.randbytes(64))
 
+    def zero_sector(self, path, holding=b""):
+        data = path.read_bytes()
+        at = data.index(holding) if holding else self.dice.randrange(len(data))
+        with path.open("r+b") as file:
+            file.seek(at - at % SECTOR)
+            file.write(bytes(SECTOR))
+        print(f"    sector {at // SECTOR} of {len(data) // SECTOR} in {path.name}", flush=True)
+
 
 def failover(d):
     """Each way of losing one station, in each role."""
@@ -192,6 +226,29 @@ def disks(d):
             time.sleep(OUTAGE_S)
             d.start(leader)
         d.settle()
+
+
+def sectors(d):
+    """A stopped station loses a 4 KiB sector of each file: one with a saved round, or any."""
+    for role, with_a_round in product(("leader", "leader", "partner"), (True, False)):
+        station = d.roles()[role]
+        digest = bytes.fromhex(d.dice.choice(d.get(station, "rounds"))["digest"])
+        with d.fault(f"stop the {role}; zero sectors", [station], restart=True):
+            d.stop(station)
+            d.zero_sector(d.disk(station) / "log.sqlite", digest if with_a_round else b"")
+            d.zero_sector(d.disk(station) / "derived.sqlite")
+            time.sleep(CALM_S)
+        d.start(station)
+        _wait("the station did not serve everything again", partial(d.is_whole, station))
+        d.settle()
+
+
+def standstill(d):
+    """Time stands still twice: everything is dead, and then every host is paused. For real time."""
+    d.crash("kill everything", d.stations + d.hosts, 2.3 * d.pace_s)
+    d.settle(4)
+    d.pause("pause every host", d.hosts, 1.6 * d.pace_s)
+    d.settle(3)
 
 
 def outages(d):
@@ -286,7 +343,7 @@ def after_long_kill(d):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
-        *(failover, disks, outages, runbook, one_host, during_loss, hosts, middle_host),
+        *(failover, disks, sectors, standstill, outages, runbook, one_host, during_loss, hosts, middle_host),
         *(after_pause, after_long_pause, after_kill, after_long_kill),
     )
 }

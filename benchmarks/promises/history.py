@@ -35,6 +35,11 @@ class History:
         with gzip.open(path, "rt") as file:
             return cls(map(json.loads, file))
 
+    def confirmed_actions(self):
+        """Each has its `comment`, when it was first `sent`, and the time `t` by which it was confirmed."""
+        shelved = [event for event in self.events["shelved"] if event["code"] == 200]
+        return self.confirmed + shelved + self.events["insisted"]
+
     def newest_before(self, t):
         return max((number for number, first_s in self.first_s.items() if first_s < t), default=-1)
 
@@ -82,6 +87,16 @@ def one_log(history, round_seconds, faults, speed):
             yield "chain", f"the time of round {number} is {step} after the one before"
 
 
+def true_times(history, round_seconds, faults, speed):
+    """In real time a round is served within a round of its `time`, unless a fault holds it up."""
+    for number, served_s in history.first_s.items() if speed == 1 else ():
+        round = history.rounds[number]
+        age_s = served_s - datetime.fromisoformat(round["time"]).timestamp()
+        held_up = any(fault["start"] < served_s < fault["end"] + round_seconds for fault in faults)
+        if age_s < -LEAST_GAP_S or (age_s > round_seconds + LEAST_GAP_S and not held_up):
+            yield "time", f"round {number} was served {age_s:.1f} s after the time that it bears"
+
+
 def order(history):
     following = {event["client"]: 0 for event in history.events["follower"]}
     for event in history.events["event"]:
@@ -117,7 +132,8 @@ def caught_up(history, faults):
 
 
 def answers(history):
-    for kind in ("open", "page", "single", "pending", "status", "ack", "shelved", "alarms", "health"):
+    reads = "open", "page", "single", "pending", "status", "alarms", "events", "health"
+    for kind in (*reads, "ack", "try", "shelved"):
         allowed = (None, 200, 503, 404) if kind == "single" else (None, 200, 503)
         for event in history.events[kind]:
             status = event.get("status")

@@ -27,6 +27,9 @@ SILENCE_S = 5.0
 STATUS_S = 0.1
 OPERATOR_S = 0.2
 WATCH_S = 1.0
+PATIENCE_S = 0.3
+"""An action with a key goes to the next station too when it has had no answer for this long."""
+EVENT_FIELDS = "number", "round", "time", "change", "alarm", "comment"
 SETTLE_S = 60.0
 """How long, at the end, the stations and followers have to reach the last round that anyone was served."""
 
@@ -53,11 +56,16 @@ class Recorder:
             self.newest = max(self.newest, round["round"])
         return round["round"], self.hashes[text]
 
-    async def ask(self, station, path, body=None):
+    async def ask(self, station, path, body=None, key=None):
         """Returns the fields that every request's event has, and the answer if it was a 200."""
         fields = {"station": station, "sent": time.time(), "code": None}
         try:
-            answer = await self.http.request("POST" if body else "GET", self.urls[station] + path, json=body)
+            answer = await self.http.request(
+                "POST" if body else "GET",
+                self.urls[station] + path,
+                json=body,
+                headers={"Idempotency-Key": key} if key else None,
+            )
         except httpx.TransportError:
             return fields, None
         return fields | {"code": answer.status_code}, answer.json() if answer.status_code == 200 else None
@@ -145,6 +153,49 @@ class Recorder:
                 self.acknowledged.add(sensor)
             self.last_alarm, listed = alarm["id"], answer or listed
 
+    async def insist(self, station):
+        """Sends each action under one key to station after station until it is confirmed, and once more."""
+        async with asyncio.TaskGroup() as group:
+            for turn in count():
+                await asyncio.sleep(OPERATOR_S)
+                if not (alarm := self.last_alarm):
+                    continue
+                comment, sent, confirmed = f"keyed-{station}-{turn}", time.time(), asyncio.Event()
+                self.log("act", alarm=alarm, comment=comment)
+                for target in count(station):
+                    group.create_task(self.repeat(target % len(self.urls), alarm, comment, confirmed))
+                    if confirmed.is_set():
+                        break
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(confirmed.wait(), PATIENCE_S)
+                self.log("insisted", sent=sent, comment=comment, tries=target - station + 1)
+
+    async def repeat(self, station, alarm, comment, confirmed):
+        request = {"alarms": [alarm], "operator": "recorder", "comment": comment}
+        fields, answer = await self.ask(station, "/api/alarms/acknowledge", request, key=comment)
+        self.log("try", **fields, comment=comment)
+        if answer:
+            confirmed.set()
+
+    async def read_events(self, station, after, audit=False):
+        """Returns how many came, or None if the station gave no page."""
+        fields, page = await self.ask(station, f"/api/events?after={after}&limit=1000")
+        events = [{key: event[key] for key in EVENT_FIELDS} for event in page or ()]
+        self.log("events", **fields, after=after, audit=audit, events=events)
+        return None if page is None else len(page)
+
+    async def tail(self, station):
+        after = 0
+        while True:
+            await asyncio.sleep(WATCH_S)
+            after += await self.read_events(station, after) or 0
+
+    async def audit_events(self, station, until_s):
+        after = 0
+        while (came := await self.read_events(station, after, audit=True)) != 0 and time.time() < until_s:
+            after += came or 0
+            await asyncio.sleep(STATUS_S)
+
     async def watch(self, station):
         """Reads all alarms and the radio's figures, and now and then shelves an alarm for a few rounds."""
         dice = random.Random(station)
@@ -229,7 +280,8 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
         async with http, AsyncExitStack() as stack, asyncio.TaskGroup() as group:
             receiver = webhook and await stack.enter_async_context(Receiver(recorder.log).listening(webhook))
             followers = [group.create_task(recorder.follow(client)) for client in range(clients)]
-            jobs = recorder.read, recorder.poll, recorder.operate, recorder.watch
+            readers = recorder.read, recorder.poll, recorder.tail
+            jobs = *readers, recorder.operate, recorder.insist, recorder.watch
             others = [group.create_task(job(station)) for job in jobs for station in stations]
             with suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), seconds)
@@ -242,6 +294,9 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
             await _end(followers)
             if receiver:
                 await recorder.drain(receiver, until_s)
+            # A follower learns of the last action a moment after it is confirmed.
+            await asyncio.sleep(WATCH_S)
+            await asyncio.gather(*(recorder.audit_events(station, until_s) for station in stations))
         recorder.log("end")
 
 

@@ -82,7 +82,7 @@ def _of_actions(history, changes):
         if comment in places or sent.get(comment) != (change["change"], change["alarm"]):
             yield f"nobody asked for this, or it came under two numbers: {change['change']} {comment}"
         places[comment] = place
-    confirmed = history.confirmed + [event for event in history.events["shelved"] if event["code"] == 200]
+    confirmed = history.confirmed_actions()
     came = [event for event in confirmed if event["comment"] in places]
     for comment in sorted({event["comment"] for event in confirmed} - places.keys()):
         yield f"never came: the confirmed action {comment}"

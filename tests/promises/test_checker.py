@@ -5,6 +5,8 @@ import hashlib
 import json
 import subprocess
 import sys
+from datetime import datetime, timedelta
+from functools import partial
 
 import numpy as np
 import pytest
@@ -36,7 +38,7 @@ def saved_round(number, unreached=()):
     }
     return {
         "round": number,
-        "time": f"2027-01-01T00:{number // 2:02}:{number % 2 * 30:02}Z",
+        "time": f"1970-01-01T00:{number // 2:02}:{number % 2 * 30:02}Z",
         "status": "partial" if unreached else "complete",
         "reason": None,
         "decided_after_s": 9.0,
@@ -123,6 +125,19 @@ class Run:
         timed.sort(key=lambda pair: pair[0])
         self.deliveries = [{"sequence": 2 * n, "changes": [each]} for n, (_, each) in enumerate(timed)]
         return self.deliveries
+
+    def serve_events(self, changes=None):
+        """Each station's whole record, by default as it was delivered. Returns the stations' pages."""
+        changes = changes or [body["changes"][0] for body in self.deliver()]
+        for station in range(self.stations):
+            events = [
+                {key: each[key] for key in ("change", "alarm", "round")}
+                | {"number": number, "time": self.rounds[each["round"]]["time"]}
+                | {"comment": each["action"] and each["action"]["comment"]}
+                for number, each in enumerate(changes, 1)
+            ]
+            self.add("events", 1202, station=station, after=0, audit=True, events=events)
+        return [page["events"] for page in self.extra[-self.stations :]]
 
     def history(self):
         self.add("start", 0, stations=self.stations, webhook=bool(self.deliveries))
@@ -216,6 +231,28 @@ def send_a_fifth(run):
     run.add("health", 1100, shares=[(36, 0.2)])
 
 
+def misdate(run, seconds):
+    for round in run.rounds:
+        round["time"] = (datetime.fromisoformat(round["time"]) + timedelta(seconds=seconds)).isoformat()
+
+
+def save_keyed(run, times):
+    """One more action, which was sent three times under one key."""
+    run.add("insisted", 1199.5, comment="keyed", tries=3)
+    plain = [change("acknowledged", "outlier-8-2", 2, str(t)) for t in run.confirmed_s]
+    run.serve_events(plain + [change("acknowledged", "outlier-8-2", 2, "keyed")] * times)
+
+
+def save_in_another_order(run):
+    for events in run.serve_events():
+        events[50]["comment"], events[51]["comment"] = events[51]["comment"], events[50]["comment"]
+
+
+def misdate_an_event(run):
+    for events in run.serve_events():
+        events[0]["time"] = run.rounds[0]["time"]
+
+
 DOCTORED = {
     "an outlier is missing": ("exact", lambda run: run.lists()["threshold"].pop()),
     "an outlier is extra": (
@@ -253,7 +290,9 @@ DOCTORED = {
         lambda run: run.add("page", 200, after=0, limit=5, rounds=[run.name(run.rounds[2])]),
     ),
     "a digest does not chain": ("chain", lambda run: run.rounds[3].update(previous="other")),
-    "the time jumps": ("chain", lambda run: run.rounds[3].update(time="2027-01-01T00:01:31Z")),
+    "the time jumps": ("chain", lambda run: run.rounds[3].update(time="1970-01-01T00:01:31Z")),
+    "every round is dated 104 s early": ("time", lambda run: misdate(run, -104)),
+    "every round is served before its time": ("time", lambda run: misdate(run, 12)),
     "a restarted station denies a round": (
         "caught up",
         lambda run: run.add("single", 401, asked=12, rounds=[]),
@@ -316,6 +355,13 @@ DOCTORED = {
     "a round's change comes after a later round's": ("webhook", deliver_late),
     "21 deliveries come again": ("webhook", lambda run: deliver_again(run, 21)),
     "a repeat has other content": ("webhook", lambda run: deliver_again(run, 1, changes=[])),
+    "one station has another event": ("events", lambda run: run.serve_events()[2][9].update(alarm="x")),
+    "the events skip a number": ("events", lambda run: run.serve_events()[2][9].update(number=11)),
+    "a station ends without the last action": ("events", lambda run: run.serve_events()[2].pop()),
+    "the webhook has another order than the events": ("events", save_in_another_order),
+    "an event lacks its round's time": ("events", misdate_an_event),
+    "an action with a key is saved twice": ("once", lambda run: save_keyed(run, 2)),
+    "an action with a key is confirmed and not saved": ("once", lambda run: save_keyed(run, 0)),
     "a steady round sends a fifth of raw": ("radio", send_a_fifth),
     "nothing was ever confirmed": ("evidence", lambda run: (run.confirmed_s.clear(), run.faults.pop())),
 }
@@ -359,6 +405,12 @@ def test_true_alarms_and_a_webhook_with_refusals_and_twenty_repeats_pass(truth):
     run.list_alarms(2)
     run.list_alarms(3, 9, 99, S6="shelved", shelves={"outlier-6-2": {"comment": "later", "until_round": 4}})
     run.list_alarms(20, 600, 610)
+    assert broken(truth, run) == {}
+
+
+@pytest.mark.parametrize("keep", [Run.serve_events, partial(save_keyed, times=1)], ids=["delivered", "keyed"])
+def test_a_true_record_of_events_passes(truth, keep):
+    keep(run := Run())
     assert broken(truth, run) == {}
 
 
