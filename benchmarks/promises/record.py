@@ -190,8 +190,8 @@ class Recorder:
             await asyncio.sleep(WATCH_S)
             after += await self.read_events(station, after) or 0
 
-    async def audit_events(self, station, until_s):
-        after = 0
+    async def audit_events(self, station):
+        after, until_s = 0, time.time() + SETTLE_S
         while (came := await self.read_events(station, after, audit=True)) != 0 and time.time() < until_s:
             after += came or 0
             await asyncio.sleep(STATUS_S)
@@ -221,9 +221,14 @@ class Recorder:
         return fields["code"] == 200
 
     async def drain(self, receiver, until_s):
-        """Deliveries come in order, so all are in once that of one last action is."""
-        last = None
+        """Deliveries come in order, so all are in once that of one last action is.
+
+        The operators can outrun the dawdling receiver, so a backlog is waited for as long as it shrinks.
+        """
+        last, came = None, len(receiver.comments)
         for turn in count():
+            if came < len(receiver.comments):
+                came, until_s = len(receiver.comments), time.time() + SETTLE_S
             if not self.last_alarm or last in receiver.comments or time.time() > until_s:
                 return
             if not last and await self.shelve(turn % len(self.urls), self.last_alarm, f"last-{turn}", 1):
@@ -296,7 +301,7 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
                 await recorder.drain(receiver, until_s)
             # A follower learns of the last action a moment after it is confirmed.
             await asyncio.sleep(WATCH_S)
-            await asyncio.gather(*(recorder.audit_events(station, until_s) for station in stations))
+            await asyncio.gather(*(recorder.audit_events(station) for station in stations))
         recorder.log("end")
 
 
