@@ -104,7 +104,7 @@ def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_new_log(tmp_p
             cluster.save(times=rounds)
             cluster.save(outliers=[4], times=3)
             cluster.start(0)
-            eventually(lambda: len(cluster.notes) == 2)
+            eventually(lambda: hook.accepted and hook.accepted[-1]["log"] == cluster.id)
     assert [change[1] for change in changes(handled(hook.accepted))] == ["outlier-4-122", ALARM]
     assert hook.accepted[0]["log"] != hook.accepted[1]["log"] == cluster.id
 
