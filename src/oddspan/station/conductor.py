@@ -129,13 +129,25 @@ class Conductor:
         self._arrivals[answer.round].setdefault(gateway, max(slot, self._now) - start)
         if answer.round == self._round.number:
             self._round.asked.pop(gateway, None)
-            self._round.late.discard(gateway)
+            if gateway in self._round.late:
+                self._round.late.remove(gateway)
+                self._catch_up(answer)
         elif answer.round < self._round.number and self._term is not None and not self._inherit:
             finish = Finish(answer.round, self._term, self._planner.plan.encode())
             self._words.append((gateway, slot + EXCHANGE_SLOTS, finish))
         for kept in self._reports, self._arrivals:
             while len(kept) > KEPT_ROUNDS:
                 del kept[min(kept)]
+
+    def _catch_up(self, answer: Answer) -> None:
+        """A late gateway gets the queries that the others are answering, without waiting for their pass."""
+        this, gateway, slot = self._round, answer.gateway, self._next_slot()
+        able = Audience.of({gateway: answer}, self._up, self._due - slot - EXCHANGE_SLOTS).able
+        behind = answer.queries[: len(this.queries)] != this.queries
+        if self._term is not None and this.asked and able and behind:
+            this.asked[gateway] = max(this.asked.values())
+            ask = Ask(this.number, self._term, this.queries, sorted(this.exclude.get(gateway, ())))
+            self._words.append((gateway, slot, ask))
 
     def awaited(self) -> set[int]:
         """The gateways whose Answers it needs before it next speaks."""

@@ -211,15 +211,15 @@ class Gateway:
         lately = self.absence.lately_missing(heard, link.round)
         # Those that have had their helpers in this round, or in earlier ones, are most likely dead.
         lack = len(missing - self.relay.kinds.silent(files.named).keys() if self._rescues else missing)
-        hopeful = len(self.absence.lately_missing(heard, link.round, _HELD_ROUNDS))
-        lack += hopeful * (not self._rescues or hopeful * _LARGE_PART > len(heard))
+        hopeful = self.absence.lately_missing(heard, link.round, _HELD_ROUNDS)
+        # Its neighbours' sensors get one rescue. More would make its own late, and all who wait for it.
+        own = len(self.absence.own.intersection(hopeful))
+        lack += own * (own * _LARGE_PART > len(heard)) if self._rescues else len(hopeful)
         back = link.origin + timeline.rescue_reply(self._window, timeline.top)
         # The stations may need as many passes as in the last round. Only a large gap is worth risking those.
-        if (
-            back + max(1, self._usual_asks - self._asks) * (self._pass_slots() + timeline.top // 2)
-            > link.limit
-        ):
-            lack *= lack * _LARGE_PART > len(heard) and back < link.limit
+        passes = max(1, self._usual_asks - self._asks) * (self._pass_slots() + timeline.top // 2)
+        if back + passes > link.limit:
+            lack *= (len(missing) + own) * _LARGE_PART > len(heard) and back < link.limit
         if lack < _WORTH_A_WINDOW[self._rescues]:
             return []
         return self.absence.offers({*missing, *lately}, heard, bool(self._rescues), link.round)
