@@ -149,6 +149,25 @@ def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
     assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
 
 
+def test_a_repair_that_ends_during_the_others_pass_is_asked_at_once():
+    mesh = warm()
+    for gateway in mesh.gateways:
+        gateway.plan = next(iter(gateway.known))
+    conductor, late = mesh.conductor, mesh.gateways[2]
+    mesh.begin(STEPS)
+    for gateway in mesh.gateways:
+        conductor.receive(replace(gateway.answer(), mending=gateway is late))
+    start, words = late.answer().round * ROUND_SLOTS, []
+    while not words:
+        conductor.tick(start := start + 10)
+        words, _ = conductor.drain()
+    assert [gateway for gateway, _, _ in words] == [0, 1]
+    late.slot = start % ROUND_SLOTS + 10
+    conductor.receive(late.answer())
+    ((gateway, _, ask),), _ = conductor.drain()
+    assert (gateway, ask.queries) == (2, words[0][2].queries)
+
+
 def test_a_repair_that_leaves_time_for_a_pass_is_refined_with_the_other_gateways():
     mesh = warm()
     for gateway in mesh.gateways:
