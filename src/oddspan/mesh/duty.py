@@ -189,7 +189,7 @@ class Duty:
                 break
         self._listening, self._due, self._called = None, None, True
         self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent if call.confirms else None
-        relay.named, link.route.gateway = {}, call.gateway
+        relay.named, link.route.gateway, link.keeps = {}, call.gateway, call.keeps
         self._note_beacon(call.errands)
         if self._pass:
             self.jobs.stop(self._pass)
@@ -272,7 +272,7 @@ class Duty:
             else:
                 wave = yield from self._wave_of_parent(start, wave)
             passed = [errand for own in relay.errands_below(wave.errands).values() for errand in own]
-            news = self._aggregator or passed or wave.way in (Way.CUT, Way.ADRIFT)
+            news = self._aggregator or passed or link.keeps or wave.way in (Way.CUT, Way.ADRIFT)
             if news and link.route.children.keys() - relay.reports.keys():
                 yield from waves.send(link, start, Wave(wave.way, passed), WAVE_REPEATS)
             if wave.way in (Way.CUT, Way.ADRIFT):

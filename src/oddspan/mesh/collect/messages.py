@@ -189,6 +189,8 @@ class Call(NamedTuple):
     """The sender has this child's latest report, so the next may list only changes to its contributors."""
     gateway: int = 0
     """The row of the one that it comes from."""
+    keeps: bool = False
+    """The present tree will serve the next shift too."""
 
     def reply_slot(self, timeline: Timeline, slot: int) -> int:
         """When the node with this first slot replies to a QUERY or a RESCUE."""
@@ -209,6 +211,7 @@ class Call(NamedTuple):
         out.flag(self.hurried)
         out.flag(self.confirms)
         out.number(self.gateway)
+        out.flag(self.keeps)
         return out.to_bytes()
 
     @staticmethod
@@ -219,7 +222,8 @@ class Call(NamedTuple):
         queries = [source.blob() for _ in range(source.number())]
         plan, forget = _read_plan_id(source, number), source.rising()
         errands, hurried, confirms = _read_errands(source), source.flag(), source.flag()
-        return Call(purpose, start, queries, plan, forget, errands, hurried, confirms, source.number())
+        gateway, keeps = source.number(), source.flag()
+        return Call(purpose, start, queries, plan, forget, errands, hurried, confirms, gateway, keeps)
 
 
 class Way(IntEnum):
@@ -239,13 +243,16 @@ class Wave(NamedTuple):
     errands: list[Errand] = []  # noqa: RUF012
     gateway: int = 0
     """The row of the sender's."""
+    keeps: bool = False
+    """As in a call. Forwarders pass such a wave on."""
 
     def encode(self) -> bytes:
         """Errands that do not fit one frame are left out."""
         out = Writer()
         _write_errands(out, self.errands)
         out.number(self.gateway)
-        payload = bytes((WAVE | self.way,)) + (out.to_bytes() if self.errands or self.gateway else b"")
+        out.flag(self.keeps)
+        payload = bytes((WAVE | self.way,)) + (out.to_bytes() if any(self[1:]) else b"")
         return payload if len(payload) <= MAX_PAYLOAD else self._replace(errands=self.errands[:-1]).encode()
 
     @staticmethod
@@ -253,4 +260,4 @@ class Wave(NamedTuple):
         if not payload or payload[0] & ~3 != WAVE:
             raise DecodeError("not a wave")
         way, source = Way(payload[0] & 3), Reader(payload[1:])
-        return Wave(way, _read_errands(source), source.number()) if len(payload) > 1 else Wave(way)
+        return Wave(way, _read_errands(source), source.number(), source.flag()) if payload[1:] else Wave(way)

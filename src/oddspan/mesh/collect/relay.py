@@ -220,7 +220,9 @@ class Relay:
                 feed = Feed(node, child.port, cell, LONG_PATIENCE_PERIODS, call.purpose == Purpose.QUERY)
                 feeds.append(feed)
             errands = errands_for(call.errands, self.below(node)) if call.errands else []
-            own = call._replace(errands=errands, confirms=node in self.current, gateway=link.route.gateway)
+            own = call._replace(
+                errands=errands, confirms=node in self.current, gateway=link.route.gateway, keeps=link.keeps
+            )
             parts = frames.parts(tag, own.encode(link.round))
             deliveries.append(downlink.Delivery(node, child.slot, parts, feed))
         self.calls = [jobs.start(downlink.deliver(link, deliveries))] if deliveries else []

@@ -51,6 +51,8 @@ _LETTING_GO: Final = range(3, 5)
 Only briefly, and once a shift, since it may be the stations that are down."""
 _HOSTING_SHIFTS: Final = 8
 """With many guests it changes its tree only once in so many shifts. More would wear its relays unevenly."""
+_KEEPING_ROUNDS: Final = range(2, 7)
+"""With so many rounds of a shift left, it may call off the change of tree. Later, too many would not hear."""
 _HURRIED_PART: Final = 4
 """A pass is hurried once one part in so many of the round is gone."""
 _WRONG_SURVEY_PART: Final = 10
@@ -120,6 +122,9 @@ class Gateway:
             if self._briefs:
                 self.relay.brief(self._jobs)
             self._briefs = False
+            # Guests may have come, or it may have rebooted, since the next tree began to grow.
+            if link.timeline.rounds_left(link.round) in _KEEPING_ROUNDS and self.absence.has_neighbours:
+                link.keeps |= not self._growth.route or self._keeps_its_tree()
             self._begin()
             self._jobs.start(self._upkeep())
             if not link.base and link.timeline.restart:

@@ -62,13 +62,15 @@ class Route(Struct, array_like=True):
 class Link:
     """What all of a node's exchanges share. Slots here count from round 0."""
 
-    __slots__ = ("base", "end", "node", "now", "origin", "route", "synced", "timeline")
+    __slots__ = ("base", "end", "keeps", "node", "now", "origin", "route", "synced", "timeline")
 
     def __init__(self, node: int, route: Route, timeline: Timeline) -> None:
         self.node, self.route, self.timeline = node, route, timeline
         self.now = self.base = self.end = 0
         self.origin = 0
         """Where first slots and windows count from: the round's `base`, unless it has started again."""
+        self.keeps = False
+        """The gateway has called off the next change of tree."""
         self.synced = 0
         """When it last took the time."""
 

@@ -151,10 +151,10 @@ class Growth:
         self._offers, self._lenient = list(range(max(around.offers, _SPINE_TRIES))), 0
 
     def take(self) -> Route | None:
-        """End the shift."""
+        """End the shift. Returns its place in the next tree, if it has one and that tree is to serve."""
         route, self.route, self._offers, self._landmarks = self.route, None, [], frozenset()
-        self._failures = 0
-        return route
+        keeps, self._link.keeps, self._failures = self._link.keeps, False, 0
+        return None if keeps else route
 
     def grow(self, steps: Iterable[tuple[int, int]], joined: Callable[[], None] | None = None) -> Steps[None]:
         """Take these steps, each in its slot of the round.
