@@ -23,7 +23,9 @@ def test_four_neighbours_of_the_gateway_die_in_one_round_and_cost_only_their_own
     relays = sorted(routes[site.sensors].children, key=lambda relay: -len(subtree(routes, relay)))[:4]
     deaths = (event(site, ROUND, at, "sensor_off", relay) for relay, at in zip(relays, seconds, strict=True))
     decision = played(site, *deaths, rounds=ROUND + 1).decisions[-1]
-    assert (decision.status, unreached(decision)) == ("partial", set(relays))
+    # One that dies after its report has not even lost its own reading.
+    unsent = {relay for relay, at in zip(relays, seconds, strict=True) if 100 * at <= routes[relay].slot}
+    assert (decision.status, unreached(decision)) == ("partial", unsent)
 
 
 def test_a_mesh_too_deep_for_a_repair_and_a_query_is_mended_once_the_round_is_decided(tmp_path):

@@ -415,6 +415,8 @@ class Duty:
         receipt = yield from uplink.report(
             link, RESCUE_PASS, cell, payloads, parent_cell, False, PATIENCE_PERIODS + 1
         )
+        if grafted and not receipt.confirmed:
+            self._called = False
         if not self._aggregator and relay.named:
             self.reach, self._owed = Reach.OPEN if receipt.confirmed else Reach.UNSURE, not receipt.confirmed
 

@@ -93,6 +93,8 @@ class Gateway:
         self._window = 0
         """The first that is still unused."""
         self._idle = self._stale = self._short = False
+        self._dropped = False
+        """A neighbour fell silent in the first rescue, so whoever joined it needs another."""
         self._errands: dict[int | None, list[Errand]] = {}
         """By window; under None, those of the final call."""
 
@@ -186,9 +188,10 @@ class Gateway:
                 bool(self.relay.reports)
                 and link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
             )
-            if self._short and has_time:
+            errands = self._wanted() if self._dropped or not (self._short and has_time) else []
+            if self._short and has_time and not errands:
                 yield from self._query(queries)
-            elif errands := self._wanted():
+            elif errands:
                 yield TELL, link.now, replace(self._answer(queries, last=False), mending=True)
                 yield from self._rescue(errands)
             elif has_time and (best.answered(queries) < len(queries) or fuller):
@@ -289,6 +292,7 @@ class Gateway:
         feeds += relay.waved(window, errands)
         feeds += yield from run_errands(link, self._around, window, errands)
         yield from self._gather(RESCUE_PASS, link.origin + timeline.rescue_reply(window, timeline.top), feeds)
+        self._dropped = not window and any(feed.body is None for feed in feeds)
         if relay.absorb_rescued(feeds):
             self._short = self._stale = True
             self._earliest = 0
