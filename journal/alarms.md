@@ -9,7 +9,7 @@ on 178 sensors. Operators need episodes, three stations must show the same ones,
 on a log of years.
 
 ## Delays
-Alarms raised by the centralized verdicts:
+Alarms raised by the centralized verdicts, when the rounds still had to come in a row:
 
 | on, off | `steady`, 120 rounds | `drift`, 120 rounds | built-in bridge, 2,880 rounds |
 |---|---|---|---|
@@ -30,6 +30,67 @@ Two rules came from asking how an alarm could be missed:
 - A round that cannot tell holds the timer. If it reset the on-delay, a cracked hanger behind a link that fails every
   third round would never alarm.
 - An outlier that is not `certain` counts. With a span dead for a week, hardly any outlier is certain.
+
+## Faults that come and go
+A gauge that was far out in two rounds of every three never alarmed, because one good round restarted the delay. Now
+good rounds only take the count back. Outlier alarms with the default delays:
+
+| good rounds that take back one bad one | always catches a share above | `steady` | `drift` | bridge, a day |
+|---|---|---|---|---|
+| the count restarts | nothing below 1 | 124 | 73 | 5 |
+| 1 | 1/2 | 127 | 74 | 5 |
+| **2** | 1/3 | 134 | 77 | 5 |
+| 3 | 1/4 | 137 | 87 | 5 |
+| 10 | 1/11 | 159 | 109 | 5 |
+
+One misses a gauge that is out in every other round. Two catches it, for 5 to 8% more alarms on sites whose thresholds
+cut through the healthy tail. Missing sensors had the same hole, and got the same rule.
+
+## Alarms that get worse
+An acknowledged hanger went from -100 to -500 microstrain in silence. Distance alone does not mend that: another
+hanger read 4, 36 and then 6 times d as it neared the deck's readings. But the value alone moves by 100 microstrain a
+day with the temperature. Three ways to take the temperature out were thought through:
+
+| option | fails because |
+|---|---|
+| The shift of the round's histogram | Crowded buckets are not counted to the end, and decoding them makes a rebuild four times slower |
+| The shift of the other listed sensors | There may be none, and summing medians from round to round adds up noise |
+| **A baseline that creeps after the value** | It leaves a slow creep to the distance, which sees it until the next population is near |
+
+Only the last was built. Alarms raised again, of 134 on `steady` and 77 on `drift`; none of these is a crack that grew:
+
+| least growth, in d | 1 | 2 | **4** | 8 |
+|---|---|---|---|---|
+| `steady`, `drift` | 11, 7 | 7, 5 | 3, 3 | 0, 0 |
+
+| rounds in which the baseline moves by d | 1 | **4** | 16 | never |
+|---|---|---|---|---|
+| `steady`, `drift` | 2, 2 | 3, 3 | 3, 3 | 4, 5 |
+
+Eight thresholds would be quiet, but with the bridge's d of 20 that is the whole relief of a cracked hanger. A day of the
+bridge raised none again under any of these.
+
+An escalation keeps its alarm's id and is sent as `raised`. A new word would not page a receiver that was written
+for the first release. A new id would need a `cleared` for the old one, which is untrue. The price is that an
+acknowledgement which is sent just as the alarm worsens also covers the worse state. The webhook has paged by then.
+
+## New rules on an old log
+Stored actions name an alarm by the round in which it rose. New rules move that round: in
+`tests/upgrade`, the acknowledged `outlier-4-14` would have become `outlier-4-4`, unacknowledged. Old names could be
+mapped to new alarms, but ids that receivers hold would still change, and escalations in the past would lie behind
+the webhook's progress and never be sent. A note that switches the rules would race with a new log's first rounds.
+So each round says which version stored it, and is judged by that version's rules. What got worse before the
+upgrade is raised again three rounds after it.
+
+## The webhook's numbers
+Receivers were told to ignore a number that is not above their last, and numbers were places in the log. After a new
+log, such a receiver dropped everything. Adding the log's id helps only receivers that are rewritten. The log's start
+time as an offset fails for a restored backup, which also goes back. So each leader saves its clock as a note, and
+later numbers count from there. This is the one use of a wall clock, and within a log a wrong one can only leave a gap.
+
+Links are then numbered 1,000 apart, which leaves room for deliveries that are not saved. The first idea was to put those
+above the end of the log. A station that was merely cut off could then have jumped over the leader's backlog. They now lie
+just above the last delivery known to be accepted, where at worst they are ignored themselves.
 
 ## Replicate the alarms, or derive them?
 Saving each change of state in the log would let the leader's settings rule, but puts alarm logic on the path that
@@ -53,8 +114,10 @@ histories and encoding the snapshot; that for arrays (`benchmarks/alternatives/w
 | 600 scattered | 1.6 ms, 24 KB | 103 ms, 54 MB |
 | 60,000 scattered | 596 ms, 2.3 MB | 128 ms, 54 MB |
 
+Holding runs through rounds that cannot tell has since made the ranges' times 0.21, 0.26, 3.5 and 933 ms.
+
 Arrays win when tens of thousands of sensors are missing with no two adjacent. Ranges were chosen because their state is small
-enough to store with every round, which is what makes a restart instant, and their worst case is 2% of a round.
+enough to store with every round, which is what makes a restart instant, and their worst case is 3% of a round.
 
 ## A sensor's history
 A row for each sensor in each run of absence would be 6,000,000 rows for one refused round. A row for each range
@@ -65,32 +128,7 @@ The first rebuild ran at about 1,700 rounds a second. The timers and SQLite's in
 the time went on decoding each round's histograms, which alarms never read.
 Skipping them gave 6,700 rounds a second.
 
-## Trusting the file
-The first version kept all this in SQL tables, and rebuilt them when a read failed. Its test overwrote the whole
-file, which always makes a read fail. Then a live run wrote 640 random bytes into a stopped station's file. The
-station answered 200 with three confirmed acknowledgements missing: a search of a damaged index just finds less.
+A run used to end at any round that did not list the sensor, so a restart made an old crack look minutes old. Skipping
+refused rounds was not enough, as a rebooted sensor is unreached for some rounds more. Runs now hold wherever timers do.
 
-| option | misses |
-|---|---|
-| A checksum in each row | A row that is gone, and a page that has gone back to an older state |
-| `integrity_check` and a digest of all rows, at each start | Damage after the start. It also reads the whole file first |
-| A digest of the file, made at each stop | Any kill would cost a rebuild |
-| **A hash tree over keys, checked on each read** | Nothing but a whole older file, which is brought up to date |
-
-Only the last was built. Its price is that nothing may be found by a search, so each index became a value: the
-listed alarms, each sensor's latest alarm with a link to the one before, and pages of runs and of deliveries.
-With 3,200,000 rounds (60 real rounds of the built-in bridge, repeated), measured under different loads:
-
-| | SQL tables | hash tree |
-|---|---|---|
-| alarms are served after a start | 0.04 s | 0.05 to 0.12 s |
-| a page of history | 2.4 ms | 3.3 to 5.5 ms |
-| bytes a round | 96 | 54 |
-| a rebuild | 479 s | 545 s |
-
-A repeated log flags few sensors, which flatters the last two rows. Both versions gave the same lists, histories and
-deliveries on 12 random logs of 480 rounds. `tests/web/test_damage.py` damages the file in 300 ways.
-
-Two more holes of the same kind were closed with it. A file from a log with the same rounds but without its notes
-passed the check of the last digests. And an I/O error was always waited out as a full disk, though a bad sector
-never heals.
+How the file is kept sound is in [derived-file.md](derived-file.md).
