@@ -104,9 +104,9 @@ def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_new_log(tmp_p
             cluster.save(times=rounds)
             cluster.save(outliers=[4], times=3)
             cluster.start(0)
-            eventually(lambda: len(cluster.notes) == 2)
+            eventually(lambda: hook.accepted and hook.accepted[-1]["log"] == cluster.id)
     assert [change[1] for change in changes(handled(hook.accepted))] == ["outlier-4-122", ALARM]
-    assert hook.accepted[0]["log"] != hook.accepted[1]["log"] == cluster.id
+    assert hook.accepted[0]["log"] != cluster.id
 
 
 def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_backup_is_restored(tmp_path, hook):
@@ -155,6 +155,7 @@ def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_d
         assert get(f"{url}/api/pending/alarms") == hook.accepted[2]["changes"]
 
         pending, cluster.pending = cluster.pending, []
+        assert get(f"{url}/api/pending/alarms") == []
         cluster.save(status="refused")
         for decision in pending:
             cluster.save(decision)

@@ -194,8 +194,9 @@ class Ledger(Episodes):
         progress = self.progress
         if not progress.numbered and progress.delivered is None:
             # Nothing has been sent yet, so the events so far are lifted above any earlier log's too.
-            self._db.execute("UPDATE events SET sequence = ? + sequence * ?", (floor, SPACING))
-            progress.sequence = floor + progress.sequence * SPACING
+            # They stay below the clock, above which a later log's will begin.
+            query = "UPDATE events SET sequence = ? - (? - sequence) * ?"
+            self._db.execute(query, (floor, progress.sequence, SPACING))
         progress.sequence, progress.numbered = max(progress.sequence, floor), True
 
     def _take_act(self, note: Note, act: Act) -> None:
