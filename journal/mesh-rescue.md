@@ -23,11 +23,13 @@ When more than 96 go missing, an aggregator has, and errands cannot name them al
 | growth and rescue share a tag | stranded sensors joined the next shift's tree, which carried nothing yet |
 | all gateways send helpers' trains in the same round | at a border the trains jammed each other for ever. Each gateway draws its round |
 | any sensor in doubt takes any gateway's offer | one lost frame moved sensors across a border. Now only one that has not heard its parent does |
+| a gateway tries all three windows for a lost neighbour's sensors | its answer came after the stations had asked the others, and its whole healthy mesh was left out. Lockstep runs never showed it. They now get one rescue, and a late gateway is asked at once |
+| after an open rescue, always ask first who is still missing | a helper that died in the rescue cost 130 to 2,400 sensors, as the query used up the next window. Its silence now repeats the rescue first: 0 lost |
 
 Growing a tree before every round 0 was not built: by the sums it takes that round over a fifth of raw on a site whose survey is right.
 
 ## What is left
 
-- A second open rescue takes about 9 s, and can leave no time for the pass that decides. Several deaths on the spine in one round hit this.
+- An open rescue and the query after it take about 10 s, so a round has room for two at most.
 - The gateway holds its verdict for sensors that went missing lately, so a death or an outage delays verdicts for some rounds.
 - At most 128 errands fit a window. On `decay` the orphans at a change of shift can outnumber them.
