@@ -270,6 +270,10 @@ class Duty:
                 yield PAUSE, link.origin + start + timeline.lag(link.route.slot)
                 wave = self._wave_of_calls(window)
             else:
+                # A sensor that kept its slot in a rescue may have its turn before its parent's.
+                early = timeline.lag(link.route.slot) <= timeline.lag(link.route.parent_slot)
+                if early and link.keeps and link.route.children and self.reach == Reach.OPEN:
+                    yield from waves.send(link, start, Wave(Way.OPEN), 1)
                 wave = yield from self._wave_of_parent(start, wave)
             passed = [errand for own in relay.errands_below(wave.errands).values() for errand in own]
             news = self._aggregator or passed or link.keeps or wave.way in (Way.CUT, Way.ADRIFT)

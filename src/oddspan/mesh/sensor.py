@@ -163,7 +163,7 @@ class Sensor:
             link, STANDING_PASS, cell, payloads, parent_cell, self.misses > 0, PATIENCE_PERIODS + 1
         )
         memory.note(receipt)
-        busy = self._ringing >= link.round or link.timeline.crowded
+        busy = self._ringing >= link.round or link.timeline.crowded or link.keeps
         if not receipt.confirmed or memory.wave_listens > 1 or busy:
             doubt = Reach.ADRIFT if self.misses and link.synced < link.base else Reach.UNSURE
             return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else doubt).forward(0, None)

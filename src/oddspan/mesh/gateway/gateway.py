@@ -51,7 +51,7 @@ _LETTING_GO: Final = range(3, 5)
 Only briefly, and once a shift, since it may be the stations that are down."""
 _HOSTING_SHIFTS: Final = 8
 """With many guests it changes its tree only once in so many shifts. More would wear its relays unevenly."""
-_KEEPING_ROUNDS: Final = range(2, 7)
+_KEEPING_ROUNDS: Final = range(2, 12)
 """With so many rounds of a shift left, it may call off the change of tree. Later, too many would not hear."""
 _HURRIED_PART: Final = 4
 """A pass is hurried once one part in so many of the round is gone."""
