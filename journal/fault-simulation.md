@@ -50,7 +50,7 @@ The tests look for each of these on scenarios that favour it, and fail if 100 se
 |---|---|
 | the gateway adds a named value that a summary has counted | counts against coverage |
 | summaries of different passes are taken to be of the same readings | counts against coverage |
-| a summary for an older plan is merged | counts against coverage |
+| a summary for an older plan is merged | each merge against the query that its parts were made for. Counts alone missed it on 100 seeds, though it arose on a third of them |
 | a parent keeps a child's older, longer list of contributors | counts against coverage |
 | the contributors of a summary that was left out are listed | counts against coverage |
 | a sensor is counted by two gateways | the lists against the roster |

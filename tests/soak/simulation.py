@@ -17,7 +17,7 @@ from unittest.mock import patch
 import msgspec
 
 from oddspan.cluster.config import Cluster, Hosts, Station, host_index, host_name
-from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
 from oddspan.sim.world import settings_for
 from oddspan.station.decision import Decision
@@ -220,6 +220,25 @@ def honest_gateways():
         yield
 
 
+@contextmanager
+def _matching_summaries():
+    """A summary seldom decodes under another query, so a mix-up would mostly pass for a damaged frame."""
+    made, answer = set(), Counts.answer
+
+    def checked(counts, queries, kept, parts):
+        for part in parts:
+            require(
+                made.issuperset(zip(queries, part, strict=False)),
+                "a summary was merged under the wrong query",
+            )
+        summaries = answer(counts, queries, kept, parts)
+        made.update(zip(queries, summaries, strict=False))
+        return summaries
+
+    with patch.object(Counts, "answer", checked):
+        yield
+
+
 def simulate(seed, tell=lambda line: None, **fixed):
     """Raises BrokenPromise, or whatever the product raised. `tell` gets a line for each event."""
     scenario = Scenario(seed, **fixed)
@@ -228,6 +247,7 @@ def simulate(seed, tell=lambda line: None, **fixed):
         tempfile.TemporaryDirectory() as folder,
         scenario.as_if_large(),
         honest_gateways(),
+        _matching_summaries(),
         _aggregators() as rings,
         _quiet(),
     ):
