@@ -25,7 +25,8 @@ many sensors it covers. Two branches mean two summaries, so each neighbour would
 - **On a narrow strip** the gateway's resting neighbours blocked the spine's way to the other side.
 - **A new tree stops soon beyond its own mesh,** so a gateway that hosted a neighbour's sensors dropped them at each shift. It now keeps its tree for up to eight shifts.
 - **That choice came too early.** It was made at the first step of growth, so an outage that began later still cost 2,000 to 4,000 of 6,000 sensors at the change of shift.
-  The gateway now calls the change off by a wave that forwarders pass on.
+  The gateway now calls the change off by a wave that forwarders pass on. At first a third of the guests never heard it: a sensor that kept its slot in a
+  rescue may have its turn before its parent's. It now passes on what it heard a round earlier.
 - **A dead gateway's tree goes on growing.** Having cut-off sensors leave it did not help: a few never learn that they were cut off, and one is enough to regrow it.
 
 ## What it means for measuring

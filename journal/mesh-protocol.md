@@ -34,13 +34,24 @@ summaries, and each summary lists its contributors. The gateway never needs to k
 The four that were not built were settled by argument and rough sums, so they are weaker evidence than the rest of this journal.
 The trunk is the one most worth building: its fixed backups may be what [fades](mesh-fades.md) need.
 
+## What it bought
+
+The first protocol's figures are [the ruler's](ruler.md), without clock drift. The new lives are over three or four rotations at 8f29846, on one seed each.
+
+| site | coverage, before | after | worst-off sensor's years, before | after |
+|---|---|---|---|---|
+| `steady` | 1 | 1 | 10.3 to 10.8 | 11.3 |
+| `drift` | 1 | 1 | 4.8 to 4.9 | 9.3 |
+| `field` | 0.62 to 0.76 | 0.9995 | 0.3 to 0.4 | 5.9 |
+
 ## What it cost
 
+- **Life on easy readings.** On the built-in bridge the worst-off sensor went from 11.1 years to 8.0. The cause has not been traced.
 - **Bytes.** Names travel further than counts did, and lists ride with summaries. `steady` went from 8.6% of raw to about 12%.
 - **One spine is one point of failure.** A spine node's death cuts off everything beyond it, up to half of the mesh.
-  One death is mended within the round. Several in one round may not be.
-- **Shapes unlike a bridge.** With over 24 neighbours, ports share slots. A dense disc collides, and a strip of over 35 hops has
-  too little time for its windows. The first protocol's central plan handled both, on ideal links.
+  A round has time to mend two such deaths at most.
+- **Shapes unlike a bridge.** With over 24 neighbours a report needs an acknowledgement, and a dense bridge takes a fifth of raw. A chain of
+  100 hops covers 0.95. The first protocol's central plan covered all of it, on ideal links.
 - **Simulation speed.** A sensor now listens in more slots, and each listen is an event. See [the simulator](simulator-speed.md).
 
 ## Wrong guesses
