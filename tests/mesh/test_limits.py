@@ -37,7 +37,7 @@ def test_the_worst_off_sensor_lasts_six_years_over_a_whole_rotation(tmp_path):
     site = load_site(tmp_path / "site")
     routes = routes_of(site)
     assert any(route.spine for route in routes.values())
-    meters = play(site, rounds=SHIFT_ROUNDS * len(routes[site.sensors].children), warmup=0).meters
+    meters = played(site, rounds=SHIFT_ROUNDS * len(routes[site.sensors].children), warmup=0).meters
     assert (meters.total_uc / meters.rounds).max() < THREE_YEARS_UC / 2
 
 

@@ -121,7 +121,7 @@ def test_a_relay_that_dies_soon_after_the_stations_return_costs_only_its_own_rea
     assert unreached(decisions[-1]) == {relay, *leaves}
 
 
-@pytest.mark.parametrize(("seed", "away"), [(603, 50), (641, 12), (644, 25)])
+@pytest.mark.parametrize(("seed", "away"), [(603, 50), (641, 12), (630, 12), (644, 25), (620, 12), (707, 25)])
 def test_no_round_of_a_hand_back_loses_one_sensor_in_a_hundred(tmp_path, seed, away):
     write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
     site = load_site(tmp_path / "bridge")
