@@ -56,7 +56,9 @@ def test(options):
     os.chdir(ROOT)
     # A test of the cluster runs several processes, so a large machine gets a worker for every other core.
     most = max(4, min((os.cpu_count() or 1) // 2, 16))
-    os.execv(PYTHON, [PYTHON, "-m", "pytest", "-n", "auto", "--maxprocesses", str(most), *options])
+    # The slow tests stand side by side, so one process would be dealt them all.
+    spread = "-n", "auto", "--maxprocesses", str(most), "--dist", "worksteal"
+    os.execv(PYTHON, [PYTHON, "-m", "pytest", *spread, *options])
 
 
 def oldest(options):
