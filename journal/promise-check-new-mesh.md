@@ -71,9 +71,20 @@ In the last pass 15,309 keyed actions were each saved once. Losing the leader st
 Also seen, and broken by no rule: on `drift`, a round in which a host is lost or returns can still be `incomplete` at 29.9 s.
 The station's preference in 2 remains, so a gateway that has no time for the deciding pass is still left out whole.
 
+## After the last fixes
+
+Three more runs were made at 53ef9ee, at six times real time, each once.
+
+| run | rounds | faults | result |
+|---|---|---|---|
+| `failover` on `steady`, seed 9312 | 44 | 12 | no breach; saving stopped for at most 1.57 s |
+| `after_pause after_kill one_host` on `drift`, seed 9313 | 47 | 6 | no breach; complete across the change of shift, after hosts were killed during growth |
+| `hosts after_kill after_pause` on `drift`, seed 9311 | about 120 | 7 | **not judged**: it was stopped before its end, and its record is cut short |
+
+The loss of 40 sensors did not recur, but these are other seeds, so it stays open.
+
 ## Not covered
 
-- The firmware's changes after the last pass: calling off a change of tree, and repeating a rescue at once.
 - Several machines, partitions, power loss, wrong clocks, a fixed pair, and 50 followers.
 - In the last pass: old, empty and corrupt disks, long outages of stations, and any lost host on `field`.
 - One lost host of a cut mesh, `during_loss`, and the `after_long_` scenarios.
