@@ -145,9 +145,13 @@ class Conductor:
         able = Audience.of({gateway: answer}, self._up, self._due - slot - EXCHANGE_SLOTS).able
         behind = answer.queries[: len(this.queries)] != this.queries
         if self._term is not None and this.asked and able and behind:
-            this.asked[gateway] = max(this.asked.values())
-            ask = Ask(this.number, self._term, this.queries, sorted(this.exclude.get(gateway, ())))
-            self._words.append((gateway, slot, ask))
+            self._send_ask(self._term, gateway, slot, max(this.asked.values()))
+
+    def _send_ask(self, term: int, gateway: int, slot: int, cut_off: int) -> None:
+        this = self._round
+        this.asked[gateway] = cut_off
+        ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())))
+        self._words.append((gateway, slot, ask))
 
     def awaited(self) -> set[int]:
         """The gateways whose Answers it needs before it next speaks."""
@@ -296,9 +300,7 @@ class Conductor:
         grace, pass_slots = round(GRACE * self._round_slots), audience.pass_slots
         cut_off = max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
         for gateway in sorted(asked):
-            this.asked[gateway] = cut_off if len(audience.able) > 1 else self._end
-            ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())))
-            self._words.append((gateway, slot, ask))
+            self._send_ask(term, gateway, slot, cut_off if len(audience.able) > 1 else self._end)
         return True
 
     def _out_of_step(self, answers: dict[int, Answer], audience: Audience) -> set[int]:

@@ -184,10 +184,8 @@ class Gateway:
             yield PAUSE, link.now
             best, latest = files.best(queries), files.latest
             fuller = len(files.heard(latest) - files.excluded) > len(files.heard(best))
-            has_time = (
-                bool(self.relay.reports)
-                and link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
-            )
+            in_time = link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
+            has_time = in_time and bool(self.relay.reports)
             errands = self._wanted() if self._dropped or not (self._short and has_time) else []
             if self._short and has_time and not errands:
                 yield from self._query(queries)
@@ -200,8 +198,7 @@ class Gateway:
                     [query for query in queries if not clean or query not in latest.summaries]
                 )
             else:
-                has_time = link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
-                return self._answer(queries, last=not has_time)
+                return self._answer(queries, last=not in_time)
 
     def _wanted(self) -> list[Errand]:
         """The errands for the next window that a call can still reach, if it is worth waiting for."""
