@@ -21,7 +21,7 @@ VENV = ROOT / ".venv"
 PYTHON = VENV / "bin" / "python"
 LOCK = "requirements-dev.txt"
 TEST_TOOLS = ("pytest", "pytest-timeout", "pytest-xdist")
-MAIN_JOB = ("tests/cluster/test_main_job.py",)
+MAIN_JOB = ("tests/launch/test_main_job.py",)
 
 
 def call(*command):

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
+from oddspan.log.decision import members, ranges
 from oddspan.site.load import load_site
-from oddspan.station.decision import members, ranges
 from tests.web.browser import chromium
 from tests.web.fake import served
 

@@ -21,7 +21,7 @@ from benchmarks.paper_mesh import PaperMesh
 from benchmarks.workloads import WORKLOADS
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.site.load import load_site
-from oddspan.station.evidence import Court
+from oddspan.station.evidence import Evaluator
 
 WARMUP = 20
 HEADINGS = "µC a round", "dearest round", "passes", "bytes up", "bytes down", "new plans", "cold µC"
@@ -73,15 +73,15 @@ def show(names, rows):
 def model(options, source):
     """Each query's summary as predicted from what the station knew when it chose the query."""
     channels, channel_of, table = load(source, options)
-    mesh, known, make = PaperMesh(channels, channel_of), [], Court._make
+    mesh, known, make = PaperMesh(channels, channel_of), [], Evaluator._make
     pairs = {"standing plan": [], "follow-up": []}
 
     def remember(*arguments):
-        case = make(*arguments)
-        known.append(case.scenes)
-        return case
+        evaluation = make(*arguments)
+        known.append(evaluation.scenes)
+        return evaluation
 
-    with patch.object(Court, "_make", remember):
+    with patch.object(Evaluator, "_make", remember):
         for number, steps in enumerate(table):
             del known[:-1]
             bill = checked(mesh, steps)

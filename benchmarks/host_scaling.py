@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from oddspan.cluster.run import run_site
+from oddspan.launch.run import run_site
 from oddspan.site.load import load_site
 
 SETTLED_ROUNDS = 5

@@ -6,10 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.oracle import Oracle
+from oddspan.api.views import YEAR_S
 from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.sim.local import play
-from oddspan.web.views import YEAR_S
 
 
 @dataclass(frozen=True)

@@ -13,10 +13,10 @@ from oddspan.detect.cost import BYTE_UC, FRAME_BYTES, FRAME_UC, PASS_UC
 from oddspan.detect.exact import verdict
 from oddspan.detect.query import Query
 from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
+from oddspan.log.decision import members
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer, Ask
 from oddspan.station.conductor import Conductor
-from oddspan.station.decision import members
 
 ROUND_SLOTS = 3000
 FIRST_SLOT = 900

@@ -16,12 +16,12 @@ CASES = [
     (Bounds(wipes=1, restarts=1), True),
     (Bounds(rollbacks=1, restarts=1), True),
     (Bounds(wipes=1, rollbacks=1), True),
-    (Bounds(links=2, wipes=1), True),
-    (Bounds(links=2, rollbacks=1), True),
-    (Bounds(campaigns=3, links=2), True),
+    (Bounds(records=2, wipes=1), True),
+    (Bounds(records=2, rollbacks=1), True),
+    (Bounds(campaigns=3, records=2), True),
     (Bounds(campaigns=3, wipes=1), True),
     (Bounds(campaigns=1, restarts=3), True),
-    (Bounds(stations=2, links=2, restarts=1, wipes=1, rollbacks=1), True),
+    (Bounds(stations=2, records=2, restarts=1, wipes=1, rollbacks=1), True),
     (Bounds(stations=2, wipes=1, rollbacks=1, held=1), True),
     (Bounds(campaigns=1, wipes=1), False),
 ]
@@ -32,7 +32,7 @@ def explore(case):
     start_s = time.process_time()
     explorer = Explorer(bounds, reduce=reduce)
     states = explorer.run()
-    assert explorer.longest_log == bounds.links
+    assert explorer.longest_log == bounds.records
     named = ", ".join(
         f"{name} {value}" for name, value in asdict(bounds).items() if value and name != "lost_at_once"
     )

@@ -8,8 +8,8 @@ import logging
 from collections import Counter
 from unittest.mock import patch
 
-from oddspan.station import replica_keeper
-from oddspan.station.replica import Replica
+from oddspan.log import node
+from oddspan.log.replica import Replica
 from tests.harness import planted
 from tests.harness.faults import simulate
 from tests.harness.stations import BrokenPromise
@@ -36,12 +36,12 @@ def sound(seeds):
 def buggy(seeds):
     for name, bug in vars(planted).items():
         if getattr(bug, "__module__", None) == planted.__name__:
-            replica, keeper = (bug, replica_keeper.Keeper) if issubclass(bug, Replica) else (Replica, bug)
+            replica, replica_node = (bug, node.ReplicaNode) if issubclass(bug, Replica) else (Replica, bug)
             caught = []
             for seed in seeds:
                 try:
-                    with patch.object(replica_keeper, "Replica", replica):
-                        simulate(seed, keeper=keeper)
+                    with patch.object(node, "Replica", replica):
+                        simulate(seed, replica_node=replica_node)
                 except BrokenPromise:
                     caught.append(seed)
             print(f"{name}: {len(caught)} of {len(seeds)} seeds, first {caught[:1]}", flush=True)

@@ -20,16 +20,16 @@ from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from oddspan.cluster.config import Cluster, Hosts, Station
-from oddspan.cluster.keys import make_keys
-from oddspan.cluster.ports import Ports
-from oddspan.cluster.transport import Endpoint, Handler
-from oddspan.station import replica_election, replica_intake
-from oddspan.station.decision import refused
-from oddspan.station.record import Identity
-from oddspan.station.replica_keeper import TICK_S, Keeper
-from oddspan.station.replica_messages import Message
-from oddspan.station.store import Store, initialise
+from oddspan.launch.ports import Ports
+from oddspan.log import election, intake
+from oddspan.log.decision import refused
+from oddspan.log.messages import Message
+from oddspan.log.node import TICK_S, ReplicaNode
+from oddspan.log.record import Identity
+from oddspan.log.store import Store, initialise
+from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.keys import make_keys
+from oddspan.net.transport import Endpoint, Handler
 
 NAMES = ("a", "b", "c")
 IDENTITY = Identity("benchmark", 1_800_000_000, "site", NAMES)
@@ -38,26 +38,28 @@ ROUND_S = 0.1
 
 async def _station(cluster, name, pipe, silence_s, batch, backlog):
     logging.disable()
-    replica_election.SILENCE_S = silence_s
-    replica_intake.BATCH_ROUNDS = batch
-    keeper = Keeper(Store(cluster.folder(name)), name, NAMES, site="site", sensors=6000, channels=2)
+    election.SILENCE_S = silence_s
+    intake.BATCH_ROUNDS = batch
+    replica_node = ReplicaNode(
+        Store(cluster.folder(name)), name, NAMES, site="site", sensors=6000, channels=2
+    )
     for number in range(backlog):
-        keeper.decide(refused(number, "x" * 1500))
+        replica_node.decide(refused(number, "x" * 1500))
     decided_s = 0.0
 
     def step():
         nonlocal decided_s
-        before, now_s = keeper.status, time.monotonic()
+        before, now_s = replica_node.status, time.monotonic()
         if before.duty and before.leader == name and now_s - decided_s >= ROUND_S:
             decided_s = now_s
-            keeper.decide(refused(before.duty.next_round, "x" * 1500))
-        sends = keeper.step(now_s)
-        if keeper.status != before:
-            pipe.send((time.monotonic(), keeper.status))
+            replica_node.decide(refused(before.duty.next_round, "x" * 1500))
+        sends = replica_node.step(now_s)
+        if replica_node.status != before:
+            pipe.send((time.monotonic(), replica_node.status))
         return sends
 
     def receive(peer, message):
-        keeper.receive(peer, message)
+        replica_node.receive(peer, message)
         woken.set()
 
     woken = asyncio.Event()
@@ -78,7 +80,7 @@ def _main(*arguments):
 
 
 class Processes:
-    def __init__(self, folder, silence_s=replica_election.SILENCE_S, batch=replica_intake.BATCH_ROUNDS):
+    def __init__(self, folder, silence_s=election.SILENCE_S, batch=intake.BATCH_ROUNDS):
         self._ports = Ports()
         self._options = silence_s, batch
         self.processes, self._pipes, self.statuses = {}, {}, {}
@@ -190,8 +192,8 @@ def main():
     parser.add_argument("folder", type=Path, help="on the disk to measure")
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--busy", type=int, default=0, help="processes that only burn CPU; use with taskset")
-    parser.add_argument("--silence", type=float, default=replica_election.SILENCE_S)
-    parser.add_argument("--batch", type=int, default=replica_intake.BATCH_ROUNDS)
+    parser.add_argument("--silence", type=float, default=election.SILENCE_S)
+    parser.add_argument("--batch", type=int, default=intake.BATCH_ROUNDS)
     parser.add_argument("--backlog", type=int, default=0, help="time the saving of this many pending rounds")
     options = parser.parse_args()
     for _ in range(options.busy):

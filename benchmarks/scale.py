@@ -31,15 +31,15 @@ import msgspec
 
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
+from oddspan.api.models import Round
 from oddspan.client import follow
-from oddspan.cluster.config import Cluster, Hosts, Station, load_cluster
-from oddspan.cluster.keys import make_keys
+from oddspan.log.record import Identity
+from oddspan.log.store import initialise
+from oddspan.net.config import Cluster, Hosts, Station, load_cluster
+from oddspan.net.keys import make_keys
 from oddspan.site.load import load_site
 from oddspan.site.settings import SLOTS_PER_SECOND, Bridge
 from oddspan.site.write import write_generated
-from oddspan.station.record import Identity
-from oddspan.station.store import initialise
-from oddspan.web.models import Round
 
 NAMES = "abc"
 
@@ -75,9 +75,9 @@ def prepare(plan, spans, sensors_per_span, rounds, seed, stations, http_port, ho
 
 def serve(plan, name, data, out):
     """`oddspan station`, but for noting when the hosts' clocks were at slot 0, and when each Answer came."""
-    from oddspan.cluster.hostdesk import PacedDesk
-    from oddspan.cluster.station import run_station
     from oddspan.mesh.wire import Answer
+    from oddspan.station.desk import PacedDesk
+    from oddspan.station.process import run_station
 
     note, receive = out / f"{name}.start", PacedDesk.receive
     earliest_s = float(note.read_text()) if note.exists() else float("inf")

@@ -25,14 +25,14 @@ import numpy as np
 
 from benchmarks import scale
 from benchmarks.paper_mesh import FIRST_SLOT, PASS_SLOTS
-from oddspan.cluster.config import host_name, load_cluster
-from oddspan.cluster.hostlink import Pulse, Report
-from oddspan.cluster.hostpaced import next_turn_s
-from oddspan.cluster.process import raise_open_file_limit
-from oddspan.cluster.transport import Endpoint, Handler
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.mesh.wire import Answer, Ask
+from oddspan.net.config import host_name, load_cluster
+from oddspan.net.hostlink import HostToStation, StationToHost
+from oddspan.net.process import raise_open_file_limit
+from oddspan.net.transport import Endpoint, Handler
+from oddspan.sim.host.paced import next_turn_s
 from oddspan.site.load import load_site
 from oddspan.site.settings import SLOTS_PER_SECOND
 
@@ -50,7 +50,7 @@ class StandIn:
         self._readings = site.readings(self._sensors)
         self._started = asyncio.get_running_loop().create_future()
         self._words, self._plan = asyncio.Queue(), []
-        handler = Handler(Pulse, self._hear)
+        handler = Handler(StationToHost, self._hear)
         self._endpoint = Endpoint(cluster, host_name(row), site.fingerprint, {"station": handler})
 
     async def live(self, seconds):
@@ -64,10 +64,10 @@ class StandIn:
         playing.cancel()
         await self._endpoint.close()
 
-    def _hear(self, station, pulse):
-        if pulse.clock is not None and not self._started.done():
-            self._started.set_result(time.monotonic() - pulse.clock / SLOTS_PER_SECOND)
-        for _, _, word in pulse.words:
+    def _hear(self, station, reply):
+        if reply.clock is not None and not self._started.done():
+            self._started.set_result(time.monotonic() - reply.clock / SLOTS_PER_SECOND)
+        for _, _, word in reply.words:
             self._words.put_nowait(word)
 
     def _slot(self):
@@ -75,7 +75,9 @@ class StandIn:
 
     def _report(self, *told):
         slot = self._slot() if self._started.done() else 0
-        self._endpoint.send_all(self._stations, Report(slot, self._started.done(), list(told), pace=slot))
+        self._endpoint.send_all(
+            self._stations, HostToStation(slot, self._started.done(), list(told), pace=slot)
+        )
 
     async def _beat(self):
         while True:

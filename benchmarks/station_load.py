@@ -22,33 +22,33 @@ from statistics import median
 import msgspec
 from msgspec import structs
 
-from oddspan.cluster.children import argv
-from oddspan.cluster.config import Address, host_name, load_cluster
-from oddspan.cluster.hostlink import Pulse, Report
-from oddspan.cluster.keys import make_keys
-from oddspan.cluster.launch import place
-from oddspan.cluster.ports import Ports
-from oddspan.cluster.process import raise_open_file_limit
-from oddspan.cluster.transport import Endpoint, Handler
-from oddspan.station.record import Identity
-from oddspan.station.store import initialise
-from tests.cluster.processes import Processes, until
+from oddspan.launch.children import argv
+from oddspan.launch.cluster import place
+from oddspan.launch.ports import Ports
+from oddspan.log.record import Identity
+from oddspan.log.store import initialise
+from oddspan.net.config import Address, host_name, load_cluster
+from oddspan.net.hostlink import HostToStation, StationToHost
+from oddspan.net.keys import make_keys
+from oddspan.net.process import raise_open_file_limit
+from oddspan.net.transport import Endpoint, Handler
+from tests.launch.processes import Processes, until
 from tests.sites import random_site
 
 WATCH_S = 30
 LEADER = """
-import threading, time, oddspan.cli.main, oddspan.cluster.station, oddspan.cluster.station_pair as pair
-oddspan.cluster.station.SWITCH_S = {switch_ms} / 1000
+import threading, time, oddspan.cli.main, oddspan.station.process, oddspan.station.replica_thread as pair
+oddspan.station.process.SWITCH_S = {switch_ms} / 1000
 def spin():
     while True: pass
-step, spinner = pair.PairThread._step, threading.Thread(target=spin, daemon=True)
+step, spinner = pair.ReplicaThread._step, threading.Thread(target=spin, daemon=True)
 def step_then_spin(self):
-    if {busy} and self.keeper.status.rounds and not spinner.is_alive(): spinner.start()
-    before, rest = self.keeper.status.rounds, step(self)
-    for number in range(before, self.keeper.status.rounds):
+    if {busy} and self.replica_node.status.rounds and not spinner.is_alive(): spinner.start()
+    before, rest = self.replica_node.status.rounds, step(self)
+    for number in range(before, self.replica_node.status.rounds):
         print("saved %d %f" % (number, time.monotonic()), flush=True)
     return rest
-pair.PairThread._step = step_then_spin
+pair.ReplicaThread._step = step_then_spin
 oddspan.cli.main.main()
 """
 
@@ -62,7 +62,7 @@ def usage(pid):
 
 async def measure(cluster, site, empty_hosts, clients, pid, status, log):
     drops, arrivals, began = [], defaultdict(list), time.monotonic()
-    handler = Handler(Pulse, lambda *_: None, down=drops.append)
+    handler = Handler(StationToHost, lambda *_: None, down=drops.append)
     endpoints = [Endpoint(cluster, name, site.fingerprint, {"station": handler}) for name in empty_hosts]
     for endpoint in endpoints:
         endpoint.dial("a")
@@ -70,7 +70,7 @@ async def measure(cluster, site, empty_hosts, clients, pid, status, log):
     async def report(endpoint, offset_s):
         await asyncio.sleep(offset_s)
         while True:
-            endpoint.send("a", Report(0, running=False))
+            endpoint.send("a", HostToStation(0, running=False))
             await asyncio.sleep(1)
 
     async def follow():

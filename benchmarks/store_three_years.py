@@ -17,14 +17,14 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from benchmarks.replica_processes import IDENTITY, Processes
+from oddspan.log import store as store_module
+from oddspan.log.replica import State
+from oddspan.log.store import FILE, Reader, Store, Write, initialise
+from oddspan.log.tools import backup, verify
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from oddspan.station import store as store_module
-from oddspan.station.replica import State
-from oddspan.station.store import FILE, Reader, Store, Write, initialise
-from oddspan.station.store_tools import backup, verify
 
 
 def build(folder, rounds, bodies):
@@ -32,11 +32,11 @@ def build(folder, rounds, bodies):
     with closing(Store(folder)) as store:
         tip, bodies = store.open()[1].saved, cycle(bodies)
         while tip.rounds < rounds:
-            links = []
+            records = []
             for body in islice(bodies, min(20_000, rounds - tip.rounds)):
-                links.append(tip.next_round(body))
-                tip = tip.after(links[-1:])
-            store.write(Write(IDENTITY, State(3, tip), links))
+                records.append(tip.next_round(body))
+                tip = tip.after(records[-1:])
+            store.write(Write(IDENTITY, State(3, tip), records))
 
 
 def forget_cache(folder):

@@ -14,10 +14,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.alternatives.web_array_timers import ArrayTimers
+from oddspan.alarms import rules, severity
+from oddspan.alarms.rules import Tracker
 from oddspan.site.load import load_site
 from oddspan.site.settings import AlarmSettings
-from oddspan.station import alarms, alarms_severity
-from oddspan.station.alarms import Tracker
 from tests.web.fake import decide, decide_exactly
 from tests.web.helpers import bridge
 
@@ -32,9 +32,9 @@ def delays(site, rounds):
         print(f"  on {on}, off {off}: {outcome(site, decisions)}")
     site.alarms = AlarmSettings()
     print(f"  rounds in a row only: {outcome(site, [replace(each, version=1) for each in decisions])}")
-    rivals = [(alarms, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
-    rivals += [(alarms_severity, "LEAST_GROWTH", thresholds) for thresholds in (1, 2, 8)]
-    rivals += [(alarms_severity, "CREEP_ROUNDS", rounds) for rounds in (1, 16, 10**9)]
+    rivals = [(rules, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
+    rivals += [(severity, "LEAST_GROWTH", thresholds) for thresholds in (1, 2, 8)]
+    rivals += [(severity, "CREEP_ROUNDS", rounds) for rounds in (1, 16, 10**9)]
     for module, name, value in rivals:
         with patch.object(module, name, value):
             print(f"  {name} = {value}: {outcome(site, decisions)}")

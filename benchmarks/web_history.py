@@ -21,14 +21,14 @@ from statistics import median
 import httpx
 from msgspec.structs import replace
 
+from oddspan.alarms.index import AlarmIndex
+from oddspan.api.backend import WebOptions
+from oddspan.log.decision import ChannelVerdict, Outlier, ranges, refused, time_of
+from oddspan.log.record import Identity, Tip
+from oddspan.log.replica import State
+from oddspan.log.store import Reader, Store, Write
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from oddspan.station.decision import ChannelVerdict, Outlier, ranges, refused, time_of
-from oddspan.station.record import Identity, Tip
-from oddspan.station.replica import State
-from oddspan.station.store import Reader, Store, Write
-from oddspan.web.backend import WebOptions
-from oddspan.web.ledger import Ledger
 from oddspan.web.server import serve
 from tests.web.fake import START, FakeBackend, Log
 from tests.web.helpers import bridge
@@ -159,7 +159,7 @@ def main():
         fill(site, folder, options.rounds, options.uneven)
     gc.freeze()  # as a station does
     if not options.keep:
-        Ledger.delete(derived)
+        AlarmIndex.delete(derived)
         asyncio.run(measure(site, folder, "rebuild"))
     asyncio.run(measure(site, folder, "restart"))
     rounds = Reader(folder).head()[1].saved.rounds

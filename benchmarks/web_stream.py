@@ -29,7 +29,7 @@ REQUEST = b"GET /api/stream?after=%d HTTP/1.1\r\nHost: localhost\r\n\r\n"
 
 
 async def unshared_page(feed, first, limit):
-    return await asyncio.to_thread(feed._read, first, min(limit, feed._pulse.rounds - first))
+    return await asyncio.to_thread(feed._read, first, min(limit, feed._watch.rounds - first))
 
 
 def station(pipe, options):

@@ -52,4 +52,4 @@ journal in memory rolls the commit back, and the file is byte for byte as before
 - Earlier: a file from a log with the same rounds but without its notes passed the check of the last digests. And an I/O
   error was always waited out as a full disk, though a bad sector never heals.
 
-`tests/web/test_damage.py` zeroes every sector in turn, and damages the file in 600 other ways, half of them while it is open.
+`tests/alarms/test_damage.py` zeroes every sector in turn, and damages the file in 600 other ways, half of them while it is open.

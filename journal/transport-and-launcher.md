@@ -47,7 +47,7 @@ clusters share a machine.
 A launcher that is killed runs no clean-up. Each child therefore blocks a thread on a pipe that only the launcher holds
 open, and exits when it closes. Linux's parent-death signal would do the same on one system only. A paused child cannot
 read the pipe, but it has its own process group, and the kernel sends SIGHUP and SIGCONT to a stopped group that becomes
-an orphan. `tests/cluster/test_run.py` kills a launcher with one child paused.
+an orphan. `tests/launch/test_run.py` kills a launcher with one child paused.
 
 ## A fuzz test that tested little
 

@@ -1,4 +1,4 @@
-"""The rival to station/alarms.py: the same timers, as arrays with an entry for every sensor."""
+"""The rival to alarms/rules.py: the same timers, as arrays with an entry for every sensor."""
 
 import numpy as np
 

@@ -25,7 +25,7 @@ import numpy as np
 from benchmarks.promises import check
 from benchmarks.promises.history import History
 from benchmarks.promises.outages import REJOIN_ROUNDS
-from oddspan.cluster.ports import Ports
+from oddspan.launch.ports import Ports
 from oddspan.site.load import load_site
 
 ODDSPAN = [sys.executable, "-m", "oddspan"]

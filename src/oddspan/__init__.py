@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
+    from oddspan.api.models import Alarm, Event, Round
     from oddspan.client import ArrayVerdict, follow, verdict
     from oddspan.results import Results, run
-    from oddspan.web.models import Alarm, Event, Round
 
 __all__ = ["Alarm", "ArrayVerdict", "Event", "Results", "Round", "UserError", "follow", "run", "verdict"]
 
@@ -16,6 +16,6 @@ __all__ = ["Alarm", "ArrayVerdict", "Event", "Results", "Round", "UserError", "f
 def __getattr__(name: str) -> object:
     # Every process imports this package, and most never need the client.
     if name in __all__:
-        modules = map(import_module, ("oddspan.web.models", "oddspan.client", "oddspan.results"))
+        modules = map(import_module, ("oddspan.api.models", "oddspan.client", "oddspan.results"))
         return next(getattr(module, name) for module in modules if hasattr(module, name))
     raise AttributeError(f"module 'oddspan' has no attribute {name!r}")

@@ -14,8 +14,8 @@ from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 import httpx
 import msgspec
 
+from oddspan.api.models import AlarmList, Problem, Round, Status
 from oddspan.errors import UserError
-from oddspan.web.models import AlarmList, Problem, Round, Status
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike

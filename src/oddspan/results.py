@@ -11,13 +11,13 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
+from oddspan.api.models import Alarm, Event, Round
 from oddspan.client import StationSource, decode
-from oddspan.cluster.config import load_cluster
 from oddspan.errors import UserError
+from oddspan.log import store
+from oddspan.net.config import load_cluster
 from oddspan.site.load import load_site
-from oddspan.station import store
 from oddspan.web import export
-from oddspan.web.models import Alarm, Event, Round
 from oddspan.web.sources import RUN_FILES, RunSource, Source
 from oddspan.web.stored import StoreSource
 

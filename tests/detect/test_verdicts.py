@@ -6,7 +6,7 @@ import pytest
 from benchmarks.paper_mesh import FIRST_SLOT, PaperMesh
 from oddspan.detect import exact
 from oddspan.detect.query import HIGHEST, LOWEST, ChannelQuery
-from oddspan.station.decision import Decision, members
+from oddspan.log.decision import Decision, members
 from tests.detect import cases
 from tests.detect.cases import CASES, draw, reference
 

@@ -4,9 +4,9 @@ from dataclasses import dataclass, field, replace
 from itertools import islice
 from pathlib import Path
 
-from oddspan.station.record import Tip, chain_of
-from oddspan.station.replica import State
-from oddspan.station.store import BrokenStoreError, DamagedLinkError, Span, Store, StoreError, initialise
+from oddspan.log.record import Tip, chain_of
+from oddspan.log.replica import State
+from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError, initialise
 
 
 class PowerCut(BaseException):
@@ -17,7 +17,7 @@ class PowerCut(BaseException):
 class Image:
     """All that a store holds at one moment.
 
-    Images share their lists of links, which only grow, and `state.saved` says how much of them counts.
+    Images share their lists of records, which only grow, and `state.saved` says how much of them counts.
     """
 
     identity: object = None
@@ -38,7 +38,7 @@ class FakeDisk:
         self.syncs = 0
         self.set_aside = 0
         self.ever_synced = set()
-        """The digest of every link that has been durable here, saved or proposed."""
+        """The digest of every record that has been durable here, saved or proposed."""
         self._unsynced = []
 
     def initialise(self, identity):
@@ -47,9 +47,9 @@ class FakeDisk:
     def store(self):
         return FakeStore(self)
 
-    def write(self, image, links):
+    def write(self, image, records):
         self.cached = image
-        self._unsynced += (link.digest for link in links)
+        self._unsynced += (record.digest for record in records)
 
     def sync(self):
         moment, self.cut_power = self.cut_power, None
@@ -69,13 +69,13 @@ class FakeDisk:
         self.cached = self.synced = image
         self.damaged, self.corrupt, self._unsynced = set(), False, []
 
-    def has_synced(self, link):
-        return link.digest in self.ever_synced
+    def has_synced(self, record):
+        return record.digest in self.ever_synced
 
-    def holds(self, link):
+    def holds(self, record):
         state = self.synced.state
-        return link.number < state.saved.length(chain_of(link)) or (
-            state.proposal is not None and link in state.proposal.links
+        return record.number < state.saved.length(chain_of(record)) or (
+            state.proposal is not None and record in state.proposal.records
         )
 
 
@@ -95,7 +95,9 @@ class FakeStore:
             raise StoreError("database or disk is full")
         image = self.disk.cached
         # From here on the log may grow apart from images that were kept, so it needs lists of its own.
-        chains = {chain: links[: image.state.saved.length(chain)] for chain, links in image.chains.items()}
+        chains = {
+            chain: records[: image.state.saved.length(chain)] for chain, records in image.chains.items()
+        }
         self.disk.cached = replace(image, chains=chains)
         return image.identity, image.state
 
@@ -106,15 +108,15 @@ class FakeStore:
         disk, image = self.disk, self.disk.cached
         if disk.full:
             raise StoreError("database or disk is full")
-        for link in write.links:
-            chain = image.chains[chain_of(link)]
-            assert link.number == len(chain), "a saved link was written twice, or out of order"
-            chain.append(link)
+        for record in write.records:
+            chain = image.chains[chain_of(record)]
+            assert record.number == len(chain), "a saved record was written twice, or out of order"
+            chain.append(record)
         pending = image.pending | {draft.round: draft for draft in write.drafts}
         pending = {number: draft for number, draft in pending.items() if number >= write.state.saved.rounds}
-        disk.damaged -= {(chain_of(link), link.number) for link in write.mended}
-        proposed = write.state.proposal.links if write.state.proposal else ()
-        disk.write(Image(write.identity, write.state, image.chains, pending), (*write.links, *proposed))
+        disk.damaged -= {(chain_of(record), record.number) for record in write.mended}
+        proposed = write.state.proposal.records if write.state.proposal else ()
+        disk.write(Image(write.identity, write.state, image.chains, pending), (*write.records, *proposed))
         self.sync()
 
     def sync(self):
@@ -133,19 +135,19 @@ class FakeStore:
     def reader(self, complain):
         return FakeStore(self.disk, complain)
 
-    def links(self, chain, first, limit):
+    def records(self, chain, first, limit):
         image = self.disk.cached
         for number in range(first, min(first + limit, image.state.saved.length(chain))):
             if (chain, number) in self.disk.damaged:
                 self._complain(Span(chain, first, number + 1 - first))
-                raise DamagedLinkError(chain, number)
+                raise DamagedRecordError(chain, number)
             yield image.chains[chain][number]
 
     def rounds(self, first, limit):
-        return list(self.links("round", first, limit))
+        return list(self.records("round", first, limit))
 
     def notes(self, first, limit):
-        return list(self.links("note", first, limit))
+        return list(self.records("note", first, limit))
 
     def drafts(self, first, limit):
         pending = self.disk.cached.pending
@@ -174,7 +176,7 @@ class RealDisk:
     def lose_power(self):
         pass
 
-    def has_synced(self, link):
+    def has_synced(self, record):
         """Only a fake disk can tell."""
         return True
 

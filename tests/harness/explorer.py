@@ -1,12 +1,12 @@
 """Every order of events for the real `Replica`, up to small bounds.
 
-At any moment any station may campaign, propose, learn the next saved link, or restart with its own disk, an
+At any moment any station may campaign, propose, learn the next saved record, or restart with its own disk, an
 empty one, or a copy made at any earlier moment. Any station's present report may reach any other, or never.
 A few reports may also be held back, to arrive any number of times at any later moment. No timer is modelled,
 as no rule depends on one. Resigning is left out too: it only takes moves away until the next campaign, which
 is allowed here from any role.
 
-In every state, all stations have saved beginnings of one log, and each link of it is on two disks, less one
+In every state, all stations have saved beginnings of one log, and each record of it is on two disks, less one
 for a station that has lost data and not caught up.
 
 One reduction keeps the count down. An echo is read only by a station that is recovering or campaigning, and
@@ -19,15 +19,15 @@ from functools import cache
 from itertools import permutations
 from typing import NamedTuple
 
-from oddspan.station.record import Tip
-from oddspan.station.replica import Replica, Role, State
+from oddspan.log.record import Tip
+from oddspan.log.replica import Replica, Role, State
 
 
 @dataclass(frozen=True)
 class Bounds:
     stations: int = 3
     campaigns: int = 2
-    links: int = 1
+    records: int = 1
     restarts: int = 0
     """With the station's own disk."""
     wipes: int = 0
@@ -147,12 +147,12 @@ class Explorer:
 
     def _after(self, world, index, action):
         stations, log, lost, held, copy, left = world
-        local, links = self._act(stations[index], action)
+        local, records = self._act(stations[index], action)
         if local == stations[index]:
             return world
         stations = (*stations[:index], local, *stations[index + 1 :])
-        if links:
-            log = self._extend(log, links)
+        if records:
+            log = self._extend(log, records)
         if index in lost and self._locals[local].role is not Role.RECOVERING:
             lost = tuple(other for other in lost if other != index)
         if self._reduce:
@@ -171,16 +171,16 @@ class Explorer:
                 replica.resign()
                 replica.campaign()
             case ("propose", bodies):
-                links = ()
+                records = ()
                 for body in bodies:
-                    links += (replica.state.saved.after(links).next_round(body),)
-                replica.propose(links)
+                    records += (replica.state.saved.after(records).next_round(body),)
+                replica.propose(records)
             case ("restart", disk):
                 replica = self._class(replica.index, replica.stations, self._disks[disk], replica.start + 1)
         tables = (tuple(sorted(table.items())) for table in (replica.echoes, replica.answers))
         frozen = _Local(replica.index, replica.state, replica.role, replica.start, *tables)
-        links = tuple(replica.drain())
-        return self._locals.number(frozen), links and (self._logs.number(links),)
+        records = tuple(replica.drain())
+        return self._locals.number(frozen), records and (self._logs.number(records),)
 
     def _thaw(self, local):
         known = self._locals[local]
@@ -189,9 +189,9 @@ class Explorer:
         return replica
 
     def _proposals(self, local):
-        """A link that nobody else would propose; and, where two fit, one that every leader might."""
+        """A record that nobody else would propose; and, where two fit, one that every leader might."""
         replica = self._thaw(local)
-        room = self.bounds.links - replica.state.saved.size if replica.can_propose else 0
+        room = self.bounds.records - replica.state.saved.size if replica.can_propose else 0
         own = f"{replica.state.term}.{replica.start}".encode()
         return [[], [(own,)], [(own,), (b"same",), (b"same", own)]][min(room, 2)]
 
@@ -216,20 +216,20 @@ class Explorer:
         )
         return self._locals.number(known._replace(echoes=echoes))
 
-    def _extend(self, log, links):
-        """The log with whatever part of these links is new. A fork is left for `_fault` to find."""
+    def _extend(self, log, records):
+        """The log with whatever part of these records is new. A fork is left for `_fault` to find."""
         old = self._logs[log]
-        new = tuple(link for link in self._logs[links[0]] if link.round >= len(old))
+        new = tuple(record for record in self._logs[records[0]] if record.round >= len(old))
         self.longest_log = max(self.longest_log, len(old + new))
         return self._logs.number(old + new)
 
     def _holds(self, local, log):
-        """How many links of the log this station has on its disk, or None if it has saved something else."""
-        state, links = self._locals[local].state, self._logs[log]
-        if Tip().after(links[: state.saved.size]) != state.saved:
+        """How many of the log's records this station has on disk, or None if it has saved something else."""
+        state, records = self._locals[local].state, self._logs[log]
+        if Tip().after(records[: state.saved.size]) != state.saved:
             return None
-        proposed = state.proposal.links if state.proposal else ()
-        return state.saved.size + sum(link in links for link in proposed)
+        proposed = state.proposal.records if state.proposal else ()
+        return state.saved.size + sum(record in records for record in proposed)
 
     def _fault(self, world):
         stations, log, lost = world[:3]
@@ -238,7 +238,7 @@ class Explorer:
             return f"station {holds.index(None)} has saved another log"
         holders = sum(held == len(self._logs[log]) for index, held in enumerate(holds) if index not in lost)
         if holders < max(2 - len(lost), 1) and len(lost) < len(stations):
-            return f"a saved link is on {holders} sound disks"
+            return f"a saved record is on {holders} sound disks"
         return None
 
     def _path(self, parents, world):

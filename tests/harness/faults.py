@@ -3,7 +3,7 @@
 from collections import Counter
 from itertools import permutations
 
-from oddspan.station.replica_keeper import Keeper
+from oddspan.log.node import ReplicaNode
 from tests.harness.stations import BrokenPromise, Stations, Weather
 from tests.harness.workload import Rounds
 
@@ -112,23 +112,23 @@ class Faults:
             self.stations.start(name)
 
 
-def simulate(seed, seconds=60, keeper=Keeper):
+def simulate(seed, seconds=60, replica_node=ReplicaNode):
     """Faults for `seconds`, then none: every round and every note that was asked for must then be saved."""
-    stations = Stations(seed, "abc" if seed % 4 else "ab", keeper=keeper)
+    stations = Stations(seed, "abc" if seed % 4 else "ab", replica_node=replica_node)
     rounds, faults, notes = Rounds(stations, stations.random.choice((0.25, 1.0))), Faults(stations), []
 
     def write_notes():
         if stations.random.random() < 0.02 and stations.running():
             name, note_id = stations.random.choice(stations.running()), str(stations.random.randrange(50))
-            notes.append((note_id, stations.machines[name].keeper, stations.submit(name, note_id)))
+            notes.append((note_id, stations.machines[name].replica_node, stations.submit(name, note_id)))
 
     stations.run(seconds, rounds, faults, write_notes)
     stations.heal()
     goal = rounds.due + 2
-    keepers = [machine.keeper for machine in stations.machines.values()]
+    replica_nodes = [machine.replica_node for machine in stations.machines.values()]
 
     def recovered():
-        notes_done = all(saved.done() for _, asked, saved in notes if asked in keepers)
+        notes_done = all(saved.done() for _, asked, saved in notes if asked in replica_nodes)
         return notes_done and len(stations.rounds) >= goal and stations.settled()
 
     recovery_s = stations.run_until(recovered, RECOVERY_S, rounds)

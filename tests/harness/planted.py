@@ -2,8 +2,8 @@
 
 from msgspec import structs
 
-from oddspan.station.replica import Replica, Role
-from oddspan.station.replica_keeper import Keeper
+from oddspan.log.node import ReplicaNode
+from oddspan.log.replica import Replica, Role
 
 
 class VotesBeforeCatchingUp(Replica):
@@ -42,17 +42,17 @@ class FollowerSavesAtOnce(Replica):
     def _accept(self, proposal):
         super()._accept(proposal)
         if proposal and self.state.proposal == proposal:
-            self._save(proposal.links)
+            self._save(proposal.records)
 
 
 class DropsAHalfSavedProposal(Replica):
-    def _save(self, links):
-        super()._save(links)
-        if links:
+    def _save(self, records):
+        super()._save(records)
+        if records:
             self._change(proposal=None)
 
 
-class SkipsASync(Keeper):
+class SkipsASync(ReplicaNode):
     """Takes an accepted proposal for unimportant, as nothing is saved yet, and writes it without a sync."""
 
     def _write(self, write, now_s):

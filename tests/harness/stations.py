@@ -1,4 +1,4 @@
-"""Two or three real `Keeper`s in one process, on fake disks and a fake network, in simulated time.
+"""Two or three real `ReplicaNode`s in one process, on fake disks and a fake network, in simulated time.
 
 To drive it: call `step()`, give a Decision to `decide(name, ...)` for each station that has a `duty(name)`,
 and read what was saved from `rounds` and `notes`. Everything random comes from the seed. After every step of
@@ -13,11 +13,11 @@ from itertools import count, permutations
 
 import msgspec
 
-from oddspan.station.decision import Decision
-from oddspan.station.record import Identity
-from oddspan.station.replica_keeper import NOBODY_DECIDED, TICK_S, Keeper
-from oddspan.station.replica_messages import Message
-from oddspan.station.store import StoreError
+from oddspan.log.decision import Decision
+from oddspan.log.messages import Message
+from oddspan.log.node import NOBODY_DECIDED, TICK_S, ReplicaNode
+from oddspan.log.record import Identity
+from oddspan.log.store import StoreError
 from tests.harness.disk import FakeDisk, Image, PowerCut
 
 START_TIME = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
@@ -42,7 +42,7 @@ class Weather:
 @dataclass
 class Machine:
     disk: object
-    keeper: Keeper | None = None
+    replica_node: ReplicaNode | None = None
     paused: bool = False
     sync_s: float = 0.0
     busy_until_s: float = 0.0
@@ -53,7 +53,15 @@ class Machine:
 
 class Stations:
     def __init__(
-        self, seed=0, names="abc", *, sensors=10, channels=1, keeper=Keeper, disks=None, tick_s=TICK_S
+        self,
+        seed=0,
+        names="abc",
+        *,
+        sensors=10,
+        channels=1,
+        replica_node=ReplicaNode,
+        disks=None,
+        tick_s=TICK_S,
     ):
         self.random = random.Random(seed)
         self.names = tuple(names)
@@ -70,7 +78,7 @@ class Stations:
         self.notes = []
         self.sent_bytes = 0
         self._site = {"site": "site", "sensors": sensors, "channels": channels}
-        self._keeper = keeper
+        self._replica_node = replica_node
         self._decided = set()
         self._in_flight = []
         self._order = count()
@@ -83,11 +91,13 @@ class Stations:
     # Inputs and outputs
 
     def status(self, name):
-        keeper = self.machines[name].keeper
-        return keeper and keeper.status
+        replica_node = self.machines[name].replica_node
+        return replica_node and replica_node.status
 
     def running(self):
-        return [name for name, machine in self.machines.items() if machine.keeper and not machine.paused]
+        return [
+            name for name, machine in self.machines.items() if machine.replica_node and not machine.paused
+        ]
 
     def duty(self, name):
         return self.status(name).duty if name in self.running() else None
@@ -100,10 +110,10 @@ class Stations:
 
     def decide(self, name, decision):
         self._decided.add(decision.encode())
-        self.machines[name].keeper.decide(decision)
+        self.machines[name].replica_node.decide(decision)
 
     def submit(self, name, note_id, body=b"note"):
-        return self.machines[name].keeper.submit(note_id, body)
+        return self.machines[name].replica_node.submit(note_id, body)
 
     def decisions(self):
         return [Decision.decode(entry.body) for entry in self.rounds]
@@ -114,8 +124,8 @@ class Stations:
         self.now_s += self.tick_s
         while self._in_flight and self._in_flight[0][0] <= self.now_s:
             _, _, sender, receiver, data = heapq.heappop(self._in_flight)
-            if (keeper := self.machines[receiver].keeper) and (sender, receiver) not in self.cuts:
-                keeper.receive(sender, _DECODER.decode(data))
+            if (replica_node := self.machines[receiver].replica_node) and (sender, receiver) not in self.cuts:
+                replica_node.receive(sender, _DECODER.decode(data))
         for name in self.running():
             if self.machines[name].busy_until_s <= self.now_s:
                 self._step(name, self.machines[name])
@@ -147,10 +157,10 @@ class Stations:
 
     def start(self, name):
         machine = self.machines[name]
-        if machine.keeper is None:
+        if machine.replica_node is None:
             machine.paused, machine.busy_until_s, machine.checked = False, 0.0, {"round": 0, "note": 0}
             machine.clock_offset_s = self.random.uniform(0, 1e6)
-            machine.keeper = self._keeper(
+            machine.replica_node = self._replica_node(
                 machine.disk.store(), name, self.names, **self._site, new_start=self._new_start
             )
 
@@ -158,9 +168,9 @@ class Stations:
         """A loss of power: unsynced writes go too."""
         for name in names:
             machine = self.machines[name]
-            if machine.keeper is not None:
-                machine.keeper.close()
-            machine.keeper = None
+            if machine.replica_node is not None:
+                machine.replica_node.close()
+            machine.replica_node = None
             machine.disk.lose_power()
 
     def restore(self, name, image=None):
@@ -191,7 +201,7 @@ class Stations:
     def _step(self, name, machine):
         syncs = machine.disk.syncs
         try:
-            sends = machine.keeper.step(machine.clock_offset_s + self.now_s * machine.clock_rate)
+            sends = machine.replica_node.step(machine.clock_offset_s + self.now_s * machine.clock_rate)
         except PowerCut:
             self.kill(name)
             return
@@ -207,7 +217,7 @@ class Stations:
                     20 if chance() < weather.straggle else weather.delay_s
                 )
                 heapq.heappush(self._in_flight, (due_s, next(self._order), name, receiver, data))
-        if machine.keeper.status.serving:
+        if machine.replica_node.status.serving:
             self.lost.discard(name)
             self._check(name, machine)
             self._check_copies()
@@ -215,39 +225,41 @@ class Stations:
     def _check_copies(self):
         """This finds a bug that only a further fault would turn into a lost round."""
         sound = [machine.disk for name, machine in self.machines.items() if name not in self.lost]
-        for link in self.rounds[-1:] + self.notes[-1:]:
-            if sum(disk.holds(link) for disk in sound) < 2 - len(self.lost):
-                raise BrokenPromise(f"too few sound disks hold the saved link {link.number}")
+        for record in self.rounds[-1:] + self.notes[-1:]:
+            if sum(disk.holds(record) for disk in sound) < 2 - len(self.lost):
+                raise BrokenPromise(f"too few sound disks hold the saved record {record.number}")
 
     def _check(self, name, machine):
-        status = machine.keeper.status
+        status = machine.replica_node.status
         for chain, served, known in ("round", status.rounds, self.rounds), ("note", status.notes, self.notes):
             first = machine.checked[chain]
             if served <= first:
                 continue
             try:
-                for link in machine.keeper.reader.links(chain, first, served - first):
-                    if link.number == len(known):
-                        self._check_new(name, chain, link)
-                        known.append(link)
-                    elif link != known[link.number]:
-                        raise BrokenPromise(f"{name} serves another {chain} {link.number} than was saved")
+                for record in machine.replica_node.reader.records(chain, first, served - first):
+                    if record.number == len(known):
+                        self._check_new(name, chain, record)
+                        known.append(record)
+                    elif record != known[record.number]:
+                        raise BrokenPromise(f"{name} serves another {chain} {record.number} than was saved")
                     machine.checked[chain] += 1
             except StoreError:
                 pass  # Refusing to serve damage breaks no promise. It is tried again at the next step.
 
-    def _check_new(self, name, chain, link):
-        if sum(machine.disk.has_synced(link) for machine in self.machines.values()) < 2:
-            raise BrokenPromise(f"{name} serves {chain} {link.number}, which two stations have not synced")
+    def _check_new(self, name, chain, record):
+        if sum(machine.disk.has_synced(record) for machine in self.machines.values()) < 2:
+            raise BrokenPromise(f"{name} serves {chain} {record.number}, which two stations have not synced")
         if chain == "note":
-            if any(note.id == link.id for note in self.notes):
-                raise BrokenPromise(f"note {link.id} was saved twice")
+            if any(note.id == record.id for note in self.notes):
+                raise BrokenPromise(f"note {record.id} was saved twice")
             return
-        decision = Decision.decode(link.body)
-        undated = msgspec.structs.replace(decision, time_ms=None).encode() if decision.time_ms else link.body
-        if decision.round != link.round or (
+        decision = Decision.decode(record.body)
+        undated = (
+            msgspec.structs.replace(decision, time_ms=None).encode() if decision.time_ms else record.body
+        )
+        if decision.round != record.round or (
             undated not in self._decided and decision.reason != NOBODY_DECIDED
         ):
-            raise BrokenPromise(f"round {link.round} is not what any station decided for it")
-        if self.rounds and link.previous != self.rounds[-1].digest:
-            raise BrokenPromise(f"round {link.round} does not continue the chain")
+            raise BrokenPromise(f"round {record.round} is not what any station decided for it")
+        if self.rounds and record.previous != self.rounds[-1].digest:
+            raise BrokenPromise(f"round {record.round} does not continue the chain")

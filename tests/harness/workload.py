@@ -1,6 +1,6 @@
 """A stand-in for the mesh and the conductors, for tests of the stations alone."""
 
-from oddspan.station.decision import Decision, refused
+from oddspan.log.decision import Decision, refused
 
 SENSORS = 10
 

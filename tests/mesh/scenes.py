@@ -5,12 +5,12 @@ import numpy as np
 
 from oddspan.detect.exact import verdict
 from oddspan.detect.query import ChannelQuery
+from oddspan.log.decision import members
 from oddspan.mesh.routing.flash import Flash
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.sim.world import settings_for
 from oddspan.site.model import Event
-from oddspan.station.decision import members
 
 
 def routes_of(site, protocol="detector"):

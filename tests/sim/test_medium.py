@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from oddspan.cluster.hostcheckpoint import Checkpoint
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
+from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.links import Links
 from oddspan.sim.medium import Medium, Outage
 from oddspan.sim.meter import Meters

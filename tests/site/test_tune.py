@@ -3,10 +3,10 @@ import re
 import numpy as np
 import pytest
 
+from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.cli import sites
 from oddspan.site.load import load_site
 from oddspan.site.tune import least_rise, sample_rounds, tune
-from oddspan.station.rehearsal import alarmed_sensors
 from tests.sites import random_site
 
 

@@ -3,7 +3,7 @@
 from collections import Counter
 from itertools import permutations
 
-from oddspan.cluster.config import host_name
+from oddspan.net.config import host_name
 
 
 class HostFaults:

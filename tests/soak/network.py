@@ -8,8 +8,8 @@ from collections import deque
 
 import msgspec
 
-from oddspan.cluster.config import role_of
-from oddspan.cluster.transport import BEAT_S, REDIAL_S, SILENT_BEATS
+from oddspan.net.config import role_of
+from oddspan.net.transport import BEAT_S, REDIAL_S, SILENT_BEATS
 from tests.harness.stations import BrokenPromise
 
 

@@ -6,15 +6,15 @@ Most need a fault to show, and none breaks a rule of the medium.
 from functools import partial
 from unittest.mock import patch
 
-from oddspan.cluster.hostlink import Heard
-from oddspan.cluster.hostpaced import PacedHost
+from oddspan.log import node as log_node
 from oddspan.mesh.collect.messages import Contributors, Report
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
-from oddspan.station import replica_keeper
+from oddspan.net.hostlink import Heard
+from oddspan.sim.host.paced import PacedHost
 from oddspan.station.coverage import Roster
-from oddspan.station.evidence import Case
+from oddspan.station.evidence import Evaluation
 from tests.harness.planted import SkipsASync, VotesBeforeCatchingUp
 from tests.harness.stations import Stations
 from tests.soak import simulation
@@ -101,15 +101,15 @@ def silence_means_unchanged():
 
 def always_certain():
     """The station forgets that unreached sensors could crowd an outlier."""
-    decision = Case.decision
+    decision = Evaluation.decision
 
-    def certain(case, *arguments):
-        made = decision(case, *arguments)
+    def certain(evaluation, *arguments):
+        made = decision(evaluation, *arguments)
         for verdict in made.channels:
             verdict.threshold[:] = [entry._replace(certain=True) for entry in verdict.threshold]
         return made
 
-    return patch.object(Case, "decision", certain)
+    return patch.object(Evaluation, "decision", certain)
 
 
 def gives_up_on_the_absent():
@@ -137,11 +137,11 @@ def lost_frames_counted():
 
 
 def skipped_sync():
-    return patch.object(simulation, "Stations", partial(Stations, keeper=SkipsASync))
+    return patch.object(simulation, "Stations", partial(Stations, replica_node=SkipsASync))
 
 
 def vote_before_catching_up():
-    return patch.object(replica_keeper, "Replica", VotesBeforeCatchingUp)
+    return patch.object(log_node, "Replica", VotesBeforeCatchingUp)
 
 
 BUGS = [

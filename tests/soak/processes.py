@@ -6,8 +6,9 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from oddspan.cluster import host, hostpaced, station_desk
-from oddspan.cluster.config import host_index, host_name
+from oddspan.net.config import host_index, host_name
+from oddspan.sim.host import host, paced
+from oddspan.station import desk_thread
 from tests.soak.checks import require
 
 
@@ -44,17 +45,17 @@ def simulated_time(clock):
     time = SimpleNamespace(monotonic=clock)
     asyncio = SimpleNamespace(to_thread=_Inline, ensure_future=lambda done: done, wait=lambda done: done[0])
     with ExitStack() as patches:
-        for module in host, hostpaced, station_desk:
+        for module in host, paced, desk_thread:
             patches.enter_context(patch.object(module, "time", time))
-        patches.enter_context(patch.object(hostpaced, "asyncio", asyncio))
+        patches.enter_context(patch.object(paced, "asyncio", asyncio))
         yield
 
 
-class SimulatedHost(hostpaced.PacedHost):
+class SimulatedHost(paced.PacedHost):
     """Its real main loop runs as a coroutine that `turn` resumes."""
 
     def __init__(self, cluster, site, index, shelf, network):
-        with patch.object(hostpaced, "Checkpoints", lambda folder, identity: shelf):
+        with patch.object(paced, "Checkpoints", lambda folder, identity: shelf):
             super().__init__(cluster, site, index, Path())
         self._lives = {}
         self._endpoint = network.attach(host_name(index), self._handlers())
@@ -118,27 +119,27 @@ class SimulatedHost(hostpaced.PacedHost):
         self._loop.close()
 
 
-class SimulatedDesk(station_desk.DeskThread):
-    """Lives as long as one start of a station's keeper. `decide` gets every Decision."""
+class SimulatedDesk(desk_thread.DeskThread):
+    """Lives as long as one start of a station's replica node. `decide` gets every Decision."""
 
-    def __init__(self, cluster, site, keeper, decide, network):
-        self.keeper = keeper
-        self._front = SimpleNamespace(status=keeper.status, gateways=0, decide=decide)
+    def __init__(self, cluster, site, replica_node, decide, network):
+        self.replica_node = replica_node
+        self._front = SimpleNamespace(status=replica_node.status, gateways=0, decide=decide)
         super().__init__(
-            cluster, site, SimpleNamespace(keeper=self._front, subscribers=[], wake=lambda: None)
+            cluster, site, SimpleNamespace(replica_node=self._front, subscribers=[], wake=lambda: None)
         )
-        self._endpoint = network.attach(keeper.status.name, {"host": self.handler})
+        self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})
         self._due_s = 0.0
 
     def wake(self):
         self._due_s = 0.0
 
     def turn(self, now_s):
-        unchanged = self._front.status.duty == self.keeper.status.duty
+        unchanged = self._front.status.duty == self.replica_node.status.duty
         if self._endpoint.paused or (unchanged and self._due_s > now_s):
             return False
-        self._front.status, self._due_s = self.keeper.status, now_s + station_desk.TICK_S
+        self._front.status, self._due_s = self.replica_node.status, now_s + desk_thread.TICK_S
         if rest := self._step():
             rest(self._endpoint)
-        self.keeper.gateways = self._front.gateways
+        self.replica_node.gateways = self._front.gateways
         return True

@@ -1,7 +1,7 @@
 """A whole cluster in one process: faults from a seed, then none, and then it must recover.
 
 The real firmware runs on the real medium, inside the real paced hosts. Each station is a real desk and
-conductor in front of a real keeper. Only time, the network and the disks are simulated. Every Decision is
+conductor in front of a real replica. Only time, the network and the disks are simulated. Every Decision is
 checked as it is made, saved or not. The harness holds every station to one gapless log of those Decisions.
 """
 
@@ -16,12 +16,12 @@ from unittest.mock import patch
 
 import msgspec
 
-from oddspan.cluster.config import Cluster, Hosts, Station, host_index, host_name
+from oddspan.log.decision import Decision
 from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
+from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.sim.world import settings_for
-from oddspan.station.decision import Decision
-from oddspan.station.evidence import Court, Report
+from oddspan.station.evidence import Evaluator, ParsedAnswer
 from tests.harness.faults import RECOVERY_S, Faults
 from tests.harness.stations import BrokenPromise, Stations
 from tests.soak.checks import check_round, require
@@ -113,7 +113,7 @@ class World:
 
     def step(self):
         self.stations.step()
-        self._follow_keepers()
+        self._follow_replica_nodes()
         self.network.upkeep()
         now_s = self.now_s()
         for _ in range(_MOST_TURNS):
@@ -173,18 +173,24 @@ class World:
         last = self.saved[max(first, len(self.saved) - COMPLETE_ROUNDS) :]
         return [decision.status for decision in last] == ["complete"] * COMPLETE_ROUNDS
 
-    def _follow_keepers(self):
-        """A station's desk and connections live, pause and die with its keeper."""
+    def _follow_replica_nodes(self):
+        """A station's desk and connections live, pause and die with its replica node."""
         for name, machine in self.stations.machines.items():
             desk = self._processes.get(name)
-            if desk and desk.keeper is not machine.keeper:
+            if desk and desk.replica_node is not machine.replica_node:
                 desk = None
                 del self._processes[name]
                 self.network.detach(name, quietly=self.stations.random.random() < 0.5)
-            if machine.keeper and not desk:
-                parts = self._cluster, self.site, machine.keeper, partial(self._decide, name), self.network
+            if machine.replica_node and not desk:
+                parts = (
+                    self._cluster,
+                    self.site,
+                    machine.replica_node,
+                    partial(self._decide, name),
+                    self.network,
+                )
                 self._processes[name] = SimulatedDesk(*parts)
-            if machine.keeper:
+            if machine.replica_node:
                 self.network.endpoints[name].paused = machine.paused
 
     def _decide(self, name, decision):
@@ -204,19 +210,19 @@ def _gist(decision):
 @contextmanager
 def honest_gateways():
     """A station sets aside Answers that do not add up. No gateway here has cause to send one."""
-    make, init = Court._make, Report.__init__
+    make, init = Evaluator._make, ParsedAnswer.__init__
 
-    def checked_make(court, *arguments):
-        case = make(court, *arguments)
-        answers = [msgspec.structs.replace(a, queries=[], summaries=[]) for a in case.answers.values()]
-        require(case.consistent, f"the counts do not match the sensors listed: {answers}")
-        return case
+    def checked_make(evaluator, *arguments):
+        evaluation = make(evaluator, *arguments)
+        answers = [msgspec.structs.replace(a, queries=[], summaries=[]) for a in evaluation.answers.values()]
+        require(evaluation.consistent, f"the counts do not match the sensors listed: {answers}")
+        return evaluation
 
     def checked_init(report, answer, channels, roster, before):
         init(report, answer, channels, roster, before)
         require(roster.plausible(answer), f"a gateway's lists of sensors make no sense: {answer}")
 
-    with patch.object(Court, "_make", checked_make), patch.object(Report, "__init__", checked_init):
+    with patch.object(Evaluator, "_make", checked_make), patch.object(ParsedAnswer, "__init__", checked_init):
         yield
 
 

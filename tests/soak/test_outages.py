@@ -5,8 +5,8 @@ import math
 import pytest
 
 from benchmarks.promises.outages import REJOIN_ROUNDS
-from oddspan.cluster.config import host_name
-from oddspan.station.decision import members
+from oddspan.log.decision import members
+from oddspan.net.config import host_name
 from tests.soak.processes import simulated_time
 from tests.soak.scenario import Scenario
 from tests.soak.simulation import World

@@ -11,9 +11,9 @@ from benchmarks.paper_mesh import FIRST_SLOT, ROUND_SLOTS, PaperMesh
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.errors import DecodeError
+from oddspan.log.decision import Decision, Explanation, members, refused
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Ask, Finish
-from oddspan.station.decision import Decision, Explanation, members, refused
 
 EACH = 600
 STEPS = np.rint(np.random.default_rng(0).normal(0, 150, 3 * EACH))

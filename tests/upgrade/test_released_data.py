@@ -17,9 +17,9 @@ import pytest
 
 import oddspan
 from oddspan.errors import UserError
+from oddspan.log.tools import backup
 from oddspan.site.load import load_site
-from oddspan.station.store_tools import backup
-from tests.cluster.processes import Processes, assert_exact, until
+from tests.launch.processes import Processes, assert_exact, until
 from tests.web.helpers import answered, small_site
 from tests.web.receiver import changes, handled, receiving
 

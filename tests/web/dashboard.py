@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from oddspan.net.health import Gauge
 from oddspan.site.load import load_site
-from oddspan.station.health import Gauge
 from tests.sites import write_site
 from tests.web import fake
 from tests.web.browser import CHROMIUM, chromium

@@ -16,9 +16,11 @@ from pathlib import Path
 
 import numpy as np
 
+from oddspan.api.backend import WebOptions
+from oddspan.api.models import Status
 from oddspan.detect import exact
 from oddspan.detect.query import ChannelQuery
-from oddspan.station.decision import (
+from oddspan.log.decision import (
     ChannelVerdict,
     Decision,
     Explanation,
@@ -28,9 +30,7 @@ from oddspan.station.decision import (
     refused,
     time_of,
 )
-from oddspan.station.record import Tip
-from oddspan.web.backend import WebOptions
-from oddspan.web.models import Status
+from oddspan.log.record import Tip
 from oddspan.web.server import serve
 
 START = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from oddspan.log.decision import Band, Explanation, Pass
+from oddspan.net.health import Gauge
 from oddspan.site.load import load_site
-from oddspan.station.decision import Band, Explanation, Pass
-from oddspan.station.health import Gauge
 from tests.web import dashboard
 from tests.web.dashboard import (
     ALARM_ROUNDS,

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import expect
 
-from oddspan.station.record import Tip
+from oddspan.log.record import Tip
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, expect_station, figure, send_note, served
 from tests.web.fake import decide

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from oddspan.station.health import Gauge
+from oddspan.net.health import Gauge
 from tests.web.fake import decide, served
 from tests.web.helpers import get, http, small_site
 

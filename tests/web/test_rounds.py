@@ -8,10 +8,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from oddspan.station.decision import Band, Explanation, Pass
-from oddspan.station.health import Gauge
-from oddspan.station.store import StoreError
-from oddspan.web import feed, models
+from oddspan.api import models
+from oddspan.log.decision import Band, Explanation, Pass
+from oddspan.log.store import StoreError
+from oddspan.net.health import Gauge
+from oddspan.web import feed
 from tests.web.fake import decide, served
 from tests.web.helpers import bridge, eventually, get, http, small_site, stream
 

@@ -5,8 +5,8 @@ import ssl
 import httpx
 import pytest
 
+from oddspan.api.backend import WebOptions
 from oddspan.errors import UserError
-from oddspan.web.backend import WebOptions
 from oddspan.web.server import check_options, serve
 from tests.web.fake import FakeBackend, Log, served
 from tests.web.helpers import get, http, self_signed, small_site, stream

@@ -6,20 +6,20 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from oddspan.station.store import DamagedLinkError
-from oddspan.web import keeper, webhook
-from oddspan.web.backend import WebOptions
-from oddspan.web.ledger import Ledger
+from oddspan.alarms import indexer, webhook
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.vault import Untrusted
+from oddspan.api.backend import WebOptions
+from oddspan.log.store import DamagedRecordError
 from oddspan.web.service import Service
-from oddspan.web.vault import Untrusted
 from tests.web.fake import FakeBackend, Log
 from tests.web.helpers import eventually, small_site
 
 
 @pytest.fixture
 def station(tmp_path, monkeypatch):
-    monkeypatch.setattr(keeper, "RETRY_S", 0.01)
-    monkeypatch.setattr(keeper, "STALL_S", 0.05)
+    monkeypatch.setattr(indexer, "RETRY_S", 0.01)
+    monkeypatch.setattr(indexer, "STALL_S", 0.05)
     monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.01)
     return Service(
         FakeBackend(Log(small_site(tmp_path))), WebOptions(tmp_path, webhook="http://127.0.0.1:1/")
@@ -45,9 +45,9 @@ async def running(station):
 def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
     released = threading.Event()
     owner, name, error = {
-        "the log": (station.backend, "rounds", DamagedLinkError("round", 0)),
-        "a hang": (Ledger, "take", None),
-        "the feed": (Ledger, "next_changes", Untrusted("a row is missing")),
+        "the log": (station.backend, "rounds", DamagedRecordError("round", 0)),
+        "a hang": (AlarmIndex, "take", None),
+        "the feed": (AlarmIndex, "next_changes", Untrusted("a row is missing")),
     }[fault]
     sound = getattr(owner, name)
 
@@ -61,10 +61,10 @@ def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
         station.backend.log.save(outliers=[4], times=3)
         async with running(station) as until:
             try:
-                await until(lambda: cause in (station.keeper.stalled or ""))
+                await until(lambda: cause in (station.indexer.stalled or ""))
             finally:
                 released.set()
-            await until(lambda: station.webhook.failures > 2 and station.keeper.stalled is None)
+            await until(lambda: station.webhook.failures > 2 and station.indexer.stalled is None)
 
     monkeypatch.setattr(owner, name, faulty)
     asyncio.run(main())

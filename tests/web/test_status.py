@@ -1,11 +1,12 @@
 """A part of a station that is stuck shows in its status and metrics, and makes it unfit to lead."""
 
-from oddspan.station.store import DamagedLinkError
-from oddspan.web import keeper, stalls, webhook
-from oddspan.web.pulse import Pulse
+from oddspan.alarms import indexer, webhook
+from oddspan.api.watch import StatusWatch
+from oddspan.log.store import DamagedRecordError
+from oddspan.web import stalls
+from tests.alarms.test_webhook import hook  # noqa: F401
 from tests.web.fake import FakeBackend, served
 from tests.web.helpers import eventually, get, http, small_site
-from tests.web.test_webhook import hook  # noqa: F401
 
 
 def shown(cluster):
@@ -19,12 +20,12 @@ def shown(cluster):
 
 def test_alarms_that_cannot_be_worked_out_are_a_stall_until_they_can(tmp_path, monkeypatch):
     def damaged(*_):
-        raise DamagedLinkError("round", 0)
+        raise DamagedRecordError("round", 0)
 
-    monkeypatch.setattr(keeper, "RETRY_S", 0.01)
-    monkeypatch.setattr(keeper, "STALL_S", 0.05)
-    monkeypatch.setattr(keeper, "PATIENCE_S", 0.05)
-    monkeypatch.setattr(Pulse, "TICK_S", 0.02)
+    monkeypatch.setattr(indexer, "RETRY_S", 0.01)
+    monkeypatch.setattr(indexer, "STALL_S", 0.05)
+    monkeypatch.setattr(indexer, "PATIENCE_S", 0.05)
+    monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
     with served(small_site(tmp_path), tmp_path) as cluster:
         with monkeypatch.context() as patch:
             patch.setattr(FakeBackend, "rounds", damaged)
@@ -39,7 +40,7 @@ def test_a_failing_webhook_is_a_stall_until_it_accepts_or_has_long_been_left_to_
     receiver = request.getfixturevalue("hook")
     monkeypatch.setattr(webhook, "FIRST_RETRY_S", 0.01)
     monkeypatch.setattr(stalls, "FAILING_S", 0.1)
-    monkeypatch.setattr(Pulse, "TICK_S", 0.02)
+    monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
     with served(small_site(tmp_path), tmp_path, webhook=receiver.url) as cluster:
         receiver.status = 500
         cluster.save(outliers=[4], times=3)

@@ -12,7 +12,7 @@ from oddspan.cli.text import printable
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
-    from oddspan.web.models import Round
+    from oddspan.api.models import Round
 
 T = TypeVar("T")
 Token = Annotated[str | None, typer.Option(envvar="ODDSPAN_TOKEN", help="The stations' token.")]

@@ -17,8 +17,8 @@ from oddspan.cli.text import printable
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
-    from oddspan.cluster.config import Cluster
-    from oddspan.cluster.up import Wishes
+    from oddspan.launch.up import UpOptions
+    from oddspan.net.config import Cluster
     from oddspan.site.model import Site
 
 
@@ -72,7 +72,7 @@ def demo(
     """Run the built-in 6,000-sensor bridge on a local cluster, with its dashboard."""
     from tempfile import TemporaryDirectory
 
-    from oddspan.cluster.up import Wishes
+    from oddspan.launch.up import UpOptions
     from oddspan.site.settings import Bridge
     from oddspan.site.write import write_generated
 
@@ -80,7 +80,7 @@ def demo(
         folder = data or Path(scratch)
         if not (folder / "site").exists():
             write_generated(folder / "site", Bridge())
-        with _serving(folder / "site", folder, Wishes(speed, hosts, port=port)) as cluster:
+        with _serving(folder / "site", folder, UpOptions(speed, hosts, port=port)) as cluster:
             watch([station.local_url for station in cluster.stations], after=None if data else -1)
 
 
@@ -98,7 +98,7 @@ def run(
     trace: Annotated[bool, typer.Option("--trace", help="Also write every use of a radio.")] = False,
 ) -> None:
     """Play a site on a local cluster as fast as it goes, and write the rounds and the meters."""
-    from oddspan.cluster.run import run_site
+    from oddspan.launch.run import run_site
 
     _stop_on_signals()
     loaded = _checked_site(site)
@@ -140,18 +140,18 @@ def up(
     webhook: Annotated[str | None, typer.Option(help="A URL that is sent each change of an alarm.")] = None,
 ) -> None:
     """Play a site on a local cluster by the wall clock, and serve its rounds until stopped."""
-    from oddspan.cluster.up import Wishes
+    from oddspan.launch.up import UpOptions
 
-    wishes = Wishes(speed, hosts, seed, port, no_spare, listen, certificate, private_key, webhook)
-    with _until_stopped(), _serving(site, data, wishes):
+    options = UpOptions(speed, hosts, seed, port, no_spare, listen, certificate, private_key, webhook)
+    with _until_stopped(), _serving(site, data, options):
         while True:
             signal.pause()
 
 
 def keys(cluster_file: ClusterFile, keys: KeysOverride = None) -> None:
     """Make a cluster's keys, in a folder for each process. Keys that exist are kept."""
-    from oddspan.cluster.config import load_cluster
-    from oddspan.cluster.keys import make_keys
+    from oddspan.net.config import load_cluster
+    from oddspan.net.keys import make_keys
 
     cluster = load_cluster(cluster_file, keys=keys)
     made = make_keys(Path(cluster.keys), cluster.addresses)
@@ -165,10 +165,10 @@ def init(
     """Make a new log. Do this once, at one station; the others copy it when they start."""
     from datetime import UTC, datetime
 
-    from oddspan.cluster.config import load_cluster
-    from oddspan.cluster.files import exclusive
-    from oddspan.station.record import Identity
-    from oddspan.station.store import initialise
+    from oddspan.log.record import Identity
+    from oddspan.log.store import initialise
+    from oddspan.net.config import load_cluster
+    from oddspan.net.files import exclusive
 
     cluster = load_cluster(cluster_file, site=site)
     station = cluster.station(name)
@@ -189,8 +189,8 @@ def station(
     http: Annotated[str | None, typer.Option(help="MACHINE:PORT for HTTP, in place of the file's.")] = None,
 ) -> None:
     """Run one station of a cluster."""
-    from oddspan.cluster.config import Address, load_cluster
-    from oddspan.cluster.station import run_station
+    from oddspan.net.config import Address, load_cluster
+    from oddspan.station.process import run_station
 
     cluster = load_cluster(cluster_file, site=site, keys=keys).with_http(name, http)
     run_station(cluster, name, data or cluster.folder(name), Address.parse(listen) if listen else None)
@@ -223,13 +223,13 @@ def _until_stopped() -> Iterator[None]:
 
 
 @contextmanager
-def _serving(site_folder: Path, folder: Path, wishes: "Wishes") -> Iterator["Cluster"]:
-    from oddspan.cluster.up import serving
+def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator["Cluster"]:
+    from oddspan.launch.up import serving
 
     site = _checked_site(site_folder)
-    pace_s = site.round_seconds / wishes.speed
+    pace_s = site.round_seconds / options.speed
     _tell(f"Starting {site.name}: {site.sensors:,} sensors, a round every {pace_s:g} s")
-    with serving(site, folder, wishes, _tell) as cluster:
+    with serving(site, folder, options, _tell) as cluster:
         first, *others = (station.public_url for station in cluster.stations)
         print(f"Dashboard: {first}  (also at {' and '.join(others)})")
         if cluster.needs_token:

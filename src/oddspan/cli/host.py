@@ -16,12 +16,12 @@ def host(
     listen: ListenOverride = None,
 ) -> None:
     """Run one host of a cluster: it simulates its share of the mesh."""
-    from oddspan.cluster.config import Address, host_name, load_cluster
-    from oddspan.cluster.files import exclusive
-    from oddspan.cluster.host import LockstepHost
-    from oddspan.cluster.hostpaced import PacedHost
-    from oddspan.cluster.process import run_process
     from oddspan.errors import UserError
+    from oddspan.net.config import Address, host_name, load_cluster
+    from oddspan.net.files import exclusive
+    from oddspan.net.process import run_process
+    from oddspan.sim.host.host import LockstepHost
+    from oddspan.sim.host.paced import PacedHost
     from oddspan.site.load import load_site
 
     config = load_cluster(cluster_file, site=site, keys=keys)

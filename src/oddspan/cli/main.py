@@ -10,8 +10,8 @@ from typing import Annotated, Final
 import typer
 
 from oddspan.cli import client, cluster, host, sites, store
-from oddspan.cluster import lifeline
 from oddspan.errors import UserError
+from oddspan.launch import lifeline
 
 COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Play a site": [cluster.demo, cluster.run, cluster.up],

@@ -54,9 +54,9 @@ def check(folder: SiteFolder) -> None:
     import numpy as np
     from rich.console import Console
 
+    from oddspan.site.formats.roster import some
     from oddspan.site.load import load_site
     from oddspan.site.reach import reach_of
-    from oddspan.site.roster import some
 
     with Console(stderr=True).status("Reading the site"):
         site = load_site(folder, need_readings=False)
@@ -94,9 +94,9 @@ def tune(
     """Show the false alarms that each threshold would raise, and the changes that it would catch."""
     from rich.console import Console
 
+    from oddspan.alarms.rehearsal import alarmed_sensors
     from oddspan.site import tune as tuning
     from oddspan.site.load import load_site
-    from oddspan.station.rehearsal import alarmed_sensors
 
     with Console(stderr=True).status("Measuring distances"):
         site = load_site(folder)
@@ -189,7 +189,7 @@ def import_toa5(
     """Turn Campbell TOA5 logger files into a site's readings."""
     from rich.console import Console
 
-    from oddspan.site import toa5
+    from oddspan.site.formats import toa5
 
     if every is not None and math.isnan(every):
         raise UserError("--every must be a number of seconds")

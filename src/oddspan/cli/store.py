@@ -10,19 +10,19 @@ import typer
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
-    from oddspan.cluster.config import Cluster
-    from oddspan.station.record import Tip
-    from oddspan.station.replica_messages import Beat
+    from oddspan.log.messages import Beat
+    from oddspan.log.record import Tip
+    from oddspan.net.config import Cluster
 
 Folder = Annotated[Path, typer.Argument(help="A station's folder, or a backup.", show_default=False)]
 
 
 def verify(folder: Folder) -> None:
     """Check every saved round and note against the hash chain. Exits with 1 if anything is damaged."""
-    from oddspan.station import store_tools
+    from oddspan.log import tools
 
     with _progress("Checking") as progress:
-        findings = store_tools.verify(folder, progress)
+        findings = tools.verify(folder, progress)
     if findings.faults:
         print(f"{folder} is damaged:", *findings.faults, sep="\n  ")
         raise typer.Exit(1)
@@ -33,10 +33,10 @@ def backup(
     folder: Folder, target: Annotated[Path, typer.Argument(help="A new or empty folder.", show_default=False)]
 ) -> None:
     """Copy a station's store, also while it runs, and check the copy."""
-    from oddspan.station import store_tools
+    from oddspan.log import tools
 
     with _progress("Copying and checking") as progress:
-        saved = store_tools.backup(folder, target, progress)
+        saved = tools.backup(folder, target, progress)
     print(f"{target} holds a checked copy: {_contents(saved)}")
 
 
@@ -54,11 +54,11 @@ def replace_station(
     """Prepare a new folder for a lost station. Run it on the new machine, while all the others run."""
     import asyncio
 
-    from oddspan.cluster.config import load_cluster
-    from oddspan.cluster.files import exclusive
-    from oddspan.cluster.zeros import fingerprint_with_zeros
+    from oddspan.log.tools import prepare_replacement, unproved
+    from oddspan.net.config import load_cluster
+    from oddspan.net.files import exclusive
     from oddspan.site.load import load_site
-    from oddspan.station.store_tools import prepare_replacement, unproved
+    from oddspan.station.zeros import fingerprint_with_zeros
 
     config = load_cluster(cluster, site=site, keys=keys)
     folder = data or config.folder(config.station(name).name)
@@ -88,8 +88,8 @@ async def _hear_survivors(
     """Connects as the lost station and only listens, as stations tell their peers everything unasked."""
     import asyncio
 
-    from oddspan.cluster.transport import Endpoint, Handler
-    from oddspan.station.replica_messages import Beat, Message
+    from oddspan.log.messages import Beat, Message
+    from oddspan.net.transport import Endpoint, Handler
 
     others = [other for other in cluster.station_names if other != name]
     beats: dict[str, Beat] = {}

@@ -10,6 +10,7 @@ from typing import Final
 
 import numpy as np
 
+from oddspan.log.decision import Decision
 from oddspan.mesh.settings import Protocol
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.installer import Installer
@@ -19,7 +20,6 @@ from oddspan.sim.trace import Rows, Trace
 from oddspan.sim.turns import Turns, conductor_for
 from oddspan.sim.world import Boot, build_world, hosts_around, settings_for
 from oddspan.site.model import Event, Site
-from oddspan.station.decision import Decision
 
 WARMUP_ROUNDS: Final = 20
 

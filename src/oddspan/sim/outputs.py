@@ -13,11 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from oddspan.log.decision import Decision
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Airtime
 from oddspan.sim.trace import ACKS, ACTIONS, COLUMNS, ROW, Rows, Trace
 from oddspan.site.model import Site
-from oddspan.station.decision import Decision
 
 _PART: Final = "part.npz"
 _TRACE: Final = "trace"

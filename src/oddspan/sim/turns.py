@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Iterable
 from functools import cache
 
+from oddspan.log.decision import Decision
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer, Ask, Finish
@@ -20,7 +21,6 @@ from oddspan.sim.medium import Outage
 from oddspan.sim.world import queries_of
 from oddspan.site.model import Site
 from oddspan.station.conductor import Conductor
-from oddspan.station.decision import Decision
 
 Words = list[tuple[int, int, Ask | Finish]]
 """Each with its gateway's row and its absolute slot."""

@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
+from oddspan.site.formats.table import Table
 from oddspan.site.model import Links, hop_bytes
 from oddspan.site.settings import Radio
-from oddspan.site.table import Table
 
 TIE_BYTES: Final = 1e-7
 """Added for each gateway row, so that equal paths lead to the same gateway on every machine."""

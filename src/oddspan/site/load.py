@@ -25,7 +25,7 @@ def load_site(folder: str | os.PathLike[str], need_readings: bool = True) -> Sit
         raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
     settings = read_settings(files["site.toml"])
     if settings.bridge is not None:
-        from oddspan.site.bridge import BridgeSite
+        from oddspan.site.bridge.site import BridgeSite
 
         for name in files.keys() & TABLES:
             raise UserError(

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import depth_first_order, dijkstra
 
-from oddspan.site.bridge import BridgeSite
+from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.model import Site
 
 SPANS: Final = 10

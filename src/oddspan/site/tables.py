@@ -9,13 +9,13 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.site import graph, limits
-from oddspan.site.cache import cached
-from oddspan.site.events import event_notices, read_events
+from oddspan.site.formats.cache import cached
+from oddspan.site.formats.events import event_notices, read_events
+from oddspan.site.formats.roster import Index, read_roster, some
+from oddspan.site.formats.sources import CsvSource, Source
+from oddspan.site.formats.spool import Contents, Spool, SpoolWriter
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
-from oddspan.site.roster import Index, read_roster, some
 from oddspan.site.settings import SiteSettings
-from oddspan.site.sources import CsvSource, Source
-from oddspan.site.spool import Contents, Spool, SpoolWriter
 
 
 class TableSite(Site):
@@ -70,7 +70,7 @@ class TableSite(Site):
         if "readings.csv" in self._files:
             source: Source = CsvSource(path, sensors, self._settings.readings.decimal_mark)
         else:
-            from oddspan.site.parquet import ParquetSource
+            from oddspan.site.formats.parquet import ParquetSource
 
             source = ParquetSource(path, sensors)
         SpoolWriter(source, self._roster, self._settings, file).write()

@@ -12,7 +12,7 @@ import numpy as np
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.bridge import BridgeSite
+from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.settings import Bridge, parse_settings
 
 SPREADSHEET_COLUMNS: Final = 16_384

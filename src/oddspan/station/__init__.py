@@ -1,1 +1,1 @@
-"""A round from first counts to verdict, the replicated log, and alarms."""
+"""A round from first counts to verdict, and the station's process."""

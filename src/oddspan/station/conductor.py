@@ -22,13 +22,13 @@ from numpy.typing import NDArray
 
 from oddspan.detect.method import CLASSIC, DETECTOR
 from oddspan.detect.query import ChannelQuery, Query
+from oddspan.log.decision import Decision, refused
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.station.audience import Audience
 from oddspan.station.coverage import Roster
-from oddspan.station.decision import Decision, refused
-from oddspan.station.evidence import Case, Court, Report
+from oddspan.station.evidence import Evaluation, Evaluator, ParsedAnswer
 
 KEPT_ROUNDS: Final = 8
 """Rounds of overheard Answers from which a new leader can still decide."""
@@ -52,8 +52,8 @@ Word = tuple[int, int, Ask | Finish]
 
 
 class _Round:
-    def __init__(self, number: int, start_slot: int, court: Court) -> None:
-        self.number, self.court = number, court
+    def __init__(self, number: int, start_slot: int, evaluator: Evaluator) -> None:
+        self.number, self.evaluator = number, evaluator
         self.slot = start_slot
         """The latest absolute slot of anything that was waited for, or said."""
         self.steps = 0
@@ -88,7 +88,7 @@ class Conductor:
         self._term: int | None = None
         self._now = 0
         self._up = set(range(gateways))
-        self._reports: dict[int, dict[int, Report]] = defaultdict(dict)
+        self._reports: dict[int, dict[int, ParsedAnswer]] = defaultdict(dict)
         self._arrivals: dict[int, dict[int, int]] = defaultdict(dict)
         """For each round, how far into it each gateway's first Answer came."""
         self._round = self._open(0)
@@ -125,7 +125,7 @@ class Conductor:
         slot = start + min(answer.slot, self._round_slots - 1)
         if not self._lockstep:
             self.tick(slot)
-        self._reports[answer.round][gateway] = Report(answer, len(self._channels), self._roster, before)
+        self._reports[answer.round][gateway] = ParsedAnswer(answer, len(self._channels), self._roster, before)
         self._arrivals[answer.round].setdefault(gateway, max(slot, self._now) - start)
         if answer.round == self._round.number:
             self._round.asked.pop(gateway, None)
@@ -172,10 +172,10 @@ class Conductor:
         return words, decisions
 
     def _open(self, number: int) -> _Round:
-        return _Round(number, number * self._round_slots, Court(self._channels, self._roster))
+        return _Round(number, number * self._round_slots, Evaluator(self._channels, self._roster))
 
     @property
-    def _heard(self) -> dict[int, Report]:
+    def _heard(self) -> dict[int, ParsedAnswer]:
         return self._reports.get(self._round.number, {})
 
     @property
@@ -236,10 +236,10 @@ class Conductor:
         passes = [answer.pass_slots for answer in answers if not (answer.mending or answer.last)]
         if not passes or self._now < self._due - max(passes) - 2 * grace:
             return False
-        case = self._round.court.best(self._sound())
-        return not (case and case.decided)
+        evaluation = self._round.evaluator.best(self._sound())
+        return not (evaluation and evaluation.decided)
 
-    def _sound(self) -> dict[int, Report]:
+    def _sound(self) -> dict[int, ParsedAnswer]:
         return {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}
 
     def _step(self, term: int) -> Decision | None:
@@ -251,28 +251,28 @@ class Conductor:
         if not passed and self._ask(term, reports):
             return None
         this.slot = self._next_slot()
-        case = this.court.best(reports)
+        evaluation = this.evaluator.best(reports)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
-        if case and not (any(case.coverage.readings) or case.coverage.no_reading):
+        if evaluation and not (any(evaluation.coverage.readings) or evaluation.coverage.no_reading):
             decision = refused(
                 this.number, "no sensor was reached", self._roster.sensors, len(self._channels), slot
             )
-        elif case:
-            decision = case.decision(this.number, slot, "the round ended with readings still in doubt")
-            if not self._inherit or self._adopt_plan(case.queries):
-                self._planner.observe(case.scenes, self._slow(case))
+        elif evaluation:
+            decision = evaluation.decision(this.number, slot, "the round ended with readings still in doubt")
+            if not self._inherit or self._adopt_plan(evaluation.queries):
+                self._planner.observe(evaluation.scenes, self._slow(evaluation))
         else:
             reason = self._why_not(reports)
             decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
         if not passed:
-            self._finish(term, case)
+            self._finish(term, evaluation)
         return decision
 
-    def _slow(self, case: Case) -> bool:
+    def _slow(self, evaluation: Evaluation) -> bool:
         """Whether some gateway's standing pass took so long that the round could seldom hold another."""
         arrivals, asked = (
             self._arrivals[self._round.number],
-            (g for g, a in case.answers.items() if a.branches),
+            (g for g, a in evaluation.answers.items() if a.branches),
         )
         return self._round.number > 0 and any(arrivals[g] > FIRST_ANSWER * self._round_slots for g in asked)
 
@@ -282,7 +282,7 @@ class Conductor:
         waited = [start + report.answer.slot for report in self._heard.values()]
         return max(self._round.slot, *waited, 0 if self._lockstep or passed else self._now) + EXCHANGE_SLOTS
 
-    def _ask(self, term: int, reports: dict[int, Report]) -> bool:
+    def _ask(self, term: int, reports: dict[int, ParsedAnswer]) -> bool:
         """Send the next Asks, if any can help."""
         this, slot = self._round, self._next_slot()
         answers = {gateway: report.answer for gateway, report in reports.items()}
@@ -313,15 +313,15 @@ class Conductor:
             self._round.exclude[gateway].update(sensors)
         return able & (behind | doubles.keys())
 
-    def _next_query(self, reports: dict[int, Report], audience: Audience) -> bytes | None:
+    def _next_query(self, reports: dict[int, ParsedAnswer], audience: Audience) -> bytes | None:
         """None if the round is decided, or no query could decide it."""
-        queries, court = self._round.queries, self._round.court
-        case = court.case(queries, reports)
-        if case and not case.decided:
-            case = court.case(queries, {g: reports[g] for g in audience.able})
-        if not case or case.decided or not case.consistent:
+        queries, evaluator = self._round.queries, self._round.evaluator
+        evaluation = evaluator.evaluate(queries, reports)
+        if evaluation and not evaluation.decided:
+            evaluation = evaluator.evaluate(queries, {g: reports[g] for g in audience.able})
+        if not evaluation or evaluation.decided or not evaluation.consistent:
             return None
-        return self._strategy.next_query(case.scenes, audience.passes_left).encode()
+        return self._strategy.next_query(evaluation.scenes, audience.passes_left).encode()
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:
         """The queries that cost least to complete: the longest list that begins with the commonest plan."""
@@ -340,21 +340,23 @@ class Conductor:
             self._planner.plan, self._inherit = plan, False
         return not self._inherit
 
-    def _finish(self, term: int, case: Case | None) -> None:
+    def _finish(self, term: int, evaluation: Evaluation | None) -> None:
         plan, by_home = (
             self._planner.plan.encode(),
-            self._roster.by_home(case.coverage.unreached if case else []),
+            self._roster.by_home(evaluation.coverage.unreached if evaluation else []),
         )
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
             near = [gateway, *self._neighbours(gateway)] if by_home else []
-            unreached = sorted({each for row in near for each in by_home.get(row, ())}) if case else None
+            unreached = (
+                sorted({each for row in near for each in by_home.get(row, ())}) if evaluation else None
+            )
             self._words.append(
                 (gateway, self._round.slot, Finish(self._round.number, term, standing, unreached))
             )
 
-    def _why_not(self, reports: dict[int, Report]) -> str:
+    def _why_not(self, reports: dict[int, ParsedAnswer]) -> str:
         if not (self._heard or self._up):
             return "no gateway was up: each had lost power, or its host was down, paused or cut off"
         if not self._heard:

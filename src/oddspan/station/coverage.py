@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from oddspan.detect import spans
 from oddspan.detect.exact import Ints
+from oddspan.log.decision import Ranges, ranges
 from oddspan.mesh.wire import Answer
-from oddspan.station.decision import Ranges, ranges
 
 
 class Coverage(NamedTuple):

@@ -1,7 +1,8 @@
 """What a round's Answers prove, taken together.
 
-Summaries add up only if they answer the same queries and count no sensor twice. So a case is made for a list
-of queries from the gateways whose Answers begin with that list; the other gateways' sensors are unreached.
+Summaries add up only if they answer the same queries and count no sensor twice. So an evaluation is made for
+a list of queries from the gateways whose Answers begin with that list; the other gateways' sensors are
+unreached.
 """
 
 from collections import Counter
@@ -14,19 +15,19 @@ from oddspan.detect.method import assess
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.detect.summary import Summary, decode_summary, merge
 from oddspan.errors import DecodeError
+from oddspan.log.decision import Decision, Explanation, Pass, Status
 from oddspan.mesh.wire import Answer
 from oddspan.station.coverage import Coverage, Roster
-from oddspan.station.decision import Decision, Explanation, Pass, Status
 from oddspan.station.explain import histogram
 
 
-class Report:
+class ParsedAnswer:
     """An Answer, decoded when first needed: a station that only listens never pays for that."""
 
-    def __init__(self, answer: Answer, channels: int, roster: Roster, before: "Report | None") -> None:
+    def __init__(self, answer: Answer, channels: int, roster: Roster, before: "ParsedAnswer | None") -> None:
         self.answer, self._channels, self._roster = answer, channels, roster
         self._decoded: dict[tuple[bytes, bytes], Summary] = before._decoded if before else {}
-        self.unmended: Report | None = (
+        self.unmended: ParsedAnswer | None = (
             before if before and before.answer.mending else before and before.unmended
         )
         """What the gateway had before its last repair."""
@@ -49,7 +50,7 @@ class Report:
         return [self._decoded[pair] for pair in pairs]
 
 
-class Case(NamedTuple):
+class Evaluation(NamedTuple):
     queries: list[bytes]
     answers: dict[int, Answer]
     coverage: Coverage
@@ -90,14 +91,14 @@ class Case(NamedTuple):
         )
 
 
-class Court:
-    """Makes cases from one round's sound reports, and remembers the last few, as each is dear."""
+class Evaluator:
+    """Makes evaluations from one round's sound reports, and remembers the last few, as each is dear."""
 
     def __init__(self, channels: Sequence[ChannelQuery], roster: Roster) -> None:
         self._channels, self._roster = channels, roster
-        self._cases: dict[tuple[tuple[bytes, ...], tuple[Report, ...]], Case] = {}
+        self._evaluations: dict[tuple[tuple[bytes, ...], tuple[ParsedAnswer, ...]], Evaluation] = {}
 
-    def case(self, queries: list[bytes], reports: Mapping[int, Report]) -> Case | None:
+    def evaluate(self, queries: list[bytes], reports: Mapping[int, ParsedAnswer]) -> Evaluation | None:
         """From the reports that answer `queries`, less any that repeat another's sensors."""
         answers = {
             g: r.answer for g, r in sorted(reports.items()) if r.answer.queries[: len(queries)] == queries
@@ -107,28 +108,34 @@ class Court:
         if not answers or not queries:
             return None
         key = tuple(queries), tuple(reports[gateway] for gateway in answers)
-        if key not in self._cases:
-            self._cases = dict(list(self._cases.items())[-2:])
-            self._cases[key] = self._make(queries, answers, key[1])
-        return self._cases[key]
+        if key not in self._evaluations:
+            self._evaluations = dict(list(self._evaluations.items())[-2:])
+            self._evaluations[key] = self._make(queries, answers, key[1])
+        return self._evaluations[key]
 
-    def best(self, reports: Mapping[int, Report]) -> Case | None:
+    def best(self, reports: Mapping[int, ParsedAnswer]) -> Evaluation | None:
         """Exact before incomplete, then the greatest coverage, then the most queries."""
-        cases = self._sound_cases(reports)
-        if not any(case.decided and len(case.answers) == len(reports) for case in cases):
+        evaluations = self._sound_evaluations(reports)
+        if not any(
+            evaluation.decided and len(evaluation.answers) == len(reports) for evaluation in evaluations
+        ):
             # The sensors that a late repair brought in may raise doubts that there is no time to settle.
             older = {
                 g: r.unmended for g, r in reports.items() if r.unmended and r.unmended.summaries is not None
             }
-            cases += self._sound_cases({**reports, **older}) if older else []
-        return max(cases, key=lambda c: (c.decided, -sum(c.coverage.absent), len(c.queries)), default=None)
+            evaluations += self._sound_evaluations({**reports, **older}) if older else []
+        return max(
+            evaluations, key=lambda c: (c.decided, -sum(c.coverage.absent), len(c.queries)), default=None
+        )
 
-    def _sound_cases(self, reports: Mapping[int, Report]) -> list[Case]:
+    def _sound_evaluations(self, reports: Mapping[int, ParsedAnswer]) -> list[Evaluation]:
         lists = Counter(tuple(report.answer.queries) for report in reports.values())
-        cases = [self.case(list(queries), reports) for queries, _ in sorted(lists.most_common(4))]
-        return [case for case in cases if case and case.consistent]
+        evaluations = [self.evaluate(list(queries), reports) for queries, _ in sorted(lists.most_common(4))]
+        return [evaluation for evaluation in evaluations if evaluation and evaluation.consistent]
 
-    def _make(self, queries: list[bytes], answers: dict[int, Answer], reports: Sequence[Report]) -> Case:
+    def _make(
+        self, queries: list[bytes], answers: dict[int, Answer], reports: Sequence[ParsedAnswer]
+    ) -> Evaluation:
         coverage = self._roster.coverage(answers.values())
         answered = [
             (query, merge(query, [(report.summaries or [])[row] for report in reports]))
@@ -138,4 +145,4 @@ class Court:
         busiest = max((sizes[g] / a.branches for g, a in answers.items() if a.branches > 0), default=0)
         mesh = Mesh(busiest / max(1, sum(sizes.values())), max(1, *sizes.values()))
         scenes = assess(self._channels, answered, coverage.readings, coverage.absent, mesh)
-        return Case(queries, answers, coverage, scenes)
+        return Evaluation(queries, answers, coverage, scenes)

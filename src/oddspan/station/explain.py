@@ -5,7 +5,7 @@ from typing import Final, get_args
 import numpy as np
 
 from oddspan.detect.picture import Picture
-from oddspan.station.decision import Band, Fate
+from oddspan.log.decision import Band, Fate
 
 BANDS: Final = 192
 """For all channels together, at about 4 bytes each."""

@@ -12,11 +12,11 @@ from fastapi.middleware.cors import CORSMiddleware
 from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
-from oddspan.station.store import StoreError
+from oddspan.api.backend import Backend, Unavailable, WebOptions
+from oddspan.api.models import Problem
+from oddspan.log.store import StoreError
 from oddspan.web import routes_alarms, routes_rounds, routes_site
-from oddspan.web.backend import Backend, Unavailable, WebOptions
 from oddspan.web.guard import Guard, origins
-from oddspan.web.models import Problem
 from oddspan.web.service import Service, answer, unavailable
 from oddspan.web.stopping import Stopping
 

@@ -8,8 +8,8 @@ from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
+from oddspan.api.models import Alarm, Change, Event, Round
 from oddspan.errors import UserError
-from oddspan.web.models import Alarm, Change, Event, Round
 
 if TYPE_CHECKING:
     import polars as pl

@@ -11,10 +11,10 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 from typing import Final
 
-from oddspan.station.record import Entry
-from oddspan.station.store import StoreError
-from oddspan.web.backend import Backend, Unavailable
-from oddspan.web.pulse import Pulse
+from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.watch import StatusWatch
+from oddspan.log.record import Entry
+from oddspan.log.store import StoreError
 
 PAGE_BYTES: Final = 8 * 2**20
 """A page ends with the round that takes it past this size."""
@@ -28,9 +28,9 @@ _WRITE_BYTES: Final = 64 * 1024
 
 
 class Feed:
-    def __init__(self, backend: Backend, pulse: Pulse, render: Callable[[Entry], bytes]) -> None:
+    def __init__(self, backend: Backend, watch: StatusWatch, render: Callable[[Entry], bytes]) -> None:
         self._backend = backend
-        self._pulse = pulse
+        self._watch = watch
         self._render = render
         self._cache: OrderedDict[int, bytes] = OrderedDict()
         self._cache_bytes = 0
@@ -43,7 +43,7 @@ class Feed:
         """Saved rounds from `first` on. Empty only if that round is not saved."""
         page: list[bytes] = []
         size = 0
-        stop = min(first + limit, self._pulse.rounds)
+        stop = min(first + limit, self._watch.rounds)
         while (number := first + len(page)) < stop and size < PAGE_BYTES:
             if number in self._cache:
                 self._cache.move_to_end(number)
@@ -63,8 +63,8 @@ class Feed:
         try:
             yield b"retry: 1000\n\n"
             written = clock()
-            while self._pulse.serving:
-                if first < self._pulse.rounds:
+            while self._watch.serving:
+                if first < self._watch.rounds:
                     page = asyncio.ensure_future(self.page(first, _STREAM_ROUNDS))
                     try:
                         # Millions of names take seconds to render, and the client must not give up meanwhile.
@@ -78,9 +78,12 @@ class Feed:
                         first += 1
                     written = clock()
                 else:
-                    await self._pulse.next_round_or_tick()
-                    if first >= self._pulse.rounds and clock() - written >= KEEP_ALIVE_S - Pulse.TICK_S / 2:
-                        yield b": saving\n\n" if self._pulse.status.saving else b": not saving\n\n"
+                    await self._watch.next_round_or_tick()
+                    if (
+                        first >= self._watch.rounds
+                        and clock() - written >= KEEP_ALIVE_S - StatusWatch.TICK_S / 2
+                    ):
+                        yield b": saving\n\n" if self._watch.status.saving else b": not saving\n\n"
                         written = clock()
         except (Unavailable, StoreError):
             return
@@ -103,7 +106,7 @@ class Feed:
             task.exception()
 
     async def _fill(self, first: int, limit: int) -> list[bytes]:
-        async with self._newest if first + _STREAM_ROUNDS >= self._pulse.rounds else self._older:
+        async with self._newest if first + _STREAM_ROUNDS >= self._watch.rounds else self._older:
             if first in self._cache:
                 return [self._cache[first]]
             bodies = await asyncio.to_thread(self._read, first, limit)

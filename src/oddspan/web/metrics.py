@@ -9,12 +9,12 @@ import msgspec
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from oddspan.station.store import StoreError
-from oddspan.web.backend import Unavailable
-from oddspan.web.ledger import Ledger
-from oddspan.web.models import Part, RoundStatus, RoundView
+from oddspan.alarms.index import AlarmIndex
+from oddspan.api.backend import Unavailable
+from oddspan.api.models import Part, RoundStatus, RoundView
+from oddspan.api.views import YEAR_S
+from oddspan.log.store import StoreError
 from oddspan.web.service import Service
-from oddspan.web.views import YEAR_S
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -58,7 +58,7 @@ async def exposition(station: Service) -> bytes:
             (body,) = await station.round_views.page(status.last_saved, 1)
             _add_round(scrape, msgspec.json.decode(body, type=RoundView))
     with suppress(Unavailable):
-        scrape.gauges("alarms", "Alarms by state", "state", await station.ask(Ledger.counts))
+        scrape.gauges("alarms", "Alarms by state", "state", await station.ask(AlarmIndex.counts))
     if webhook := station.webhook:
         scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)
         scrape.counter("webhook_failures", "Deliveries that failed, and were tried again", webhook.failures)

@@ -12,10 +12,10 @@ from typing import Annotated, Any, Final, Literal
 from fastapi import APIRouter, Header, HTTPException, Query, Response
 from pydantic import BaseModel, ConfigDict, Field, field_validator
 
-from oddspan.station.alarms_notes import Act, encode_note
-from oddspan.web.backend import Unavailable
-from oddspan.web.ledger import Ledger
-from oddspan.web.models import AlarmList, AlarmState, Change, Event, Problem, SensorHistory
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.notes import Act, encode_note
+from oddspan.api.backend import Unavailable
+from oddspan.api.models import AlarmList, AlarmState, Change, Event, Problem, SensorHistory
 from oddspan.web.routes_rounds import MAX_PAGE
 from oddspan.web.service import Service, Station, answer
 
@@ -95,11 +95,11 @@ async def events(
         moment = moment if moment.tzinfo else moment.replace(tzinfo=UTC)
         return bisect_left(range(rounds), moment, key=lambda n: datetime.fromisoformat(station.views.time(n)))
 
-    def page(ledger: Ledger) -> Response:
-        start = first_round(since, ledger.rounds) if since else 0
-        stop = first_round(until, ledger.rounds) if until else ledger.rounds
+    def page(index: AlarmIndex) -> Response:
+        start = first_round(since, index.rounds) if since else 0
+        stop = first_round(until, index.rounds) if until else index.rounds
         number = None if sensor is None else _sensor_number(station, sensor)
-        found = ledger.events(after, min(limit, MAX_PAGE), before, range(start, stop), number, alarm)
+        found = index.events(after, min(limit, MAX_PAGE), before, range(start, stop), number, alarm)
         return answer([station.views.event(each) for each in found])
 
     return await station.ask(page)
@@ -108,7 +108,7 @@ async def events(
 @router.get("/pending/alarms", response_model=list[Change])
 async def pending_alarms(station: Station) -> Response:
     """While rounds cannot be saved, the last 1,000 alarms that this station's pending rounds raise."""
-    station.pulse.refresh()
+    station.watch.refresh()
     return answer((await station.unsaved.raised())[-MAX_PAGE:])
 
 
@@ -117,17 +117,17 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
     """When one sensor was flagged or absent, and its alarms."""
     views = station.views
 
-    def history(ledger: Ledger) -> Response:
+    def history(index: AlarmIndex) -> Response:
         number = _sensor_number(station, name)
-        runs, more = ledger.runs_of(number, before, limit)
+        runs, more = index.runs_of(number, before, limit)
         return answer(
             SensorHistory(
                 views.places([number])[0],
                 views.channel_name(number),
-                _last_round(ledger),
+                _last_round(index),
                 [views.run(run) for run in runs],
                 runs[-1].first if more else None,
-                [views.alarm(episode) for episode in ledger.alarms_of(number, _SENSOR_ALARMS)],
+                [views.alarm(episode) for episode in index.alarms_of(number, _SENSOR_ALARMS)],
             )
         )
 
@@ -135,9 +135,9 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
 
 
 async def _list(station: Service, state: AlarmState | None, offset: int, limit: int) -> Response:
-    def listing(ledger: Ledger) -> Response:
-        listed = [station.views.alarm(episode) for episode in ledger.listed(state, offset, limit)]
-        return answer(AlarmList(_last_round(ledger), ledger.progress.notes, ledger.counts(), listed))
+    def listing(index: AlarmIndex) -> Response:
+        listed = [station.views.alarm(episode) for episode in index.listed(state, offset, limit)]
+        return answer(AlarmList(_last_round(index), index.progress.notes, index.counts(), listed))
 
     return await station.ask(listing)
 
@@ -145,7 +145,7 @@ async def _list(station: Service, state: AlarmState | None, offset: int, limit: 
 async def _act(station: Service, request: Acknowledgement, rounds: int | None, key: str | None) -> Response:
     nonce = hashlib.sha256(key.encode()).digest()[:_NONCE_BYTES] if key else secrets.token_bytes(_NONCE_BYTES)
     act = Act(nonce, tuple(dict.fromkeys(request.alarms)), request.operator, request.comment, rounds)
-    saved = await station.ask(lambda ledger: ledger.act(nonce)) or await _save(station, act)
+    saved = await station.ask(lambda index: index.act(nonce)) or await _save(station, act)
     if saved != encode_note(act):
         raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
     return await _list(station, None, 0, LISTED)
@@ -154,22 +154,22 @@ async def _act(station: Service, request: Acknowledgement, rounds: int | None, k
 async def _save(station: Service, act: Act) -> bytes:
     """Returns the first note that was saved with the act's nonce."""
     await _require_alarms(station, act.alarms)
-    if not station.pulse.status.saving:
+    if not station.watch.status.saving:
         raise Unavailable("nothing was saved, because the cluster is not saving")
     try:
         async with asyncio.timeout(SAVE_TIMEOUT_S):
             await station.backend.submit(encode_note(act))
             # The station's status may trail its answer, and the operator must see the action in the list.
-            while not (saved := await station.ask(lambda ledger: ledger.act(act.nonce))):
-                await station.pulse.next_round_or_tick()
+            while not (saved := await station.ask(lambda index: index.act(act.nonce))):
+                await station.watch.next_round_or_tick()
     except TimeoutError:
         raise Unavailable("this was not saved in time; it may still be") from None
     return saved
 
 
 async def _require_alarms(station: Service, alarms: tuple[str, ...]) -> None:
-    def first_unknown(ledger: Ledger) -> str | None:
-        return next((alarm for alarm in alarms if not ledger.has_alarm(alarm)), None)
+    def first_unknown(index: AlarmIndex) -> str | None:
+        return next((alarm for alarm in alarms if not index.has_alarm(alarm)), None)
 
     if await station.ask(first_unknown) is None:
         return
@@ -186,5 +186,5 @@ def _sensor_number(station: Service, name: str) -> int:
     raise HTTPException(404, f"no sensor is named {name!r}")
 
 
-def _last_round(ledger: Ledger) -> int | None:
-    return ledger.rounds - 1 if ledger.rounds else None
+def _last_round(index: AlarmIndex) -> int | None:
+    return index.rounds - 1 if index.rounds else None

@@ -6,8 +6,8 @@ from typing import Annotated, Any, Final
 from fastapi import APIRouter, Header, HTTPException, Query, Response
 from fastapi.responses import StreamingResponse
 
+from oddspan.api.models import PendingRound, Problem, Round, RoundView, Status, Tally
 from oddspan.web.feed import PAGE_BYTES, Feed
-from oddspan.web.models import PendingRound, Problem, Round, RoundView, Status, Tally
 from oddspan.web.service import Service, Station, answer
 
 router = APIRouter(prefix="/api")
@@ -53,7 +53,7 @@ async def timeline(
 ) -> Response:
     """The last saved rounds before a round, in numbers, the oldest first."""
     station.require_serving()
-    stop = station.pulse.rounds if before is None else min(before, station.pulse.rounds)
+    stop = station.watch.rounds if before is None else min(before, station.watch.rounds)
     first = max(0, stop - min(limit, MAX_PAGE))
     return _array(await station.tallies.page(first, stop - first))
 

@@ -5,8 +5,8 @@ import asyncio
 from fastapi import APIRouter, Response
 from fastapi.responses import PlainTextResponse
 
+from oddspan.api.models import Absences, Layout, MeshHealth, SiteInfo
 from oddspan.web.metrics import CONTENT_TYPE, exposition
-from oddspan.web.models import Absences, Layout, MeshHealth, SiteInfo
 from oddspan.web.service import Station, answer
 
 router = APIRouter()
@@ -27,7 +27,7 @@ async def layout(station: Station) -> Response:
 @router.get("/api/absences", response_model=Absences)
 async def absences(station: Station) -> Response:
     """Since when each sensor that is absent now has been so."""
-    return answer(await station.ask(lambda ledger: station.views.absences(ledger.progress.tracker)))
+    return answer(await station.ask(lambda index: station.views.absences(index.progress.tracker)))
 
 
 @router.get("/api/health", response_model=MeshHealth)

@@ -13,9 +13,9 @@ import h11
 import uvicorn
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
+from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
 from oddspan.web.app import create_app
-from oddspan.web.backend import Backend, WebOptions
 from oddspan.web.guard import is_loopback
 
 MIN_TOKEN: Final = 16
@@ -96,7 +96,7 @@ async def serve(backend: Backend, options: WebOptions, listener: socket.socket |
         try:
             await asyncio.shield(serving)
         finally:
-            app.state.service.pulse.close()
+            app.state.service.watch.close()
             server.should_exit = True
             await asyncio.wait([serving])
 

@@ -9,18 +9,18 @@ from typing import Annotated, Final, TypeVar
 import msgspec
 from fastapi import Depends, Request, Response
 
-from oddspan.station.health import HostHealth
-from oddspan.web.backend import Backend, Unavailable, WebOptions
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.indexer import AlarmIndexer
+from oddspan.alarms.unsaved import UnsavedAlarms
+from oddspan.alarms.views import AlarmViews
+from oddspan.alarms.webhook import Webhook
+from oddspan.api.backend import Backend, Unavailable, WebOptions
+from oddspan.api.models import Problem
+from oddspan.api.times import Times
+from oddspan.api.watch import StatusWatch
+from oddspan.net.health import HostHealth
 from oddspan.web.feed import Feed
-from oddspan.web.keeper import Keeper
-from oddspan.web.ledger import Ledger
-from oddspan.web.models import Problem
-from oddspan.web.pulse import Pulse
 from oddspan.web.stalls import Stalls
-from oddspan.web.times import Times
-from oddspan.web.unsaved import UnsavedAlarms
-from oddspan.web.views import Views
-from oddspan.web.webhook import Webhook
 
 T = TypeVar("T")
 
@@ -35,32 +35,32 @@ class Service:
     def __init__(self, backend: Backend, options: WebOptions) -> None:
         self.backend = backend
         self.options = options
-        self.pulse = Pulse(backend)
-        self.views = Views(backend.site, Times(backend, lambda: self.pulse.rounds))
-        self.rounds = Feed(backend, self.pulse, self.views.round)
-        self.round_views = Feed(backend, self.pulse, self.views.round_view)
-        self.tallies = Feed(backend, self.pulse, self.views.tally)
-        self.keeper = Keeper(backend, self.pulse, options.folder)
-        self.unsaved = UnsavedAlarms(backend, self.pulse, self.keeper, self.views)
+        self.watch = StatusWatch(backend)
+        self.views = AlarmViews(backend.site, Times(backend, lambda: self.watch.rounds))
+        self.rounds = Feed(backend, self.watch, self.views.round)
+        self.round_views = Feed(backend, self.watch, self.views.round_view)
+        self.tallies = Feed(backend, self.watch, self.views.tally)
+        self.indexer = AlarmIndexer(backend, self.watch, options.folder)
+        self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
         self.webhook = None
         if options.webhook:
-            self.webhook = Webhook(options, backend, self.pulse, self.keeper, self.unsaved, self.views)
-        self.stalls = Stalls(backend, self.pulse, self.keeper, self.webhook)
+            self.webhook = Webhook(options, backend, self.watch, self.indexer, self.unsaved, self.views)
+        self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.pulse.run())
-            tasks.create_task(self.keeper.run())
+            tasks.create_task(self.watch.run())
+            tasks.create_task(self.indexer.run())
             tasks.create_task(self.stalls.run())
             tasks.create_task(self._sample_shares())
             if self.webhook:
                 tasks.create_task(self.webhook.run())
 
     def require_serving(self) -> None:
-        self.pulse.refresh()
-        if not self.pulse.serving:
-            reason = self.pulse.status.reason
+        self.watch.refresh()
+        if not self.watch.serving:
+            reason = self.watch.status.reason
             raise Unavailable("this station has not caught up" + (f": {reason}" if reason else ""))
 
     async def catch_up(self, rounds: float = math.inf) -> None:
@@ -69,20 +69,20 @@ class Service:
         Call this before denying anything: a paused or cut-off station serves without knowing that it lags.
         """
         self.require_serving()
-        if rounds <= self.pulse.rounds:
+        if rounds <= self.watch.rounds:
             return
         try:
             async with asyncio.timeout(CATCH_UP_S):
                 rounds = min(rounds, await self.backend.most_saved())
-                while self.pulse.rounds < rounds:
-                    await self.pulse.changed.wait()
+                while self.watch.rounds < rounds:
+                    await self.watch.changed.wait()
         except TimeoutError:
             raise Unavailable("this station may be behind the others, and could not catch up") from None
         self.require_serving()
 
-    async def ask(self, question: Callable[[Ledger], T]) -> T:
+    async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
         self.require_serving()
-        return await self.keeper.ask(question)
+        return await self.indexer.ask(question)
 
     def reports(self) -> list[HostHealth]:
         reports = self.backend.health()
@@ -93,15 +93,15 @@ class Service:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""
         sampled = 0
         while True:
-            if sampled != self.pulse.rounds:
-                sampled, reports = self.pulse.rounds, self.reports()
+            if sampled != self.watch.rounds:
+                sampled, reports = self.watch.rounds, self.reports()
                 round = max((report.round for report in reports), default=0)
                 current = [report for report in reports if report.round == round]
                 if raw := sum(report.raw_bytes for report in current):
                     if self.recent_shares and self.recent_shares[-1][0] == round:
                         self.recent_shares.pop()
                     self.recent_shares.append((round, sum(report.air_bytes for report in current) / raw))
-            await self.pulse.changed.wait()
+            await self.watch.changed.wait()
 
 
 async def _service(request: Request) -> Service:

@@ -5,11 +5,11 @@ import time
 from dataclasses import replace
 from typing import Final
 
-from oddspan.web.backend import Backend
-from oddspan.web.keeper import Keeper
-from oddspan.web.models import Part, Status
-from oddspan.web.pulse import Pulse
-from oddspan.web.webhook import Webhook
+from oddspan.alarms.indexer import AlarmIndexer
+from oddspan.alarms.webhook import Webhook
+from oddspan.api.backend import Backend
+from oddspan.api.models import Part, Status
+from oddspan.api.watch import StatusWatch
 
 FAILING_S: Final = 30.0
 """The webhook has stalled once it has failed for this long. Another station may have a route to it."""
@@ -18,9 +18,11 @@ FORGET_S: Final = 300.0
 
 
 class Stalls:
-    def __init__(self, backend: Backend, pulse: Pulse, indexer: Keeper, webhook: Webhook | None) -> None:
+    def __init__(
+        self, backend: Backend, watch: StatusWatch, indexer: AlarmIndexer, webhook: Webhook | None
+    ) -> None:
         self._backend = backend
-        self._pulse = pulse
+        self._watch = watch
         self._indexer = indexer
         self._webhook = webhook
         self._counts = (0, 0)
@@ -28,7 +30,7 @@ class Stalls:
         """The first and the last of the webhook's failures since its last delivery."""
 
     def status(self) -> Status:
-        status = self._pulse.timed_status()
+        status = self._watch.timed_status()
         stalls = status.stalls | self._of_the_web()
         # A standstill is already the status's `reason`.
         warnings = [status.warning, *(cause for cause in stalls.values() if cause != status.reason)]
@@ -37,11 +39,11 @@ class Stalls:
     async def run(self) -> None:
         while True:
             if self._webhook:
-                self._watch(self._webhook, time.monotonic())
+                self._follow(self._webhook, time.monotonic())
             self._backend.set_fit(not self._of_the_web())
-            await asyncio.sleep(Pulse.TICK_S)
+            await asyncio.sleep(StatusWatch.TICK_S)
 
-    def _watch(self, webhook: Webhook, now_s: float) -> None:
+    def _follow(self, webhook: Webhook, now_s: float) -> None:
         (deliveries, failures), self._counts = self._counts, (webhook.deliveries, webhook.failures)
         if webhook.deliveries > deliveries or (self._failing_s and now_s - self._failing_s[1] > FORGET_S):
             self._failing_s = None

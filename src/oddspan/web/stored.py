@@ -10,13 +10,13 @@ from typing import Final
 
 import msgspec
 
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.views import AlarmViews
+from oddspan.api.times import Times
 from oddspan.errors import UserError
+from oddspan.log.decision import time_of
+from oddspan.log.store import Reader, StoreError
 from oddspan.site.model import Site
-from oddspan.station.decision import time_of
-from oddspan.station.store import Reader, StoreError
-from oddspan.web.ledger import Ledger
-from oddspan.web.times import Times
-from oddspan.web.views import Views
 
 _PAGE: Final = 1000
 
@@ -34,7 +34,7 @@ class StoreSource:
         if fault := identity.mismatch(site.fingerprint, identity.stations):
             raise UserError(f"{folder} {fault}")
         self._identity, self._tip = identity, state.saved
-        self._views = Views(site, Times(self, self.saved))
+        self._views = AlarmViews(site, Times(self, self.saved))
 
     def saved(self) -> int:
         return self._tip.rounds
@@ -45,17 +45,15 @@ class StoreSource:
                 yield from map(self._views.round, self._reader.rounds(first, min(_PAGE, wanted.stop - first)))
 
     def events(self) -> Iterator[bytes]:
-        with self._ledger() as ledger:
+        with self._index() as index:
             after = 0
-            while page := ledger.events(after, _PAGE):
+            while page := index.events(after, _PAGE):
                 yield from (msgspec.json.encode(self._views.event(each)) for each in page)
                 after = page[-1].number
 
     def alarms(self) -> Iterator[bytes]:
-        with self._ledger() as ledger:
-            yield from (
-                msgspec.json.encode(self._views.alarm(e)) for e in ledger.listed(None, 0, sys.maxsize)
-            )
+        with self._index() as index:
+            yield from (msgspec.json.encode(self._views.alarm(e)) for e in index.listed(None, 0, sys.maxsize))
 
     def start_time(self) -> datetime:
         return self._identity.start_time
@@ -64,17 +62,17 @@ class StoreSource:
         return time_of(self._reader.rounds(round, 1)[0].body)
 
     @contextmanager
-    def _ledger(self) -> Iterator[Ledger]:
+    def _index(self) -> Iterator[AlarmIndex]:
         """Worked out afresh: a backup has no derived file, and a station's own is not for others to open."""
         tip = self._tip
         with (
             self._reading(),
             TemporaryDirectory() as scratch,
-            closing(Ledger(Path(scratch, "derived.sqlite"), self.site)) as ledger,
+            closing(AlarmIndex(Path(scratch, "derived.sqlite"), self.site)) as index,
         ):
-            while (ledger.rounds, ledger.progress.notes) != (tip.rounds, tip.notes):
-                ledger.advance(self._reader, tip.rounds, tip.notes)
-            yield ledger
+            while (index.rounds, index.progress.notes) != (tip.rounds, tip.notes):
+                index.advance(self._reader, tip.rounds, tip.notes)
+            yield index
 
     @contextmanager
     def _reading(self) -> Iterator[None]:

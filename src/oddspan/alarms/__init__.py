@@ -1,0 +1,1 @@
+"""Alarms: their rules, their index, and the webhook."""

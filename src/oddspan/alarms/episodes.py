@@ -1,0 +1,229 @@
+"""The tables of alarms, their events and sensors' runs, and the questions that they answer."""
+
+from collections.abc import Iterator
+from typing import Any, Final, NamedTuple, get_args
+
+import apsw
+import msgspec
+from msgspec import Struct, field
+
+from oddspan.alarms.rules import Range, Rise, Run, RunKind, Tracker
+from oddspan.alarms.runs import blocks_holding
+from oddspan.api.models import AlarmState, ChangeKind, UnsavedKind
+
+FIRST_DELIVERY_ROUNDS: Final = 2880
+"""A webhook that is added to an old log starts this many rounds back."""
+SHOWN_ACTIONS: Final = 20
+STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
+RUN_KINDS: Final[tuple[RunKind, ...]] = get_args(RunKind)
+
+SCHEMA: Final = """
+CREATE TABLE progress (body BLOB);
+CREATE TABLE acts (
+    note INTEGER PRIMARY KEY, nonce BLOB UNIQUE, body BLOB,
+    round INTEGER, operator TEXT, comment TEXT, rounds INTEGER
+);
+CREATE TABLE alarms (
+    id TEXT PRIMARY KEY, tag TEXT, raised INTEGER, cleared INTEGER, severity INTEGER,
+    origin BLOB,           -- its first Rise
+    escalation INTEGER,    -- the event that last raised it again
+    acknowledged INTEGER,  -- the first act to acknowledge it since then
+    shelf INTEGER,         -- the act that holds it now
+    replaced DEFAULT 0,    -- the next alarm took its place, so it awaits no acknowledgement
+    state INTEGER AS (     -- a place in STATES
+        CASE WHEN shelf NOT NULL THEN 2 WHEN cleared IS NULL THEN acknowledged NOT NULL
+        WHEN acknowledged IS NULL AND NOT replaced THEN 3 ELSE 4 END
+    )
+);
+CREATE INDEX listed ON alarms (state, raised DESC, tag) WHERE state < 4;
+CREATE INDEX by_tag ON alarms (tag, raised);
+CREATE INDEX by_shelf ON alarms (shelf) WHERE shelf NOT NULL;
+CREATE TABLE events (
+    number INTEGER PRIMARY KEY, sequence INTEGER, round INTEGER, change TEXT, alarm TEXT,
+    shelved INTEGER, severity INTEGER, act INTEGER,
+    escalation BLOB        -- the Rise, if it was raised again
+);
+CREATE INDEX by_sequence ON events (sequence);
+CREATE INDEX by_round ON events (round);
+CREATE INDEX by_alarm ON events (alarm);
+CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WITHOUT ROWID;
+CREATE TABLE runs (
+    block INTEGER, first INTEGER, kind INTEGER, more INTEGER, PRIMARY KEY (block, first, kind)
+) WITHOUT ROWID;
+"""
+_OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
+_RISE: Final = msgspec.msgpack.Decoder(Rise)
+
+
+class Deed(NamedTuple):
+    """An act, and the last round before it in the log. `rounds` is as in `Act`."""
+
+    round: int
+    operator: str
+    comment: str
+    rounds: int | None
+
+
+class Happening(NamedTuple):
+    """An event. `rise` is the alarm's first, unless this event raised it again."""
+
+    number: int
+    round: int
+    change: ChangeKind | UnsavedKind
+    rise: Rise
+    shelved: bool
+    severity: int
+    deed: Deed | None
+
+
+class Episode(NamedTuple):
+    origin: Rise
+    state: AlarmState
+    cleared: int | None
+    sensors: list[Range]
+    severity: int
+    escalation: Happening | None
+    acknowledged: Deed | None
+    shelved: Deed | None
+    deeds: list[Deed]
+
+
+class Progress(Struct):
+    """How far the log has been taken, and what must be remembered to go on."""
+
+    basis: str
+    tracker: Tracker = field(default_factory=Tracker)
+    round_digest: bytes = b""
+    notes: int = 0
+    note_digest: bytes = b""
+    shelves: dict[str, tuple[int, int]] = field(default_factory=dict)
+    """By tag: the act that shelved it, and until which round."""
+    sequence: int = -1
+    """The number that a delivery of the last record would have."""
+    numbered: bool = False
+    """The log has a `Numbering`."""
+    delivered: int | None = None
+
+
+class Episodes:
+    def __init__(self, db: apsw.Connection, sensors: int, progress: Progress) -> None:
+        self._db = db
+        self._sensors = sensors
+        self.progress = progress
+
+    @property
+    def rounds(self) -> int:
+        return self.progress.tracker.rounds
+
+    def act(self, nonce: bytes) -> bytes | None:
+        """The note that was saved with this nonce."""
+        body: bytes | None = self._db.execute("SELECT body FROM acts WHERE nonce = ?", (nonce,)).get
+        return body
+
+    def has_alarm(self, alarm: str) -> bool:
+        return bool(self._db.execute("SELECT 1 FROM alarms WHERE id = ?", (alarm,)).get)
+
+    def counts(self) -> dict[str, int]:
+        counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
+        return {state: counts.get(place, 0) for place, state in enumerate(STATES[:-1])}
+
+    def listed(self, state: AlarmState | None, offset: int, limit: int) -> list[Episode]:
+        wanted = "" if state is None else f"AND state = {STATES.index(state)}"
+        clauses = f"state < 4 {wanted} ORDER BY state, raised DESC, tag LIMIT :limit OFFSET :offset"
+        return list(self._episodes(clauses, limit=limit, offset=offset))
+
+    def alarms_of(self, sensor: int, limit: int) -> list[Episode]:
+        """Up to `limit` of its own, and as many that it shared: the active ones, then the newest first."""
+        order, found = "ORDER BY cleared NOT NULL, raised DESC LIMIT :limit", list[Episode]()
+        for whose in ("id = tag", "id != tag"):
+            clauses = f"{whose} AND id IN {_OF_SENSOR} {order}"
+            found += self._episodes(clauses, blocks=self._blocks(sensor), limit=limit)
+        return sorted(found, key=lambda episode: (episode.cleared is not None, -episode.origin.alarm.raised))
+
+    def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[Run], bool]:
+        """About `limit` runs that began before that round, the newest first, and whether more remain."""
+        runs = [run for run in self.progress.tracker.open_runs(sensor) if run.first < before]
+        query = "SELECT kind, first, more FROM runs WHERE block = ? AND first < ? ORDER BY first DESC LIMIT ?"
+        for block in blocks_holding(sensor, self._sensors):
+            for kind, first, more in self._db.execute(query, (block, before, limit + len(RUN_KINDS))):
+                runs.append(Run(RUN_KINDS[kind], sensor, sensor + 1, first, first + more))
+        runs.sort(key=lambda run: (-run.first, run.kind))
+        # The next page begins at a round, so this one must not end between two runs of the same round.
+        page = [run for run in runs if run.first >= runs[:limit][-1].first]
+        return page, len(page) < len(runs)
+
+    def events(
+        self,
+        after: int,
+        limit: int,
+        before: int | None = None,
+        rounds: range | None = None,
+        sensor: int | None = None,
+        alarm: str | None = None,
+    ) -> list[Happening]:
+        """The first `limit` that match or, with `before`, the last. Either way they are in order."""
+        stop = self._first_event(self.rounds if rounds is None else rounds.stop)
+        bindings: dict[str, Any] = {"alarm": alarm, "limit": limit}
+        bindings["after"] = after if rounds is None else max(after, self._first_event(rounds.start) - 1)
+        bindings["before"] = stop if before is None else min(before, stop)
+        clauses = "number > :after AND number < :before"
+        if alarm is not None:
+            clauses += " AND alarm = :alarm"
+        if sensor is not None:
+            clauses += f" AND alarm IN {_OF_SENSOR}"
+            bindings["blocks"] = self._blocks(sensor)
+        clauses += f" ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
+        return sorted(self._happenings(clauses, **bindings), key=lambda event: event.number)
+
+    def next_changes(self, after: int | None) -> tuple[int, list[Happening]] | None:
+        """The first delivery after the one with that number: its own number, and its events."""
+        if after is None:
+            query = "SELECT sequence FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
+            sequence = self._db.execute(query, (self.rounds - FIRST_DELIVERY_ROUNDS,)).get
+        else:
+            sequence = self._db.execute("SELECT min(sequence) FROM events WHERE sequence > ?", (after,)).get
+        if sequence is None:
+            return None
+        return sequence, list(self._happenings("sequence = :sequence ORDER BY number", sequence=sequence))
+
+    def _first_event(self, round: int) -> int:
+        """The number that the first event of that round or a later one has, or will have."""
+        query = """SELECT coalesce(
+            (SELECT number FROM events WHERE round >= ? ORDER BY round, number LIMIT 1),
+            (SELECT max(number) + 1 FROM events), 1)"""
+        number: int = self._db.execute(query, (round,)).get
+        return number
+
+    def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
+        active = self.progress.tracker.active()
+        query = "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf FROM alarms"
+        actions = "SELECT act FROM events WHERE alarm = ? AND act NOT NULL ORDER BY number DESC LIMIT ?"
+        for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
+            alarm, body, state, cleared, severity, escalation, acknowledged, shelf = row
+            origin = _RISE.decode(body)
+            yield Episode(
+                origin,
+                STATES[state],
+                cleared,
+                active.get(origin.alarm, origin.sensors),
+                severity,
+                None if escalation is None else self.events(escalation - 1, 1)[0],
+                None if acknowledged is None else self._deed(acknowledged),
+                None if shelf is None else self._deed(shelf),
+                [self._deed(act) for (act,) in self._db.execute(actions, (alarm, SHOWN_ACTIONS))][::-1],
+            )
+
+    def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening]:
+        query = """SELECT number, round, change, shelved, severity, act,
+            coalesce(escalation, (SELECT origin FROM alarms WHERE id = alarm)) FROM events"""
+        for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
+            number, round, change, shelved, severity, act, rise = row
+            deed = None if act is None else self._deed(act)
+            yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed)
+
+    def _deed(self, note: int) -> Deed:
+        query = "SELECT round, operator, comment, rounds FROM acts WHERE note = ?"
+        return Deed(*self._db.execute(query, (note,)).get)
+
+    def _blocks(self, sensor: int) -> str:
+        return str(blocks_holding(sensor, self._sensors))

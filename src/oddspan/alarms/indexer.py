@@ -1,0 +1,214 @@
+"""Keeps the index abreast of the log, on a thread of its own.
+
+Trouble with the index never stops rounds from being served. A damaged or stale file is rebuilt; a full
+disk is waited out. Meanwhile questions about alarms are refused, since an old list would look like calm.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, TypeVar
+
+import apsw
+
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.vault import Untrusted
+from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.watch import Signal, StatusWatch
+from oddspan.log.store import StoreError
+from oddspan.log.trouble import Trouble, failed_write, lacks_room
+
+T = TypeVar("T")
+
+PATIENCE_S: Final = 2.0
+RETRY_S: Final = 2.0
+STALL_S: Final = 15.0
+"""Half a usual round. Less would let a busy disk move the lead; more delays the alarms of a stuck leader."""
+_BEHIND: Final = "its alarms are behind its log"
+_DISK_FAULTS: Final = (apsw.FullError, apsw.IOError, apsw.CantOpenError, apsw.ReadOnlyError)
+"""On a disk that has room, they mean a bad sector or a bad file, which waiting never cures."""
+
+
+class Delay:
+    """Work that is waiting: since when, and why. Any thread may read `stall`."""
+
+    def __init__(self) -> None:
+        self._waiting: tuple[float, str] | None = None
+
+    def begin(self, cause: str) -> None:
+        """Does nothing while the work is already waiting."""
+        self._waiting = self._waiting or (time.monotonic(), cause)
+
+    def blame(self, cause: str) -> None:
+        self._waiting = self._waiting[0] if self._waiting else time.monotonic(), cause
+
+    def end(self) -> None:
+        self._waiting = None
+
+    @property
+    def stall(self) -> str | None:
+        waiting = self._waiting
+        return waiting[1] if waiting and time.monotonic() - waiting[0] > STALL_S else None
+
+
+class AlarmIndexer:
+    def __init__(self, backend: Backend, watch: StatusWatch, folder: Path) -> None:
+        self._backend = backend
+        self._watch = watch
+        self._path = folder / "derived.sqlite"
+        self._thread = ThreadPoolExecutor(1, "index")
+        self._index: AlarmIndex | None = None
+        self._damage: Untrusted | None = None
+        self._trouble = Trouble(f"{self._path} is up to date again, and alarms are served")
+        self._advanced = Signal()
+        self.rounds = 0
+        self.notes = 0
+        self._opened = False
+        self._indexing = Delay()
+        self.feeding = Delay()
+        """The webhook tells this when it is held up here. A refusing receiver does not count."""
+
+    @property
+    def stalled(self) -> str | None:
+        """Why alarms have been behind the log, or kept from the webhook, for `STALL_S`. For any thread.
+
+        A long rebuild counts, as no alarm is sent until it is over.
+        """
+        return (self._indexing.stall or self.feeding.stall) if self._watch.serving else None
+
+    async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
+        """Asks an index that holds all that is saved so far."""
+        rounds, notes = self._watch.rounds, self._watch.status.notes
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                while not self._opened or self.rounds < rounds or self.notes < notes:
+                    await self._advanced.wait()
+        except TimeoutError:
+            raise Unavailable(
+                f"alarms are worked out for {self.rounds:,} of {rounds:,} rounds so far"
+            ) from None
+        try:
+            return await self._use(question)
+        except Untrusted as error:
+            self._damage = error
+            self._watch.changed.fire()
+            raise Unavailable(f"the alarms are being worked out again, as {error}") from error
+
+    async def run(self) -> None:
+        try:
+            while True:
+                try:
+                    await self._follow()
+                except Exception as error:
+                    await self._recover(error)
+        finally:
+            self._thread.submit(self._close)
+            self._thread.shutdown()
+
+    @property
+    def _wanted(self) -> bool:
+        """A station that has not caught up needs its saved alarms only to go on into its pending rounds."""
+        return self._watch.serving or self._watch.status.pending > 0
+
+    async def _follow(self) -> None:
+        while not self._wanted:
+            self._indexing.end()
+            await self._watch.changed.wait()
+        self._indexing.begin(_BEHIND)
+        await self._start()
+        while True:
+            if self._damage:
+                raise self._damage
+            rounds, notes = self._watch.rounds, self._watch.status.notes
+            if self._wanted and (self.rounds < rounds or self.notes < notes):
+                await self._advance(rounds, notes)
+            else:
+                self._indexing.end()
+                if self._watch.serving:
+                    self._trouble.end()
+                await self._watch.changed.wait()
+
+    async def _start(self) -> None:
+        """Opens the index, and makes sure that it was made from a beginning of this log."""
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        await self._on_thread(self._open)
+        rounds, notes = await self._use(_place)
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                while rounds > self._watch.rounds or notes > self._watch.status.notes:
+                    await self._watch.changed.wait()
+        except TimeoutError:
+            if not self._watch.serving:
+                raise Unavailable("this station has not caught up") from None
+            raise Untrusted("it was made from a longer log") from None
+        if not await self._use(lambda index: index.follows(self._backend)):
+            raise Untrusted("it was made from another log")
+        self.rounds, self.notes, self._opened = rounds, notes, True
+        self._advanced.fire()
+
+    async def _advance(self, rounds: int, notes: int) -> None:
+        def advance(index: AlarmIndex) -> tuple[int, int]:
+            try:
+                index.advance(self._backend, rounds, notes)
+            except Exception:
+                # It may hold part of a round, and a question may be waiting on this thread.
+                self._close()
+                raise
+            return _place(index)
+
+        self._indexing.begin(_BEHIND)
+        self.rounds, self.notes = await self._use(advance)
+        if (self.rounds, self.notes) == (rounds, notes):
+            self._indexing.end()
+        self._advanced.fire()
+
+    async def _recover(self, error: Exception) -> None:
+        error = self._damage or error
+        self._opened = False
+        self.rounds = self.notes = 0
+        self._indexing.blame(f"{_BEHIND}: {str(error) or type(error).__name__}")
+        await self._on_thread(self._close)
+        self._damage = None
+        if isinstance(error, StoreError | Unavailable):
+            pass  # The fault is in the log, whose own indexer reports and repairs it.
+        elif isinstance(error, OSError) or (isinstance(error, _DISK_FAULTS) and lacks_room(self._path)):
+            self._trouble.report(failed_write(self._path, error), "no alarms are served here meanwhile")
+        elif isinstance(error, (Untrusted, *_DISK_FAULTS)):
+            self._trouble.report(f"{self._path}: {error}", "working out the alarms again from the log")
+            with suppress(OSError):
+                AlarmIndex.delete(self._path)
+                if isinstance(error, Untrusted):
+                    return
+        else:
+            self._trouble.report(f"cannot keep {self._path}", "trying again", bug=error)
+        await asyncio.sleep(RETRY_S)
+
+    async def _use(self, work: Callable[[AlarmIndex], T]) -> T:
+        def use() -> T:
+            if self._index is None:
+                raise Unavailable("the alarms are not available at this station yet")
+            try:
+                return work(self._index)
+            except Untrusted:
+                self._close()
+                raise
+
+        return await self._on_thread(use)
+
+    def _open(self) -> None:
+        self._index = AlarmIndex(self._path, self._backend.site)
+
+    def _close(self) -> None:
+        if self._index:
+            self._index.close()
+        self._index = None
+
+    async def _on_thread(self, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+
+def _place(index: AlarmIndex) -> tuple[int, int]:
+    return index.rounds, index.progress.notes

@@ -1,0 +1,30 @@
+"""The alarms that the stations would raise from known distances, if every sensor were reached."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.alarms.rules import Tracker
+from oddspan.log.decision import ChannelVerdict, Decision, Outlier, ranges
+from oddspan.site.model import Site
+
+
+def alarmed_sensors(
+    site: Site, sensors: NDArray[np.int64], distances: NDArray[np.float32], threshold: int
+) -> list[int]:
+    """The sensor of each outlier alarm. `distances` has a row a round, with NaN where there is none."""
+    tracker, alarmed = Tracker(), list[int]()
+    listed = (distances >= threshold).any(axis=0)
+    sensors = sensors[listed]
+    for number, row in enumerate(distances[:, listed]):
+        over = row >= threshold
+        outliers = [
+            Outlier(sensor, 0, int(distance))
+            for sensor, distance in zip(sensors[over].tolist(), row[over].tolist(), strict=True)
+        ]
+        silent = ranges(sensors[np.isnan(row)].tolist())
+        decision = Decision(number, "complete", None, 0, 0, [], silent, [ChannelVerdict(False, outliers, [])])
+        rises = tracker.take(decision, site).raised
+        alarmed += [
+            rise.alarm.sensor for rise in rises if rise.alarm.kind == "outlier" and not rise.escalated
+        ]
+    return alarmed

@@ -1,0 +1,273 @@
+"""Alarms and sensor histories, as a function of the saved rounds alone.
+
+Each round says one of three things about a sensor and a condition: present, absent or unknown. A timer raises
+an alarm once "present" has been said `on` times, each "absent" taking back half of one. It clears the alarm
+after `off` rounds of "absent" with no "present" among them. "Unknown" holds the timer, which is why missing
+data never clears an alarm, and why a lossy link cannot keep one from being raised. It does not end a run
+either.
+
+An outlier alarm belongs to one sensor. Sensors that go missing and reach the delay in the same round share
+one alarm, which clears when the last of them is back.
+
+All state is kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs
+time in proportion to its lists of ranges, however many sensors they hold.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from enum import Enum
+from typing import Final, Literal, NamedTuple, TypeVar
+
+from msgspec import Struct, field
+
+from oddspan.alarms.severity import Course, absence_severity, outlier_severity
+from oddspan.log.decision import Decision, Outlier, ranges
+from oddspan.site.load import Site
+
+Kind = Literal["outlier", "unreached", "no_reading"]
+RunKind = Literal["threshold", "top", "unreached", "no_reading"]
+Range = tuple[int, int]
+A = TypeVar("A")
+B = TypeVar("B")
+
+GROUP: Final = -1
+ABSENCES_TO_FORGET: Final = 2
+"""So many rounds without a condition take back one round with it. More raises more alarms from noise."""
+_END: Final = (2**63, 2**63, None)
+
+
+class Condition(Enum):
+    PRESENT = 1
+    ABSENT = 2
+    UNKNOWN = 3
+
+
+_Evidence = list[tuple[int, int, Condition]]
+
+
+class AlarmId(NamedTuple):
+    kind: Kind
+    sensor: int
+    """GROUP for an alarm that sensors share."""
+    raised: int
+
+    def __str__(self) -> str:
+        return self.tag if self.sensor == GROUP else f"{self.tag}-{self.raised}"
+
+    @property
+    def tag(self) -> str:
+        """What a shelf holds: a sensor's own alarms of one kind, or one shared alarm."""
+        return f"{self.kind}-{self.raised if self.sensor == GROUP else self.sensor}"
+
+
+class Timer(NamedTuple):
+    alarm: AlarmId | None
+    rounds: int
+    """The absences that would bring it back to zero or, with an alarm, the rounds towards clearing."""
+
+
+class Run(NamedTuple):
+    """The sensors from `start` up to `stop` were in one list in rounds `first` and `last`.
+
+    No round between them showed otherwise.
+    """
+
+    kind: RunKind
+    start: int
+    stop: int
+    first: int
+    last: int
+
+
+class Rise(NamedTuple):
+    """An alarm is raised or, if it is `escalated`, raised again."""
+
+    alarm: AlarmId
+    sensors: list[Range]
+    reading: Outlier | None
+    severity: int
+    escalated: bool = False
+
+
+class Step(NamedTuple):
+    raised: list[Rise]
+    cleared: list[AlarmId]
+    ended: list[Run]
+
+
+class Tracker(Struct):
+    """Everything that must be remembered between rounds. Its encoding is the snapshot."""
+
+    rounds: int = 0
+    """The round after the last one that it has taken."""
+    timers: dict[Kind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
+    runs: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
+    """The stretches whose runs have not ended, with the first and last round of each so far."""
+    courses: dict[int, Course] = field(default_factory=dict)
+    """By sensor, for the active outlier alarms."""
+
+    def take(self, decision: Decision, site: Site) -> Step:
+        """Rounds that are skipped count as unknown."""
+        assert decision.round >= self.rounds
+        self.rounds = decision.round + 1
+        step, delays, evidence = Step([], [], []), site.alarms, self._evidence(decision, site)
+        unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
+        readings = {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
+        rules: list[tuple[Kind, RunKind, int]] = [
+            ("outlier", "threshold", delays.on_rounds),
+            ("unreached", "unreached", delays.unreached_rounds),
+            ("no_reading", "no_reading", delays.unreached_rounds),
+        ]
+        for kind, run_kind, on in rules:
+            before = self.timers.get(kind, [])
+            after = self.timers[kind] = _joined(
+                (start, stop, _advance(timer, said or unlisted, decision, kind, start, on, delays.off_rounds))
+                for start, stop, timer, said in overlay(before, evidence[run_kind])
+            )
+            active = _members(after)
+            step.cleared.extend(alarm for alarm in _members(before) if alarm not in active)
+            for alarm, sensors in active.items():
+                if outlier := readings.get(alarm.sensor):
+                    step.raised.extend(self._follow_outlier(alarm, outlier, decision, site))
+                elif alarm.raised == decision.round:
+                    severity = absence_severity(sum(stop - start for start, stop in sensors))
+                    step.raised.append(Rise(alarm, sensors, None, severity))
+        for alarm in step.cleared:
+            self.courses.pop(alarm.sensor, None)
+        for run_kind, said in evidence.items():
+            step.ended.extend(self._follow_runs(run_kind, said, unlisted, decision.round))
+        return step
+
+    def active(self) -> dict[AlarmId, list[Range]]:
+        """Each active alarm, and the sensors that keep it so."""
+        return _members(stretch for timers in self.timers.values() for stretch in timers)
+
+    def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
+        """The stretches that were in a list in the last round, and since which round."""
+        return [(a, b, first) for a, b, (first, last) in self.runs.get(kind, []) if last == self.rounds - 1]
+
+    def open_runs(self, sensor: int) -> list[Run]:
+        return [
+            Run(kind, start, stop, *rounds)
+            for kind, stretches in self.runs.items()
+            for start, stop, rounds in stretches
+            if start <= sensor < stop
+        ]
+
+    def _evidence(self, decision: Decision, site: Site) -> dict[RunKind, _Evidence]:
+        """For each list, the sensors that are in it, and those of which the round cannot tell."""
+        channels = decision.channels
+        unreached = [(0, site.sensors)] if decision.status == "refused" else decision.unreached
+        unjudged: list[int] = []
+        if too_few := {index for index, channel in enumerate(channels) if channel.too_few}:
+            followed: list[tuple[int, int, object]] = [
+                *self.timers.get("outlier", ()),
+                *self.runs.get("top", ()),
+            ]
+            followed += self.runs.get("threshold", ())
+            unjudged = [s for a, b, _ in followed for s in range(a, b) if site.channel_of[s] in too_few]
+        unknown = ranges(unjudged, [*unreached, *decision.no_reading])
+        # Outliers are never joined into ranges, as each has an alarm of its own.
+        return {
+            "threshold": _said([(o.sensor, o.sensor + 1) for c in channels for o in c.threshold], unknown),
+            "top": _said([(o.sensor, o.sensor + 1) for c in channels for o in c.top], unknown),
+            "unreached": _said(unreached, []),
+            "no_reading": _said(decision.no_reading, unreached),
+        }
+
+    def _follow_outlier(self, alarm: AlarmId, outlier: Outlier, decision: Decision, site: Site) -> list[Rise]:
+        threshold = site.channels[site.channel_of[alarm.sensor]].threshold_steps or 1
+        if before := self.courses.get(alarm.sensor):
+            delay = None if has_first_rules(decision) else site.alarms.on_rounds
+            course = before.after(outlier, decision.round, threshold, delay)
+        else:
+            course = Course.starting(outlier, decision.round)
+        self.courses[alarm.sensor] = course
+        if before and before.size == course.size:
+            return []
+        sensors = [(alarm.sensor, alarm.sensor + 1)]
+        return [Rise(alarm, sensors, outlier, outlier_severity(course.size, threshold), before is not None)]
+
+    def _follow_runs(self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int) -> list[Run]:
+        ended, going = [], []
+        for start, stop, rounds, said in overlay(self.runs.get(kind, []), evidence):
+            if said is Condition.PRESENT:
+                going.append((start, stop, (rounds[0] if rounds else round, round)))
+            elif rounds and (said or unlisted) is Condition.UNKNOWN:
+                going.append((start, stop, rounds))
+            elif rounds:
+                ended.append(Run(kind, start, stop, *rounds))
+        self.runs[kind] = _joined(going)
+        return ended
+
+
+def has_first_rules(decision: Decision) -> bool:
+    """Under those, one absence restarted the delay, nothing escalated, and an alarm replaced the one before.
+
+    Stored actions name alarms by the round in which they rose, so the rounds of that time keep those rules.
+    """
+    return decision.version == 1
+
+
+def _advance(
+    timer: Timer | None, condition: Condition, decision: Decision, kind: Kind, sensor: int, on: int, off: int
+) -> Timer | None:
+    if condition is Condition.UNKNOWN:
+        return timer
+    alarm, count = timer or (None, 0)
+    if condition is Condition.ABSENT:
+        if alarm:
+            return Timer(alarm, count + 1) if count + 1 < off else None
+        return Timer(None, count - 1) if count > 1 and not has_first_rules(decision) else None
+    if alarm is None and count + ABSENCES_TO_FORGET < on * ABSENCES_TO_FORGET:
+        return Timer(None, count + ABSENCES_TO_FORGET)
+    return Timer(alarm or AlarmId(kind, sensor if kind == "outlier" else GROUP, decision.round), 0)
+
+
+def overlay(
+    left: Iterable[tuple[int, int, A]], right: Iterable[tuple[int, int, B]]
+) -> Iterator[tuple[int, int, A | None, B | None]]:
+    """Cuts two rising lists of disjoint stretches against each other, skipping what neither holds."""
+    lefts, rights = iter(left), iter(right)
+    a_start, a_stop, a = next(lefts, _END)
+    b_start, b_stop, b = next(rights, _END)
+    while a is not None or b is not None:
+        if a_start < b_start:
+            stop = min(a_stop, b_start)
+            yield a_start, stop, a, None
+            a_start = stop
+        elif b_start < a_start:
+            stop = min(b_stop, a_start)
+            yield b_start, stop, None, b
+            b_start = stop
+        else:
+            stop = min(a_stop, b_stop)
+            yield a_start, stop, a, b
+            a_start = b_start = stop
+        if a is not None and a_start == a_stop:
+            a_start, a_stop, a = next(lefts, _END)
+        if b is not None and b_start == b_stop:
+            b_start, b_stop, b = next(rights, _END)
+
+
+def _joined(stretches: Iterable[tuple[int, int, A | None]]) -> list[tuple[int, int, A]]:
+    joined: list[tuple[int, int, A]] = []
+    for start, stop, value in stretches:
+        if value is None:
+            continue
+        if joined and joined[-1][1:] == (start, value):
+            start = joined.pop()[0]
+        joined.append((start, stop, value))
+    return joined
+
+
+def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, list[Range]]:
+    members: dict[AlarmId, list[Range]] = {}
+    for start, stop, alarm in _joined((start, stop, timer.alarm) for start, stop, timer in timers):
+        members.setdefault(alarm, []).append((start, stop))
+    return members
+
+
+def _said(present: Sequence[Range], unknown: Sequence[Range]) -> _Evidence:
+    evidence = [(start, stop, Condition.PRESENT) for start, stop in present]
+    evidence += [(start, stop, Condition.UNKNOWN) for start, stop in unknown]
+    return sorted(evidence, key=lambda stretch: stretch[0])

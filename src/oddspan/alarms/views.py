@@ -1,0 +1,116 @@
+"""Alarms and their events, in names, units and times."""
+
+import heapq
+from datetime import UTC, datetime
+from typing import Final
+
+from oddspan.alarms.episodes import Deed, Episode, Happening
+from oddspan.alarms.notes import change_of
+from oddspan.alarms.rules import Rise, Run, Tracker
+from oddspan.alarms.severity import absence_severity
+from oddspan.api import models
+from oddspan.api.views import VIEW_RANGES, Views
+
+ALARM_RANGES: Final = 1_000
+
+
+class AlarmViews(Views):
+    def alarm(self, episode: Episode) -> models.Alarm:
+        alarm = episode.origin.alarm
+        channel, reading = self._reading(episode.origin)
+        return models.Alarm(
+            id=str(alarm),
+            kind=alarm.kind,
+            state=episode.state,
+            raised_round=alarm.raised,
+            raised=self.time(alarm.raised),
+            cleared_round=episode.cleared,
+            cleared=None if episode.cleared is None else self.time(episode.cleared),
+            sensors=self._set(episode.sensors, ALARM_RANGES),
+            place=self.places([alarm.sensor])[0] if reading else None,
+            channel=channel,
+            reading=reading,
+            severity=episode.severity,
+            escalated=self._escalation(episode.escalation),
+            acknowledged=self._action(episode.acknowledged) if episode.acknowledged else None,
+            shelved=self._action(episode.shelved) if episode.shelved else None,
+            actions=[self._action(deed) for deed in episode.deeds],
+        )
+
+    def change(self, happening: Happening) -> models.Change:
+        origin = happening.rise
+        channel, reading = self._reading(origin)
+        return models.Change(
+            change=happening.change,
+            alarm=str(origin.alarm),
+            kind=origin.alarm.kind,
+            round=happening.round,
+            time=self.time(happening.round),
+            shelved=happening.shelved,
+            severity=happening.severity,
+            escalated=origin.escalated,
+            sensors=self._set(origin.sensors, ALARM_RANGES),
+            channel=channel,
+            reading=reading,
+            action=self._action(happening.deed) if happening.deed else None,
+            reason=None,
+        )
+
+    def event(self, happening: Happening) -> models.Event:
+        deed = happening.deed
+        return models.Event(
+            **vars(self.change(happening)),
+            number=happening.number,
+            operator=deed.operator if deed else None,
+            comment=deed.comment if deed else None,
+        )
+
+    def notice(self, change: models.UnsavedKind, status: models.Status, name: str) -> models.Change:
+        """That a station cannot save, or can again. Its time is the true one, as it may have no round."""
+        reason = f"station {status.name} cannot save rounds: {status.reason}"
+        return models.Change(
+            change=change,
+            alarm=name,
+            kind="saving",
+            round=0 if status.last_saved is None else status.last_saved + 1,
+            time=f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}",
+            shelved=False,
+            severity=absence_severity(self._site.sensors),
+            escalated=False,
+            sensors=self._set([], 0),
+            channel=None,
+            reading=None,
+            action=None,
+            reason=None if status.saving else reason,
+        )
+
+    def run(self, run: Run) -> models.Run:
+        return models.Run(run.kind, run.first, run.last, self.time(run.first), self.time(run.last))
+
+    def absences(self, tracker: Tracker) -> models.Absences:
+        def longest(stretches: list[tuple[int, int, int]]) -> list[models.Absence]:
+            kept = sorted(heapq.nsmallest(VIEW_RANGES, stretches, key=lambda stretch: stretch[2]))
+            return [models.Absence(start, stop, first, self.time(first)) for start, stop, first in kept]
+
+        unreached, no_reading = tracker.listed("unreached"), tracker.listed("no_reading")
+        whole = max(len(unreached), len(no_reading)) <= VIEW_RANGES
+        round = tracker.rounds - 1 if tracker.rounds else None
+        return models.Absences(round, longest(unreached), longest(no_reading), whole)
+
+    def _reading(self, origin: Rise) -> tuple[str, models.Outlier] | tuple[None, None]:
+        if origin.reading is None:
+            return None, None
+        sensor, value, distance, certain = origin.reading
+        index = int(self._site.channel_of[sensor])
+        units = self._units(index, value), self._units(index, distance)
+        return self.channel_name(sensor), models.Outlier(self._site.names[sensor], *units, certain)
+
+    def _escalation(self, event: Happening | None) -> models.Escalation | None:
+        if event is None or (reading := self._reading(event.rise)[1]) is None:
+            return None
+        return models.Escalation(event.round, self.time(event.round), reading)
+
+    def _action(self, deed: Deed) -> models.Action:
+        round, operator, comment, rounds = deed
+        until = (round + rounds, self._times.expected(round + rounds, round)) if rounds else (None, None)
+        return models.Action(change_of(rounds), round, self.time(round), operator, comment, *until)

@@ -1,0 +1,84 @@
+"""The seam between a station and its HTTP interface."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+from typing import Protocol
+
+from oddspan.api.models import Status
+from oddspan.log.decision import Decision
+from oddspan.log.record import Entry, Note
+from oddspan.net.health import HostHealth
+from oddspan.site.load import Site
+
+
+class Unavailable(Exception):
+    """The station cannot answer now. Another one may."""
+
+
+class Backend(Protocol):
+    """A station as the web sees it.
+
+    `rounds`, `notes`, `time_ms` and `start_time` are called from several worker threads at once. The rest is
+    called on the event loop, and must not block. Reads may raise `StoreError`.
+    """
+
+    @property
+    def site(self) -> Site: ...
+
+    def status(self) -> Status:
+        """`last_saved` and `notes` must describe one and the same moment of the log."""
+
+    def start_time(self) -> datetime:
+        """When the log was made. Asked only of a station that is serving or has pending rounds."""
+
+    def rounds(self, first: int, limit: int) -> Sequence[Entry]:
+        """Up to `limit` consecutive entries from round `first`. Only saved rounds are asked for."""
+
+    def time_ms(self, round: int) -> int | None:
+        """The time that is stored in a saved round, if any."""
+
+    def notes(self, first: int, limit: int) -> Sequence[Note]:
+        """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
+
+    async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
+        """The oldest `limit` rounds from `first` on that are decided but not saved."""
+
+    async def submit(self, note: bytes) -> None:
+        """Appends a note, and returns once it is saved. The caller cancels this when it has waited enough.
+
+        A note that is saved twice does no harm.
+        """
+
+    async def most_saved(self) -> int:
+        """No more rounds than this were saved before the call, at any station.
+
+        It may need another station's answer. The caller cancels this when it has waited enough.
+        """
+
+    def health(self) -> Sequence[HostHealth]:
+        """The latest report of each host."""
+
+    def set_fit(self, fit: bool) -> None:
+        """Whether the web could do its share of a leader's job. If not, the station gives way."""
+
+    def subscribe(self, wake: Callable[[], None]) -> None:
+        """From now on, calls `wake` on the event loop after `status()` has changed. Extra calls are cheap."""
+
+
+@dataclass(frozen=True)
+class WebOptions:
+    folder: Path
+    """Holds `derived.sqlite`, the alarms and histories worked out from the logs. It can be deleted."""
+    host: str = "127.0.0.1"
+    port: int = 8400
+    stations: dict[str, str] = field(default_factory=dict)
+    """Every station's name and URL, this one's included."""
+    token: str | None = None
+    """Required beyond loopback. All stations of a cluster share it."""
+    certificate: Path | None = None
+    key: Path | None = None
+    """With `certificate`, PEM files that turn on HTTPS."""
+    webhook: str | None = None
+    """The URL to which the leader posts changes of alarms."""

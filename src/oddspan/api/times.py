@@ -1,0 +1,60 @@
+"""The time of any round, as text."""
+
+from collections.abc import Callable
+from datetime import datetime, timedelta
+from functools import cached_property, lru_cache
+from typing import Final, Protocol
+
+from oddspan.log.calendar import Calendar, Sighting
+from oddspan.site.model import Site
+
+_UNIX: Final = datetime(1970, 1, 1)
+_CACHED_ROUNDS: Final = 65_536
+
+
+class DatedLog(Protocol):
+    """A `Backend`, or a stopped station's store."""
+
+    @property
+    def site(self) -> Site: ...
+
+    def start_time(self) -> datetime: ...
+
+    def time_ms(self, round: int) -> int | None: ...
+
+
+class Times:
+    """For worker threads, as it may read the store."""
+
+    def __init__(self, backend: DatedLog, saved_rounds: Callable[[], int]) -> None:
+        self._backend = backend
+        self._saved_rounds = saved_rounds
+        self._calendar = Calendar.of(backend.site)
+        self._stored_ms = lru_cache(_CACHED_ROUNDS)(backend.time_ms)
+
+    def of_round(self, round: int) -> str:
+        """One that is not saved yet is expected to follow the last without a gap."""
+        last = self._saved_rounds() - 1
+        if 0 <= round <= last:
+            return self.of_record(round, self._stored_ms(round))
+        return self.expected(round, last)
+
+    def expected(self, round: int, last: int) -> str:
+        """As it was foreseen when `last` was the last saved round, which makes it the same for ever."""
+        before = Sighting.of(last, self._stored_ms(last)) if last >= 0 else None
+        return self.of_record(round, self._calendar.infer(round, before))
+
+    def of_record(self, round: int, time_ms: int | None) -> str:
+        """A saved round without a time of its own is dated from the start of the log."""
+        round_ms = self._calendar.round_ms
+        if time_ms is None:
+            time_ms = self._start_ms + round * round_ms
+        moment = _UNIX + timedelta(milliseconds=time_ms)
+        return (
+            moment.isoformat(timespec="milliseconds" if time_ms % 1000 or round_ms % 1000 else "seconds")
+            + "Z"
+        )
+
+    @cached_property
+    def _start_ms(self) -> int:
+        return int(self._backend.start_time().timestamp()) * 1000

@@ -1,0 +1,239 @@
+"""Turns sensor numbers, steps and round numbers into names, units and times."""
+
+from collections.abc import Callable, Mapping, Sequence
+from fractions import Fraction
+from functools import cached_property, lru_cache
+from itertools import islice
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+
+from oddspan.api import models
+from oddspan.api.times import Times
+from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
+from oddspan.log.record import Entry
+from oddspan.mesh.radio import SLOTS_PER_SECOND
+from oddspan.net.health import BUSIEST, NAMED_SINGLE_PARENTS, HostHealth, SensorLoad, median_radio_uc
+from oddspan.site.load import Site
+
+YEAR_S: Final = 365 * 86_400
+LAYOUT_SENSORS: Final = 100_000
+VIEW_RANGES: Final = 20_000
+VIEW_FLAGS: Final = 2_000
+NAMED: Final = 20
+_NAMES_AT_ONCE: Final = 20_000
+_CACHED_NAMES: Final = 8192
+_NO_NAMES: Final = msgspec.Raw(b"[]")
+
+
+class Views:
+    """Safe to use from several threads."""
+
+    def __init__(self, site: Site, times: Times) -> None:
+        self._site = site
+        self._times = times
+        # A generated site spells a name each time that it is asked, and the same few are flagged for hours.
+        self._flagged_name: Callable[[int], str] = lru_cache(_CACHED_NAMES)(lambda n: site.names[n])
+        # Through the decimal, so that 4026 steps of 0.1 are 402.6 and not 402.60000000000002.
+        self._steps = [Fraction(str(channel.resolution)).as_integer_ratio() for channel in site.channels]
+
+    def round(self, entry: Entry) -> bytes:
+        """The JSON of a `models.Round`."""
+        chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}
+        return msgspec.json.encode(self._record(Decision.decode(entry.body, explained=False)) | chain)
+
+    def pending(self, decision: Decision) -> bytes:
+        return msgspec.json.encode(self._record(decision) | {"time": self.pending_time(decision)})
+
+    def pending_time(self, decision: Decision) -> str:
+        if decision.time_ms is None:
+            return self.time(decision.round)
+        return self._times.of_record(decision.round, decision.time_ms)
+
+    def tally(self, entry: Entry) -> bytes:
+        decision = Decision.decode(entry.body, explained=False)
+        outliers = sum(len(channel.threshold) for channel in decision.channels)
+        unreached = _count(self._unreached(decision))
+        time = self._times.of_record(entry.round, decision.time_ms)
+        return msgspec.json.encode(models.Tally(entry.round, time, decision.status, outliers, unreached))
+
+    def round_view(self, entry: Entry) -> bytes:
+        decision = Decision.decode(entry.body)
+        view = models.RoundView(
+            **self._head(decision),
+            unreached=self._set(self._unreached(decision), VIEW_RANGES),
+            no_reading=self._set(decision.no_reading, VIEW_RANGES),
+            passes=len(decision.explanation.passes),
+            channels={
+                channel.name: self._channel_view(decision, index)
+                for index, channel in enumerate(self._site.channels)
+            },
+            digest=entry.digest.hex(),
+        )
+        return msgspec.json.encode(view)
+
+    def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
+        site = self._site
+        channels = []
+        for index, each in enumerate(site.channels):
+            threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
+            channels.append(
+                models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top)
+            )
+        gateways = self.places(range(site.sensors, site.sensors + site.gateways))
+        return models.SiteInfo(
+            site.name, site.round_seconds, site.sensors, channels, gateways, dict(stations)
+        )
+
+    @cached_property
+    def layout(self) -> bytes:
+        site = self._site
+        numbers = _sample(site.sensors, LAYOUT_SENSORS)
+        names = [site.names[number] for number in numbers]
+        x, y, z = site.positions(numbers).round(1).T.tolist()
+        return msgspec.json.encode(models.Layout(numbers, names, site.channel_of[numbers].tolist(), x, y, z))
+
+    def health(self, reports: Sequence[HostHealth], shares: list[tuple[int, float]]) -> models.MeshHealth:
+        raw = sum(report.raw_bytes_total for report in reports)
+        busiest = sorted(
+            (load for report in reports for load in report.busiest), key=lambda load: -load.radio_uc
+        )
+        metered = (report.worst for report in reports if report.worst and report.worst.total_uc > 0)
+        worst = max(metered, key=lambda load: load.total_uc, default=None)
+        single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
+        return models.MeshHealth(
+            round=max((report.round for report in reports), default=None),
+            metered_rounds=min((report.rounds for report in reports), default=0),
+            hosts=len(reports),
+            sensors=sum(report.sensors for report in reports),
+            share_of_raw=sum(report.air_bytes_total for report in reports) / raw if raw else None,
+            recent_shares=shares,
+            median_radio_uc=median_radio_uc(reports),
+            busiest=[self._load(load) for load in busiest[:BUSIEST] if load.total_uc > 0],
+            worst=self._load(worst) if worst else None,
+            single_parent_count=sum(report.single_parent_count for report in reports),
+            single_parents=self.places(single_parents[:NAMED_SINGLE_PARENTS]),
+        )
+
+    def places(self, nodes: Sequence[int]) -> list[models.Place]:
+        positions = self._site.positions(nodes).round(2).tolist() if nodes else []
+        return [
+            models.Place(self._site.names[node], node, (x, y, z))
+            for node, (x, y, z) in zip(nodes, positions, strict=True)
+        ]
+
+    def channel_name(self, sensor: int) -> str:
+        return self._site.channels[int(self._site.channel_of[sensor])].name
+
+    def time(self, round: int) -> str:
+        return self._times.of_round(round)
+
+    def _head(self, decision: Decision) -> dict[str, Any]:
+        return {
+            "round": decision.round,
+            "time": self._times.of_record(decision.round, decision.time_ms),
+            "status": decision.status,
+            "reason": decision.reason,
+            "decided_after_s": decision.decided_slot / SLOTS_PER_SECOND,
+            "covered": decision.covered,
+        }
+
+    def _record(self, decision: Decision) -> dict[str, Any]:
+        """Plain dictionaries, which are quicker to make than the models. A page has thousands."""
+        name, channels = self._flagged_name, {}
+        for index, channel in enumerate(self._site.channels):
+            verdict, (times, over) = _verdict(decision, index), self._steps[index]
+            channels[channel.name] = {
+                "too_few": verdict.too_few,
+                "threshold": [
+                    {
+                        "sensor": name(n),
+                        "value": value * times / over,
+                        "distance": gap * times / over,
+                        "certain": sure,
+                    }
+                    for n, value, gap, sure in verdict.threshold
+                ],
+                "top": [
+                    {"sensor": name(n), "value": value * times / over, "distance": gap * times / over}
+                    for n, value, gap, _ in verdict.top
+                ],
+            }
+        missing = {"unreached": self._unreached(decision), "no_reading": decision.no_reading}
+        return (
+            self._head(decision)
+            | {key: self._names(ranges) for key, ranges in missing.items()}
+            | {"channels": channels}
+        )
+
+    def _names(self, ranges: Ranges) -> msgspec.Raw:
+        """Encoded in pieces: millions of names at once would hold the interpreter, and gigabytes."""
+        if not ranges:
+            return _NO_NAMES
+        names = map(self._site.names.__getitem__, members(ranges))
+        pieces = []
+        while some := list(islice(names, _NAMES_AT_ONCE)):
+            pieces.append(msgspec.json.encode(some)[1:-1])
+        return msgspec.Raw(b"[%b]" % b",".join(pieces))
+
+    def _unreached(self, decision: Decision) -> Ranges:
+        return [(0, self._site.sensors)] if decision.status == "refused" else decision.unreached
+
+    def _set(self, ranges: Ranges, most: int) -> models.SensorSet:
+        names = [self._site.names[number] for number in islice(members(ranges), NAMED)]
+        exact = len(ranges) <= most
+        shown = ranges if exact else [ranges[index] for index in _sample(len(ranges), most)]
+        return models.SensorSet(_count(ranges), shown, exact, names)
+
+    def _channel_view(self, decision: Decision, index: int) -> models.ChannelView:
+        verdict = _verdict(decision, index)
+        certain = {outlier.sensor: outlier.certain for outlier in verdict.threshold}
+        ranks = {outlier.sensor: rank for rank, outlier in enumerate(verdict.top, 1)}
+        flagged = {outlier.sensor: outlier for outlier in (*verdict.threshold, *verdict.top)}
+        shown = sorted(flagged.values(), key=lambda outlier: (-outlier.distance, outlier.sensor))[:VIEW_FLAGS]
+        flags = [
+            models.Flag(
+                sensor=place.name,
+                number=sensor,
+                position=place.position,
+                value=self._units(index, value),
+                distance=self._units(index, distance),
+                threshold=sensor in certain,
+                certain=certain.get(sensor),
+                rank=ranks.get(sensor),
+            )
+            for (sensor, value, distance, _), place in zip(
+                shown, self.places([o.sensor for o in shown]), strict=True
+            )
+        ]
+        histograms = decision.explanation.histograms
+        buckets = [
+            models.Bucket(self._units(index, b.low), self._units(index, b.high), b.count, b.at_least, b.fate)
+            for b in (histograms[index] if index < len(histograms) else [])
+        ]
+        return models.ChannelView(verdict.too_few, len(verdict.threshold), len(flagged), flags, buckets)
+
+    def _load(self, load: SensorLoad) -> models.Load:
+        life_years = self._site.battery.capacity_uc / load.total_uc * self._site.round_seconds / YEAR_S
+        return models.Load(self.places([load.sensor])[0], load.radio_uc, load.total_uc, life_years)
+
+    def _units(self, channel: int, steps: int) -> float:
+        times, over = self._steps[channel]
+        return steps * times / over
+
+
+def _verdict(decision: Decision, channel: int) -> ChannelVerdict:
+    return decision.channels[channel] if decision.channels else ChannelVerdict(False, [], [])
+
+
+def _count(ranges: Ranges) -> int:
+    return sum(stop - start for start, stop in ranges)
+
+
+def _sample(size: int, most: int) -> list[int]:
+    """A stride could fall in step with the roster, and miss a whole kind of sensor."""
+    if size <= most:
+        return list(range(size))
+    chosen: list[int] = np.sort(np.random.default_rng(0).choice(size, most, replace=False)).tolist()
+    return chosen

@@ -1,1 +1,0 @@
-"""Sockets, clocks and processes around the state machines."""

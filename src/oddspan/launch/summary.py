@@ -1,0 +1,59 @@
+"""The few lines with which `oddspan run` ends."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+import numpy as np
+
+from oddspan.api.views import YEAR_S
+from oddspan.log.decision import Decision
+from oddspan.sim.outputs import Part, RadioRow
+from oddspan.site.model import Site
+
+NAMED: Final = 3
+
+
+def summarize(site: Site, decisions: Iterable[Decision], radio: Sequence[RadioRow], meters: Part) -> str:
+    """`radio` and `meters` leave out the warm-up."""
+    statuses: Counter[str] = Counter()
+    flagged: Counter[int] = Counter()
+    ranked: Counter[int] = Counter()
+    covered = unreached = 0
+    for decision in decisions:
+        statuses[decision.status] += 1
+        covered += decision.covered
+        unreached += sum(stop - start for start, stop in decision.unreached)
+        for channel in decision.channels:
+            flagged.update(outlier.sensor for outlier in channel.threshold)
+            ranked.update(outlier.sensor for outlier in channel.top[:1])
+
+    def most_often(counts: Counter[int]) -> str:
+        return ", ".join(f"{site.names[sensor]} ({count:,})" for sensor, count in counts.most_common(NAMED))
+
+    readings = statuses.total() * site.sensors
+    rows = {
+        "Rounds": ", ".join(f"{count:,} {status}" for status, count in statuses.most_common()),
+        "Coverage": f"{covered:,} of {readings:,} readings; {unreached:,} unreached",
+    }
+    if any(channel.threshold_steps is not None for channel in site.channels):
+        rows["Outliers"] = f"{flagged.total():,} beyond the threshold"
+        if flagged:
+            rows["Outliers"] += f", from {len(flagged):,} of the sensors; most often {most_often(flagged)}"
+    if ranked:
+        rows["Ranked first"] = most_often(ranked)
+    air_bytes, raw_bytes = sum(row.air_bytes for row in radio), sum(row.raw_bytes for row in radio)
+    share = f"{air_bytes / raw_bytes:.1%} of raw collection, " if raw_bytes else ""
+    rows["Radio"] = f"{share}{air_bytes / len(radio):,.0f} bytes a round from round {radio[0].round} on"
+
+    def life(total_uc: float) -> str:
+        rounds = site.battery.capacity_uc * meters.rounds / total_uc if total_uc else np.inf
+        years = rounds * site.round_seconds / YEAR_S
+        return f"{years:.1f} years" if years >= 1 else f"{years * YEAR_S / 86_400:.0f} days"
+
+    worst = meters.total_uc.argmax()
+    rows["Battery"] = (
+        f"{life(meters.total_uc[worst])} for the worst-off sensor, {site.names[meters.sensors[worst]]};"
+        f" {life(float(np.median(meters.total_uc)))} for the median"
+    )
+    return "\n".join([site.name, *(f"  {label:<13}{text}" for label, text in rows.items())])

@@ -1,0 +1,119 @@
+"""`oddspan up`: a cluster paced by the wall clock, which serves until it is stopped."""
+
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Final
+
+from msgspec import structs
+
+from oddspan.errors import UserError
+from oddspan.launch.children import Child, require_alive
+from oddspan.launch.cluster import LOOPBACK, Running, earlier_cluster, launched, place, polling
+from oddspan.launch.ports import Ports
+from oddspan.net.config import Address, Cluster, check_cluster
+from oddspan.net.files import exclusive, write_whole
+from oddspan.site.model import Site
+
+USUAL_PORT: Final = 8400
+PATIENCE_S: Final = 10.0
+"""How long stations that answer may take to form a pair before the operator is told what they wait for."""
+
+
+@dataclass(frozen=True)
+class UpOptions:
+    """Where `hosts`, `seed` or `port` is None, the folder's earlier choice stands."""
+
+    speed: float = 1.0
+    hosts: int | None = None
+    seed: int | None = None
+    port: int | None = None
+    no_spare: bool = False
+    listen: str = LOOPBACK
+    certificate: Path | None = None
+    private_key: Path | None = None
+    webhook: str | None = None
+
+
+@contextmanager
+def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], None]) -> Iterator[Cluster]:
+    """Enters once the stations serve. `tell` hears of trouble, also from another thread."""
+    with exclusive(folder), Ports() as ports:
+        cluster = _plan(site, folder, options, ports)
+        description = folder / "cluster.json"
+        description.unlink(missing_ok=True)
+        try:
+            with launched(folder, site, cluster, datetime.now(UTC)) as running:
+                _await_stations(running, tell)
+                write_whole(description, running.describe())
+                with _watch_exits(running.children, tell):
+                    yield running.cluster
+        finally:
+            description.unlink(missing_ok=True)
+
+
+def _plan(site: Site, folder: Path, options: UpOptions, ports: Ports) -> Cluster:
+    hosts, seed = options.hosts or 1, options.seed or 0
+    http_ports = [USUAL_PORT + index for index in range(2 if options.no_spare else 3)]
+    if earlier := earlier_cluster(folder, site):
+        hosts, seed = len(earlier.host_addresses), earlier.seed if options.seed is None else options.seed
+        http_ports = [Address.parse(station.http).port for station in earlier.stations]
+        if options.hosts not in (None, hosts):
+            raise UserError(f"{folder} was made with --hosts {hosts}, and each host keeps its own sensors")
+        if options.no_spare and len(http_ports) > 2:
+            raise UserError(f"{folder} was made with a spare, and a log's stations are fixed")
+    if options.port is None:
+        http = [ports.prefer(options.listen, port) for port in http_ports]
+    else:
+        http = [ports.take(Address(options.listen, options.port + index)) for index in range(len(http_ports))]
+
+    cluster = place(ports, site, http, hosts)
+    certificate, private_key = (
+        path and str(path.absolute()) for path in (options.certificate, options.private_key)
+    )
+    stations = (
+        structs.replace(s, certificate=certificate, private_key=private_key) for s in cluster.stations
+    )
+    cluster = structs.replace(
+        cluster, stations=tuple(stations), speed=options.speed, seed=seed, webhook=options.webhook
+    )
+    check_cluster(cluster)
+    return cluster
+
+
+def _await_stations(running: Running, tell: Callable[[str], None]) -> None:
+    answered_s = None
+    for now_s in polling():
+        require_alive(running.children)
+        statuses = [status for station in running.cluster.stations if (status := running.status(station))]
+        if len(statuses) < len(running.cluster.stations):
+            continue
+        waiting = [status for status in statuses if not (status.serving and status.saving)]
+        answered_s = now_s if answered_s is None else answered_s
+        if not waiting or now_s - answered_s > PATIENCE_S:
+            for status in waiting:
+                tell(f"station {status.name} is waiting: {status.reason}")
+            return
+
+
+@contextmanager
+def _watch_exits(children: list[Child], tell: Callable[[str], None]) -> Iterator[None]:
+    """Reports each process that ends, and collects it so that its id is seen to be gone."""
+    over = threading.Event()
+
+    def watch(living: list[Child]) -> None:
+        while not over.wait(0.1):
+            for child in [child for child in living if child.process.poll() is not None]:
+                living.remove(child)
+                tell(f"{child.exit_reason()}; its `argv` in cluster.json starts it again")
+
+    thread = threading.Thread(target=watch, args=(list(children),), daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join(1)

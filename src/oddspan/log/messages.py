@@ -1,0 +1,96 @@
+"""What stations send each other. Any message may be lost, repeated or late."""
+
+from typing import Annotated, Final
+
+from msgspec import Meta, Struct
+
+from oddspan.log.calendar import Sighting
+from oddspan.log.record import Chain, Count, Identity, LogRecord, Tip
+from oddspan.log.replica import ReplicaReport
+
+CHUNK_RECORDS: Final = 2048
+"""The most records in one message of catching up. More is faster, and holds up the sender for longer."""
+BATCH_ROUNDS: Final = 128
+"""The most rounds in one proposal or offer. More clears a backlog in fewer syncs, with larger beats."""
+MESSAGE_BYTES: Final = 1 << 20
+"""A list of records or drafts ends with the one that takes it past this size."""
+
+
+class Draft(Struct, frozen=True, array_like=True):
+    """A pending round: decided, but not saved."""
+
+    round: Count
+    merit: tuple[Count, Count]
+    """Of two drafts for a round, the one with the greater merit is saved."""
+    body: bytes
+
+
+class Offer(Struct, frozen=True, array_like=True):
+    """All the pending rounds that a station has from `first` up to, but not including, `end`."""
+
+    first: Count
+    end: Count
+    drafts: tuple[Draft, ...]
+
+
+class Beat(Struct, frozen=True, array_like=True, tag="beat"):
+    """Everything that a station has to say to one peer. Each beat replaces the last."""
+
+    identity: Identity | None
+    report: ReplicaReport
+    hears: bool = False
+    """It has lately heard the receiver."""
+    led: bool = False
+    """It leads or campaigns, or has a link both ways to a station that does."""
+    pair: tuple[Annotated[int, Meta(ge=0, le=2)], ...] = ()
+    """The leader and its partner, if it is the leader or linked to it and they can save."""
+    reach: Annotated[int, Meta(ge=-1, le=2**62)] = 0
+    """How many gateways it is connected to, or -1 while it is far behind."""
+    frontier: Count = 0
+    """The first round after all that it has saved or holds as pending."""
+    lag_s: Annotated[float, Meta(ge=0, le=60)] = 0.0
+    """How long its writes have lately kept it silent."""
+    stalled: bool = False
+    """It cannot write, and takes no part but to answer those that recover."""
+    offer: Offer | None = None
+    notes: tuple[tuple[str, bytes], ...] = ()
+    """Notes that wait to be saved, as id and body."""
+    delays: Annotated[str, Meta(max_length=200)] = ""
+    """Its alarm delays, in words. Empty if it does not say."""
+    fit: bool = True
+    """It could do a leader's whole job."""
+    sound: bool = True
+    """It knows of no damage in its store."""
+    sighting: Sighting | None = None
+    """When the latest round began, by its clock."""
+    poll: Count = 0
+    """The number of its latest poll of how far the log may reach."""
+    poll_echo: tuple[int, Count] | None = None
+    """The start and the `poll` of the last beat that it heard from the receiver."""
+
+
+class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):
+    """Asks for what was saved after a tip."""
+
+    after: Tip
+
+
+class Chunk(Struct, frozen=True, array_like=True, tag="chunk"):
+    log: str
+    after: Tip
+    records: tuple[LogRecord, ...]
+
+
+class Mend(Struct, frozen=True, array_like=True, tag="mend"):
+    """Asks for sound copies of the records from one that is damaged."""
+
+    chain: Chain
+    first: Count
+
+
+class Patch(Struct, frozen=True, array_like=True, tag="patch"):
+    log: str
+    records: tuple[LogRecord, ...]
+
+
+Message = Beat | Fetch | Chunk | Mend | Patch

@@ -1,0 +1,433 @@
+"""One station's whole part in the pair: a `Replica`, its `Store`, and everything that feeds them.
+
+Inputs only queue, and may come from any thread. `step` takes them in, syncs what has changed, and
+only then returns the messages to send and updates `status`. It reads no clock and opens no socket.
+
+If a write fails the station *stalls*: it keeps that write, tries it again, and meanwhile acts as if paused,
+except that it tells its peers why and answers those that recover with its last synced state. It does the
+same while its store cannot be opened, with the state that it can read there, if any. A store whose structure
+is damaged is set aside and the station starts again empty, which is just another start.
+"""
+
+import secrets
+from collections import deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+from statistics import median
+from typing import Final
+
+from msgspec import structs
+
+from oddspan.errors import UserError
+from oddspan.log.calendar import Calendar, Sighting
+from oddspan.log.decision import Decision, refused, time_of
+from oddspan.log.election import BEAT_S, Election
+from oddspan.log.intake import Intake, draft_of
+from oddspan.log.messages import Beat, Chunk, Fetch, Mend, Message, Patch
+from oddspan.log.poll import Polls
+from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Tip
+from oddspan.log.replica import Replica, ReplicaReport, Role, State
+from oddspan.log.status import Status, disagreement, hindrance
+from oddspan.log.store import BrokenStoreError, Span, Store, StoreError, Write
+from oddspan.log.transfer import Transfer
+from oddspan.log.trouble import Trouble, failed_write
+
+TICK_S: Final = 0.05
+"""Call `step` at least this often, and soon after any input."""
+RETRY_S: Final = 0.5
+MAX_QUEUED: Final = 1024
+MAX_LAG_S: Final = 10.0
+NOBODY_DECIDED: Final = "no station that could be reached had decided this round"
+_STALLING: Final = "this station takes no part, and keeps trying"
+_REPLACING: Final = "it will be set aside, and the log copied from the other stations"
+
+
+class ReplicaNode:
+    """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint.
+
+    `delays` describes the station's alarm delays, which are only compared with those of the others.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        name: str,
+        stations: Sequence[str],
+        *,
+        site: str,
+        sensors: int,
+        channels: int,
+        delays: str = "",
+        calendar: Calendar | None = None,
+        new_start: Callable[[], int] = lambda: secrets.randbits(62),
+    ) -> None:
+        self.status = Status(name, reason="opening its store")
+        self._complaints: deque[Span] = deque(maxlen=MAX_QUEUED)
+        self.reader = store.reader(self._complaints.append)
+        """For any thread. It raises StoreError in place of damaged data, which then gets repaired."""
+        self.gateways = 0
+        """Set this to the number of gateways that the station is connected to."""
+        self.sighted: tuple[Sighting, Sighting] | None = None
+        """In real time, set this to when the latest round began, by this station's clock and by a host's."""
+        self.fit = True
+        """Clear this while another part of the station cannot do its share of a leader's job."""
+        self._store = store
+        self._names = tuple(stations)
+        self._index = self._names.index(name)
+        self._site = site
+        self._delays = delays
+        self._calendar = calendar or Calendar()
+        self._refusal = lambda number: refused(number, NOBODY_DECIDED, sensors, channels).encode()
+        self._new_start = new_start
+        self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
+        self._decisions: deque[Decision] = deque()
+        self._submitted: deque[tuple[str, bytes, Future[None]]] = deque()
+        self._polls = Polls()
+        self._lags_s = deque([0.0] * 3, maxlen=3)
+        self._wrote_s: float | None = None
+        self._retry_s = float("-inf")
+        self._stuck: Write | None = None
+        self._open = False
+        self._replica = Replica(self._index, len(self._names), State(), 0)
+        """Until the store is first open, it only remembers what to echo."""
+        self._sent: dict[int, tuple[Beat, float]] = {}
+        self._stall = Trouble(f"{store.path} can be written again")
+        self._damage = Trouble(f"{store.path} has no known damage any more")
+        self._blindness = Trouble(f"{store.path} can be read again")
+
+    def receive(self, peer: str, message: Message) -> None:
+        self._messages.append((self._names.index(peer), message))
+
+    def decide(self, decision: Decision) -> None:
+        self._decisions.append(decision)
+
+    def submit(self, note_id: str, body: bytes) -> Future[None]:
+        """The future ends once this station has saved a note with this id. A cancelled one may still be."""
+        if len(body) > MAX_NOTE_BYTES:
+            raise UserError(f"a note may have {MAX_NOTE_BYTES:,} bytes, not {len(body):,}")
+        saved: Future[None] = Future()
+        self._submitted.append((note_id, body, saved))
+        return saved
+
+    def most_saved(self) -> Future[int]:
+        """No more rounds than this were saved anywhere before the call. Cancel it if it takes too long."""
+        return self._polls.ask()
+
+    def step(self, now_s: float) -> list[tuple[str, Message]]:
+        """`now_s` is from a monotonic clock. Raises UserError if the store is not this cluster's."""
+        if self._wrote_s is not None:
+            self._lags_s.append(min(now_s - self._wrote_s, MAX_LAG_S))
+            self._wrote_s = None
+        while self._submitted and self._submitted[0][2].done():
+            self._submitted.popleft()
+        self._polls.begin()
+        try:
+            if not self._open and now_s >= self._retry_s:
+                self._start(now_s)
+            sends = self._work(now_s) if self._open and not self._stuck else self._wait_for_disk(now_s)
+        except StoreError as error:
+            self._give_up(error, now_s)
+            return []
+        return [(self._names[peer], message) for peer, message in sends]
+
+    def close(self) -> None:
+        self._store.close()
+
+    def _start(self, now_s: float) -> None:
+        identity, state = self._store.open()
+        if identity and (fault := identity.mismatch(self._site, self._names)):
+            raise UserError(f"{self._store.path.parent} {fault}")
+        self._identity = identity
+        self._synced = Write(identity, state)
+        self._stuck = None
+        self._replica = Replica(self._index, len(self._names), state, self._new_start())
+        self._election = Election(self._replica, now_s)
+        self._intake = Intake(self._store, self._refusal, self._calendar)
+        self._transfer = Transfer(self._store)
+        self._calendar.saved = self._last_time(state.saved.rounds)
+        self._strangers: dict[int, str] = {}
+        self._forked: set[tuple[int, int]] = set()
+        self._mended: list[LogRecord] = []
+        self._backed_s = now_s
+        self._open = True
+
+    def _last_time(self, rounds: int) -> Sighting | None:
+        """That of the last saved round or, if that is damaged, of a sound one not far before."""
+        for power in range(rounds.bit_length()):
+            for entry in self._transfer.check(Span("round", rounds - 2**power, 1)):
+                return Sighting.of(entry.number, time_of(entry.body))
+        return None
+
+    def _give_up(self, error: StoreError, now_s: float) -> None:
+        reason = f"its store cannot be used: {error}"
+        self.status = Status(self.status.name, self.status.identity, reason=reason, stalled=True)
+        self._open, self._retry_s = False, now_s + RETRY_S
+        self._synced, self._stuck = Write(None, State(lost=True)), None
+        try:
+            if isinstance(error, BrokenStoreError):
+                self._damage.report(f"{self._store.path}: {error}", _REPLACING)
+                self._store.set_aside()
+            else:
+                self._stall.report(failed_write(self._store.path, error), _STALLING)
+                self._synced = Write(*self._store.peek())
+        except StoreError as further:
+            self._stall.report(failed_write(self._store.path, further), _STALLING)
+
+    def _work(self, now_s: float) -> list[tuple[int, Message]]:
+        replica, election, intake = self._replica, self._election, self._intake
+        sends: list[tuple[int, Message]] = []
+        for _ in range(len(self._messages)):
+            peer, message = self._messages.popleft()
+            if (reply := self._take(peer, message, now_s)) is not None:
+                sends.append((peer, reply))
+        self._follow_notes()
+        intake.saved(replica.unstored)
+        self._take_decisions()
+
+        election.gateways = self.gateways
+        election.fit = self.fit and self._transfer.broken is None
+        election.frontier = max(replica.state.saved.rounds, intake.pending_end)
+        election.tick(now_s)
+        if replica.can_propose:
+            replica.propose(intake.choose(replica.state.saved, election.linked.values(), election.patient))
+
+        if not self._write(Write(self._identity, replica.state, replica.drain(), intake.drain()), now_s):
+            return []
+        self._mend()
+        self._look_for_damage(now_s)
+        self._publish()
+        self._follow_notes()
+        self._polls.settle(replica, election.voters.values())
+        self._stall.end()
+        sends += self._transfer.requests(replica.state.saved, election.beats, now_s)
+        return self._beats(self._beat, now_s) + sends
+
+    def _take_decisions(self) -> None:
+        # Counted first, as a round's sighting is set before its decision.
+        decided = len(self._decisions)
+        for witness, sighting in zip((self.status.name, "a host"), self.sighted or (), strict=False):
+            self._calendar.sight(witness, sighting)
+        start_ms = 1000 * self._identity.start_s if self._identity else 0
+        for _ in range(decided):
+            if (decision := self._decisions.popleft()).round >= self._replica.state.saved.rounds:
+                time_ms = self._calendar.date(decision.round, start_ms)
+                self._intake.add_draft(draft_of(structs.replace(decision, time_ms=time_ms)))
+
+    def _take(self, peer: int, message: Message, now_s: float) -> Message | None:
+        if isinstance(message, Beat):
+            self._hear(peer, message, now_s)
+        elif self._identity is None:
+            pass
+        elif isinstance(message, Fetch):
+            return Chunk(self._identity.log, message.after, self._transfer.chunk(message.after))
+        elif isinstance(message, Mend):
+            return Patch(self._identity.log, self._transfer.patch(message))
+        elif message.log != self._identity.log:
+            pass
+        elif isinstance(message, Patch):
+            self._mended += (
+                record for record in message.records if record.intact and self._transfer.wants_patches
+            )
+        elif message.records and message.after == self._replica.state.saved:
+            self._replica.learn(message.records)
+            if message.after == self._replica.state.saved and peer in self._election.beats:
+                self._forked.add((peer, self._election.beats[peer].report.start))
+        return None
+
+    def _hear(self, peer: int, beat: Beat, now_s: float) -> None:
+        replica = self._replica
+        if self._identity is None and beat.identity and not beat.identity.mismatch(self._site, self._names):
+            self._identity = beat.identity
+            replica.state = structs.replace(replica.state, saved=Tip.origin(beat.identity))
+        if fault := self._strangeness(peer, beat):
+            self._strangers[peer] = fault
+            self._election.beats.pop(peer, None)
+            replica.answers.pop(peer, None)
+            return
+        self._strangers.pop(peer, None)
+        self._election.hear(peer, beat, now_s)
+        replica.receive(peer, beat.report)
+        if beat.sighting:
+            self._calendar.sight(self._names[peer], beat.sighting)
+        for note_id, body in beat.notes:
+            self._intake.add_note(note_id, body)
+
+    def _strangeness(self, peer: int, beat: Beat) -> str | None:
+        """Why nothing that this peer says may be believed."""
+        if beat.identity is None:
+            return "cannot use its store" if beat.stalled else "holds no log"
+        if beat.identity != self._identity:
+            return beat.identity.mismatch(self._site, self._names) or (
+                "holds a log that was initialised apart from this one"
+            )
+        mine, theirs = self._replica.state.saved, beat.report.state.saved
+        if mine.size == theirs.size and mine != theirs:
+            self._forked.add((peer, beat.report.start))
+        if (peer, beat.report.start) in self._forked:
+            return "has saved other rounds than this station, so one of them must be emptied"
+        return None
+
+    def _follow_notes(self) -> None:
+        for _ in range(len(self._submitted)):
+            note_id, body, saved = submitted = self._submitted.popleft()
+            if not saved.done():
+                self._submitted.append(submitted)
+                if not self._store.has_note(note_id):
+                    self._intake.add_note(note_id, body)
+                elif self.status.notes == self._synced.state.saved.notes:  # or a reader could miss it
+                    with suppress(InvalidStateError):
+                        saved.set_result(None)
+
+    def _write(self, write: Write, now_s: float) -> bool:
+        unchanged = (write.identity, write.state) == (self._synced.identity, self._synced.state)
+        if unchanged and not (write.records or write.drafts):
+            return True
+        try:
+            self._store.write(write)
+        except BrokenStoreError:
+            raise
+        except StoreError as error:
+            self._stall.report(failed_write(self._store.path, error), _STALLING)
+            self._stuck, self._retry_s = write, now_s + RETRY_S
+            was = self.status
+            self.status = Status(
+                was.name,
+                was.identity,
+                was.term,
+                rounds=was.rounds,
+                notes=was.notes,
+                reason=f"it cannot write to its store: {error}",
+                stalled=True,
+            )
+            return False
+        self._synced, self._stuck, self._wrote_s = Write(write.identity, write.state), None, now_s
+        return True
+
+    def _mend(self) -> None:
+        """In a write of its own, so that a repair which fails does not stop the saving."""
+        mended, self._mended = self._mended, []
+        if not mended:
+            return
+        try:
+            self._store.write(Write(self._synced.identity, self._synced.state, mended=mended))
+        except BrokenStoreError as error:
+            self._transfer.broken = f"a repair failed: {error}"
+        except StoreError:
+            pass  # The records are asked for again.
+        else:
+            self._transfer.recheck(mended)
+
+    def _wait_for_disk(self, now_s: float) -> list[tuple[int, Message]]:
+        if self._stuck and now_s >= self._retry_s and self._write(self._stuck, now_s):
+            return []
+        replica, sends = self._replica, []
+        for _ in range(len(self._messages)):
+            peer, message = self._messages.popleft()
+            if isinstance(message, Beat):
+                replica.echoes[peer] = message.report.stamp
+            elif (
+                self._open
+                and isinstance(message, Fetch | Mend)
+                and (reply := self._take(peer, message, now_s))
+            ):
+                sends.append((peer, reply))
+
+        def beat(peer: int) -> Beat:
+            report = ReplicaReport(
+                self._synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer)
+            )
+            return Beat(self._synced.identity, report, hears=True, stalled=True)
+
+        return self._beats(beat, now_s) + sends
+
+    def _look_for_damage(self, now_s: float) -> None:
+        transfer = self._transfer
+        for span in {self._complaints.popleft() for _ in range(len(self._complaints))}:
+            transfer.check(span)
+        transfer.scrub(self._replica.state.saved, now_s)
+        self._log_damage()
+        # The waits differ so that two stations do not give up their files together.
+        if transfer.broken is None or not self._backed():
+            self._backed_s = now_s
+        elif now_s - self._backed_s > 1 + self._index and not self.status.pending:
+            raise BrokenStoreError(transfer.broken)
+
+    def _backed(self) -> bool:
+        """Emptying a file is a loss of data, so all the others must vote, and one have a whole copy."""
+        voters = self._election.voters.values()
+        return len(voters) == len(self._replica.peers) and any(beat.sound for beat in voters)
+
+    def _log_damage(self) -> None:
+        transfer, path = self._transfer, self._store.path
+        if transfer.broken:
+            self._damage.report(f"{path}: {transfer.broken}", _REPLACING)
+        elif transfer.damaged:
+            self._damage.report(f"{path}: {transfer.fault}", "asking the other stations for a sound copy")
+        else:
+            self._damage.end()
+        if transfer.unreadable:
+            self._blindness.report(f"cannot read {path}: {transfer.unreadable}", "trying again")
+        else:
+            self._blindness.end()
+
+    def _beat(self, peer: int) -> Beat:
+        election, theirs = self._election, self._election.beats.get(peer)
+        leads = theirs is not None and theirs.report.role >= Role.CANDIDATE
+        return Beat(
+            self._identity,
+            self._replica.report(peer),
+            hears=theirs is not None,
+            led=election.leader is not None,
+            pair=election.pair,
+            reach=election.reach,
+            frontier=election.frontier,
+            lag_s=round(median(self._lags_s) * 4) / 4,
+            offer=self._intake.offer(theirs.report.state.saved.rounds) if theirs and leads else None,
+            notes=self._intake.notes,
+            delays=self._delays,
+            fit=election.fit,
+            sound=self._transfer.fault is None,
+            sighting=self.sighted[0] if self.sighted else None,
+            poll=self._polls.number,
+            poll_echo=(theirs.report.start, theirs.poll) if theirs else None,
+        )
+
+    def _beats(self, make: Callable[[int], Beat], now_s: float) -> list[tuple[int, Message]]:
+        """News goes at once, and is repeated in case it was lost."""
+        sends: list[tuple[int, Message]] = []
+        for peer in self._replica.peers:
+            beat, last = make(peer), self._sent.get(peer)
+            if last is None or beat != last[0] or now_s - last[1] >= BEAT_S:
+                self._sent[peer] = beat, now_s
+                sends.append((peer, beat))
+        return sends
+
+    def _publish(self) -> None:
+        replica, election, names = self._replica, self._election, self._names
+        saved = replica.state.saved
+        pair = election.pair or max((beat.pair for beat in election.linked.values()), default=())
+        pair = tuple(station for station in pair if station < len(names))
+        if election.leader is not None and not election.pair:
+            pair = ()
+        leader = pair[0] if pair else election.leader
+        awaiting, reason = hindrance(replica, election, names, self._strangers, bool(pair))
+        if self._identity is None:
+            reason = f"it holds no log, and awaits a copy (only `oddspan init` makes a new one); {reason}"
+        oldest = next(self._store.drafts(saved.rounds, 1), None) if election.frontier > saved.rounds else None
+        self.status = Status(
+            name=self.status.name,
+            identity=self._identity,
+            term=replica.state.term,
+            leader=None if leader is None else names[leader],
+            pair=tuple(names[station] for station in pair),
+            rounds=saved.rounds,
+            notes=saved.notes,
+            pending=election.frontier - oldest.round if oldest else 0,
+            serving=replica.role is not Role.RECOVERING,
+            duty=election.duty,
+            awaiting=tuple(names[station] for station in awaiting),
+            reason=reason,
+            damage=(fault := self._transfer.fault) and f"its log has a fault: {fault}",
+            warning=disagreement(self._delays, election, names),
+        )

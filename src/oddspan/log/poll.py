@@ -1,0 +1,50 @@
+"""How a station learns how far the log may reach, without writing to it.
+
+A paused or cut-off station cannot tell from its own state that the others went on. But two stations synced
+each saved round, and a voter still holds it, saved or in its proposal. So any station and all but one of its
+peers hold every saved round between them. An answer counts only if it echoes the poll's number and this
+start, as a beat may be of any age.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+
+from oddspan.log.messages import Beat
+from oddspan.log.replica import Replica, Role, State
+
+
+class Polls:
+    def __init__(self) -> None:
+        self.number = 0
+        """That of the latest poll, for the beats to carry."""
+        self._asked: deque[Future[int]] = deque()
+        self._open: list[tuple[int, Future[int]]] = []
+
+    def ask(self) -> Future[int]:
+        """For any thread."""
+        bound: Future[int] = Future()
+        self._asked.append(bound)
+        return bound
+
+    def begin(self) -> None:
+        """Numbers the new polls, and forgets those that have ended or were cancelled."""
+        for _ in range(len(self._asked)):
+            self.number += 1
+            self._open.append((self.number, self._asked.popleft()))
+        self._open = [(number, bound) for number, bound in self._open if not bound.done()]
+
+    def settle(self, replica: Replica, voters: Iterable[Beat]) -> None:
+        if replica.role is Role.RECOVERING:
+            return
+        echoes = [(*beat.poll_echo, beat.report.state) for beat in voters if beat.poll_echo]
+        for number, bound in self._open:
+            answers = [state for start, poll, state in echoes if start == replica.start and poll >= number]
+            if len(answers) >= len(replica.peers) - 1:
+                with suppress(InvalidStateError):
+                    bound.set_result(max(map(_rounds_held, (replica.state, *answers))))
+
+
+def _rounds_held(state: State) -> int:
+    return (state.proposal.end if state.proposal else state.saved).rounds

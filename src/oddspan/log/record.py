@@ -1,0 +1,138 @@
+"""What the stations save: a hash chain of rounds, a second chain of notes, and the log's identity.
+
+Each record holds the digest before it, so one record can be checked alone, and a `Tip` stands for everything
+up to it. A round's digest does not depend on the notes. A note holds the number of rounds saved before it,
+which puts both chains in one order that is the same on every station.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
+from typing import Annotated, Final, Literal, Self
+
+import msgspec
+from msgspec import Meta, Struct
+
+MAX_NOTE_BYTES: Final = 1 << 20
+
+Count = Annotated[int, Meta(ge=0, le=2**62)]
+Chain = Literal["round", "note"]
+
+
+def digest_of(*fields: object) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
+
+
+class Identity(Struct, frozen=True, array_like=True):
+    """Fixed at the first initialisation. Stations work together only if theirs are equal."""
+
+    log: str
+    start_s: Annotated[int, Meta(ge=0, le=2**36)]
+    """When the log was made, in Unix seconds. Rounds without a time of their own are dated from it."""
+    site: str
+    """The site's fingerprint."""
+    stations: tuple[str, ...]
+
+    @classmethod
+    def new(cls, site: str, stations: Sequence[str], start_time: datetime) -> Self:
+        return cls(secrets.token_hex(8), int(start_time.timestamp()), site, tuple(stations))
+
+    @property
+    def start_time(self) -> datetime:
+        return datetime.fromtimestamp(self.start_s, UTC)
+
+    def mismatch(self, site: str, stations: Sequence[str]) -> str | None:
+        """Why this log does not belong to that site and cluster, if it does not."""
+        if self.site != site:
+            return "holds the log of another site: the roster, the queries or the length of a round differ"
+        if self.stations != tuple(stations):
+            return f"holds the log of another cluster, whose stations are {', '.join(self.stations)}"
+        return None
+
+
+class Entry(Struct, frozen=True, array_like=True, tag=0):
+    """A saved round."""
+
+    round: Count
+    previous: bytes
+    digest: bytes
+    body: bytes
+    """An encoded `Decision`."""
+
+    @property
+    def number(self) -> int:
+        return self.round
+
+    @property
+    def intact(self) -> bool:
+        return self.digest == digest_of("round", self.round, self.previous, self.body)
+
+
+class Note(Struct, frozen=True, array_like=True, tag=1):
+    """A saved note from an operator."""
+
+    number: Count
+    previous: bytes
+    digest: bytes
+    body: bytes
+    id: str
+    rounds_before: Count
+    """The note comes after this many rounds, and before the round that has this number."""
+
+    @property
+    def intact(self) -> bool:
+        fields = (self.number, self.previous, self.body, self.id, self.rounds_before)
+        return self.digest == digest_of("note", *fields)
+
+
+LogRecord = Entry | Note
+
+
+def chain_of(record: LogRecord) -> Chain:
+    return "round" if isinstance(record, Entry) else "note"
+
+
+class Tip(Struct, frozen=True, array_like=True):
+    """The end of both chains: how many records each has, and its last digest."""
+
+    rounds: Count = 0
+    round_digest: bytes = b""
+    notes: Count = 0
+    note_digest: bytes = b""
+
+    @classmethod
+    def origin(cls, identity: Identity) -> Self:
+        # Without the random part of the identity, so that a repeated run repeats its digests.
+        digest = digest_of("origin", identity.start_s, identity.site)
+        return cls(0, digest, 0, digest)
+
+    @property
+    def size(self) -> int:
+        return self.rounds + self.notes
+
+    def length(self, chain: Chain) -> int:
+        return self.rounds if chain == "round" else self.notes
+
+    def next_round(self, body: bytes) -> Entry:
+        digest = digest_of("round", self.rounds, self.round_digest, body)
+        return Entry(self.rounds, self.round_digest, digest, body)
+
+    def next_note(self, note_id: str, body: bytes) -> Note:
+        digest = digest_of("note", self.notes, self.note_digest, body, note_id, self.rounds)
+        return Note(self.notes, self.note_digest, digest, body, note_id, self.rounds)
+
+    def precedes(self, record: LogRecord) -> bool:
+        """Whether `record` is sound and continues the log exactly here."""
+        if isinstance(record, Entry):
+            return record == self.next_round(record.body)
+        return record == self.next_note(record.id, record.body)
+
+    def after(self, records: Iterable[LogRecord]) -> "Tip":
+        tip = self
+        for record in records:
+            if isinstance(record, Entry):
+                tip = Tip(record.round + 1, record.digest, tip.notes, tip.note_digest)
+            else:
+                tip = Tip(tip.rounds, tip.round_digest, record.number + 1, record.digest)
+        return tip

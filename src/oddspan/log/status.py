@@ -1,0 +1,102 @@
+"""What a station tells of its part in the pair."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from oddspan.log.election import Duty, Election
+from oddspan.log.record import Identity
+from oddspan.log.replica import Replica, Role
+
+
+class Status(Struct, frozen=True):
+    name: str
+    identity: Identity | None = None
+    term: int = 0
+    leader: str | None = None
+    pair: tuple[str, ...] = ()
+    rounds: int = 0
+    """How many are saved here."""
+    notes: int = 0
+    pending: int = 0
+    serving: bool = False
+    duty: Duty | None = None
+    """Whenever its term changes, the conductor starts afresh. With None it only listens."""
+    awaiting: tuple[str, ...] = ()
+    reason: str | None = None
+    """Why this station is not serving, or rounds are not being saved."""
+    stalled: bool = False
+    """The reason lies with its own store, and has been logged."""
+    damage: str | None = None
+    """What is known to be wrong in its store, though it can still be written."""
+    warning: str | None = None
+    """What an operator should put right, though it holds nothing up."""
+
+    @property
+    def last_saved(self) -> int | None:
+        return self.rounds - 1 if self.rounds else None
+
+    @property
+    def saving(self) -> bool:
+        return bool(self.pair)
+
+
+def hindrance(
+    replica: Replica, election: Election, names: Sequence[str], strangers: dict[int, str], saving: bool
+) -> tuple[list[int], str | None]:
+    """The stations that this one awaits, and why."""
+
+    def listed(stations: Sequence[int]) -> str:
+        return " and ".join(names[station] for station in stations)
+
+    def explained(peers: Sequence[int]) -> str:
+        return "; ".join(f"{names[peer]} {strangers.get(peer) or _trouble(election, peer)}" for peer in peers)
+
+    if replica.role is not Role.RECOVERING:
+        absent = [peer for peer in replica.peers if peer not in election.voters]
+        if saving:
+            return [], None
+        if len(absent) < len(replica.peers):
+            return [], "forming a pair"
+        return absent, f"no pair: {explained(absent)}"
+    if unanswered := replica.unanswered:
+        return unanswered, f"after a start it must hear from every other station: {explained(unanswered)}"
+    if lost := replica.beyond_bound:
+        return [station for station in lost if station != replica.index], (
+            f"{listed(lost)} have lost data, so saved rounds may be missing:"
+            " put their folders back, or see `oddspan replace-station`"
+        )
+    saved = replica.state.saved
+    ahead = [
+        peer
+        for peer, state in replica.answers.items()
+        if state.saved.size >= saved.size and state.saved != saved
+    ]
+    goal = max(state.saved.rounds for state in replica.answers.values())
+    progress = f"catching up, at {saved.rounds:,} of {max(goal, saved.rounds):,} rounds"
+    if not ahead or any(peer in election.linked for peer in ahead):
+        return [], progress
+    return ahead, f"{progress}: {explained(ahead)}"
+
+
+def disagreement(delays: str, election: Election, names: Sequence[str]) -> str | None:
+    """Names the stations whose alarm delays are not `delays`."""
+    others = [
+        f"{names[peer]} has {beat.delays}"
+        for peer, beat in sorted(election.beats.items())
+        if beat.delays not in ("", delays)
+    ]
+    if not others:
+        return None
+    return (
+        f"the stations' [alarms] differ, so their alarms may too: this one has {delays}; {'; '.join(others)}"
+    )
+
+
+def _trouble(election: Election, peer: int) -> str:
+    beat = election.beats.get(peer)
+    if beat is None:
+        return "is silent"
+    if beat.stalled:
+        return "cannot write to its disk"
+    return "has not caught up" if beat.hears else "does not hear this station"

@@ -1,0 +1,375 @@
+"""A station's folder: one SQLite file with the saved rounds, the notes, the pending rounds and its state.
+
+`Store` is the only writer, and each `write` is one transaction with a full sync. `Reader` opens the file
+read-only for each call, so any number of threads and processes may read. Every row carries a digest that is
+checked each time it is read: that keeps start-up independent of the store's size, and damage is never served.
+"""
+
+import logging
+import os
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, closing, contextmanager
+from dataclasses import dataclass
+from itertools import count
+from pathlib import Path
+from typing import Final, NamedTuple, TypeVar, cast
+
+import msgspec
+
+from oddspan.errors import UserError
+from oddspan.log.messages import Draft
+from oddspan.log.record import Chain, Entry, Identity, LogRecord, Note, Tip, chain_of, digest_of
+from oddspan.log.replica import State
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+FILE: Final = "log.sqlite"
+VERSION: Final = 1
+_PAGE_BYTES: Final = 16384
+"""A page of 4 KiB holds two typical rounds and wastes a quarter of itself."""
+_SCHEMA: Final = (
+    "CREATE TABLE meta (key TEXT PRIMARY KEY, value BLOB, digest BLOB) WITHOUT ROWID",
+    "CREATE TABLE rounds (number INTEGER PRIMARY KEY, previous BLOB, digest BLOB, body BLOB)",
+    "CREATE TABLE notes (number INTEGER PRIMARY KEY, previous BLOB, digest BLOB, body BLOB,"
+    " id TEXT, rounds_before INTEGER)",
+    "CREATE INDEX notes_by_id ON notes (id)",
+    "CREATE TABLE pending (number INTEGER PRIMARY KEY, value BLOB, digest BLOB)",
+    "CREATE TABLE damaged (chain TEXT, number INTEGER, previous BLOB, digest BLOB, body BLOB)",
+)
+_TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
+    "round": ("rounds", Entry),
+    "note": ("notes", Note),
+}
+_BROKEN: Final = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CONSTRAINT,
+)
+"""The statements here are fixed and valid, so a missing table or a clash of keys is damage too."""
+
+
+class StoreError(Exception):
+    """The store cannot be used just now, as when the disk is full. Nothing is known to be lost."""
+
+
+class BrokenStoreError(StoreError):
+    """The file's own structure, or the station's state in it, is damaged."""
+
+
+class DamagedRecordError(StoreError):
+    def __init__(self, chain: Chain, number: int) -> None:
+        super().__init__(f"{chain} {number} is damaged or missing")
+        self.chain: Chain = chain
+        self.number = number
+
+
+@dataclass(frozen=True)
+class Write:
+    """One transaction."""
+
+    identity: Identity | None
+    state: State
+    records: Sequence[LogRecord] = ()
+    drafts: Sequence[Draft] = ()
+    mended: Sequence[LogRecord] = ()
+    """Sound copies of saved records. They replace only rows that are damaged."""
+
+
+class Span(NamedTuple):
+    """The records that one read passed. A damaged page may fail a scan, and yet yield each row by key."""
+
+    chain: Chain
+    first: int
+    limit: int
+
+
+Complain = Callable[[Span], None]
+
+
+class Reader:
+    """Any read may raise StoreError. `complain` is told which records, to get them repaired."""
+
+    def __init__(self, folder: Path, complain: Complain = lambda span: None) -> None:
+        self.path = folder / FILE
+        self._complain = complain
+
+    def head(self) -> tuple[Identity | None, State]:
+        with self._connection() as db:
+            return read_head(db)
+
+    def rounds(self, first: int, limit: int) -> list[Entry]:
+        """Up to `limit` consecutive saved rounds."""
+        return cast(list[Entry], list(self.records("round", first, limit)))
+
+    def notes(self, first: int, limit: int) -> list[Note]:
+        return cast(list[Note], list(self.records("note", first, limit)))
+
+    def records(self, chain: Chain, first: int, limit: int) -> Iterator[LogRecord]:
+        """Yields the sound records before a damaged one, then raises."""
+        table, make = _TABLES[chain]
+        query = f"SELECT * FROM {table} WHERE number BETWEEN ? AND ? ORDER BY number"
+        number = start = max(first, 0)
+        try:
+            # Never the writer's connection, whose cache would hide what other readers find.
+            with self._snapshot() as db:
+                end = max(min(first + limit, _meta(db, "saved", Tip).length(chain)), 0)
+                with closing(db.execute(query, (min(number, end), end - 1))) as rows:
+                    while number < end:
+                        row = rows.fetchone()
+                        if row is None or row[0] != number or not (record := make(*row)).intact:
+                            raise DamagedRecordError(chain, number)
+                        yield record
+                        number += 1
+        except StoreError:
+            self._complain(Span(chain, start, number + 1 - start))
+            raise
+
+    def drafts(self, first: int, limit: int) -> Iterator[Draft]:
+        """The first `limit` pending rounds from `first` on. A damaged one counts as never decided."""
+        query = "SELECT value, digest FROM pending WHERE number >= ? ORDER BY number"
+        with self._connection() as db, closing(db.execute(query, (first,))) as rows:
+            sound = (value for value, digest in rows if digest == digest_of("pending", value))
+            for _, value in zip(range(limit), sound, strict=False):
+                yield msgspec.msgpack.decode(value, type=Draft)
+
+    def pending_end(self) -> int:
+        """The round after the last pending one, or 0."""
+        query = "SELECT value, digest FROM pending ORDER BY number DESC"
+        with self._connection() as db, closing(db.execute(query)) as rows:
+            for value, digest in rows:
+                if digest == digest_of("pending", value):
+                    return msgspec.msgpack.decode(value, type=Draft).round + 1
+        return 0
+
+    def has_note(self, note_id: str) -> bool:
+        with self._connection() as db:
+            return bool(db.execute("SELECT 1 FROM notes WHERE id = ?", (note_id,)).fetchall())
+
+    @contextmanager
+    def _snapshot(self) -> Iterator[sqlite3.Connection]:
+        with translated():
+            if not self.path.exists():
+                raise BrokenStoreError("the file is gone")
+            with closing(connect(self.path, "ro")) as db:
+                db.execute("BEGIN")
+                _check_format(db, self.path)
+                yield db
+
+    def _connection(self) -> AbstractContextManager[sqlite3.Connection]:
+        return self._snapshot()
+
+
+class Store(Reader):
+    """The writer. Only one may have a folder open, and one thread at a time may use it."""
+
+    _db: sqlite3.Connection | None = None
+
+    def open(self) -> tuple[Identity | None, State]:
+        """An empty folder gets a store without an identity, which is marked as having lost data."""
+        self.close()
+        with translated():
+            self.path.parent.mkdir(parents=True, exist_ok=True)
+            self._db = db = connect(self.path, "rwc")
+            db.execute(f"PRAGMA page_size = {_PAGE_BYTES}")
+            db.execute("PRAGMA journal_mode = WAL")
+            db.execute("PRAGMA synchronous = FULL")
+            db.execute("PRAGMA fullfsync = ON")
+            db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
+            if db.execute("PRAGMA page_count").fetchone()[0] <= 1:
+                with self._transaction():
+                    for statement in _SCHEMA:
+                        db.execute(statement)
+                    _set_meta(db, "version", VERSION)
+                    set_head(db, None, State(lost=True))
+                sync(self.path.parent)
+                sync(self.path.parent.parent)
+            head = self._durable_head(db)
+            self._check_writable()
+            return head
+
+    def peek(self) -> tuple[Identity | None, State]:
+        """What `open` would return, on a disk too full for that. It leaves the store closed."""
+        self.close()
+        with translated(), closing(connect(self.path, "rw")) as db:
+            # This keeps the index of the write-ahead log in memory, where it needs no file.
+            db.execute("PRAGMA locking_mode = EXCLUSIVE")
+            return self._durable_head(db)
+
+    def write(self, write: Write) -> None:
+        """Returns once it is synced. After an error the same write may be tried again."""
+        with translated(), self._transaction() as db:
+            stored = _meta(db, "saved", Tip)
+            # A write whose sync failed may yet have got through.
+            if stored != write.state.saved:
+                _insert(db, write.records)
+            set_head(db, write.identity, write.state)
+            for draft in write.drafts:
+                value = msgspec.msgpack.encode(draft)
+                row = (draft.round, value, digest_of("pending", value))
+                db.execute("INSERT OR REPLACE INTO pending VALUES (?, ?, ?)", row)
+            db.execute("DELETE FROM pending WHERE number < ?", (write.state.saved.rounds,))
+            for record in write.mended:
+                _mend(db, record, stored)
+
+    def check_small_tables(self) -> None:
+        """Raises BrokenStoreError for a flaw where no digest shows it: in the order of rows, or an index."""
+        with self._connection() as db:
+            for table in "meta", "notes", "pending", "damaged":
+                if db.execute(f"PRAGMA integrity_check({table})").fetchall() != [("ok",)]:
+                    raise BrokenStoreError(f"the table {table!r} is damaged")
+
+    def reader(self, complain: Complain) -> Reader:
+        return Reader(self.path.parent, complain)
+
+    def set_aside(self) -> None:
+        """Moves the files into a new subfolder, where they stay until an operator deletes them."""
+        self.close()
+        with translated():
+            names = (self.path.parent / f"damaged-{number}" for number in count(1))
+            aside = next(name for name in names if not name.exists())
+            aside.mkdir()
+            for path in self._files():
+                path.rename(aside / path.name)
+            sync(aside)
+            sync(self.path.parent)
+        log.error("the damaged store was moved to %s", aside)
+
+    def close(self) -> None:
+        if self._db is not None:
+            self._db.close()
+            self._db = None
+
+    def _durable_head(self, db: sqlite3.Connection) -> tuple[Identity | None, State]:
+        _check_format(db, self.path)
+        head = read_head(db)
+        # A process that was killed while syncing leaves a commit that can be read but is not durable.
+        for path in self._files():
+            if path.name.endswith("-wal"):
+                sync(path)
+        return head
+
+    def _check_writable(self) -> None:
+        try:
+            with self._transaction() as db:
+                db.execute("DELETE FROM pending WHERE number < 0")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode == sqlite3.SQLITE_READONLY and all(
+                os.access(path, os.W_OK) for path in self._files()
+            ):
+                raise BrokenStoreError("its header forbids writing") from error
+            raise
+
+    def _files(self) -> list[Path]:
+        """The main file first: without it, SQLite discards the others."""
+        paths = (Path(f"{self.path}{suffix}") for suffix in ("", "-wal", "-shm", "-journal"))
+        return [path for path in paths if path.exists()]
+
+    @contextmanager
+    def _transaction(self) -> Iterator[sqlite3.Connection]:
+        assert self._db is not None
+        self._db.execute("BEGIN IMMEDIATE")
+        with self._db:
+            yield self._db
+
+    @contextmanager
+    def _connection(self) -> Iterator[sqlite3.Connection]:
+        assert self._db is not None
+        with translated():
+            yield self._db
+
+
+def initialise(folder: Path, identity: Identity) -> None:
+    """Makes a new log. Do this at one station, or with one identity at all; empty stations then copy it."""
+    try:
+        with closing(Store(folder)) as store:
+            if store.open()[0] is not None:
+                raise UserError(f"{folder} already holds a log")
+            store.write(Write(identity, State(saved=Tip.origin(identity))))
+    except StoreError as error:
+        raise UserError(f"{folder / FILE}: {error}") from None
+
+
+def connect(path: Path, mode: str) -> sqlite3.Connection:
+    uri = f"{path.absolute().as_uri()}?mode={mode}"
+    db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    # Damaged text must reach the check of its digest.
+    db.text_factory = lambda raw: raw.decode(errors="replace")
+    return db
+
+
+def sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def translated() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise StoreError(error.strerror) from error
+    except UnicodeDecodeError as error:
+        raise BrokenStoreError("the schema is damaged") from error
+    except sqlite3.DatabaseError as error:
+        broken = getattr(error, "sqlite_errorcode", 0) & 0xFF in _BROKEN
+        raise (BrokenStoreError if broken else StoreError)(str(error)) from error
+
+
+def _meta(db: sqlite3.Connection, key: str, kind: type[T]) -> T:
+    for value, digest in db.execute("SELECT value, digest FROM meta WHERE key = ?", (key,)).fetchall():
+        if digest == digest_of(key, value):
+            return msgspec.msgpack.decode(value, type=kind)
+    raise BrokenStoreError(f"the record of {key!r} is damaged")
+
+
+def _set_meta(db: sqlite3.Connection, key: str, value: object) -> None:
+    encoded = msgspec.msgpack.encode(value)
+    db.execute("INSERT OR REPLACE INTO meta VALUES (?, ?, ?)", (key, encoded, digest_of(key, encoded)))
+
+
+def _check_format(db: sqlite3.Connection, path: Path) -> None:
+    if (version := _meta(db, "version", int)) != VERSION:
+        raise UserError(f"{path} has format {version}, and this oddspan reads format {VERSION}")
+    if {statement for (statement,) in db.execute("SELECT sql FROM sqlite_master")} != set(_SCHEMA):
+        raise BrokenStoreError("the schema is damaged")
+
+
+def read_head(db: sqlite3.Connection) -> tuple[Identity | None, State]:
+    state = _meta(db, "state", State)
+    if state.saved != _meta(db, "saved", Tip):
+        raise BrokenStoreError("the state and the end of the log disagree")
+    return _meta(db, "identity", cast(type[Identity | None], Identity | None)), state
+
+
+def set_head(db: sqlite3.Connection, identity: Identity | None, state: State) -> None:
+    _set_meta(db, "identity", identity)
+    _set_meta(db, "state", state)
+    # Readers need only this of the state, whose proposal can be large.
+    _set_meta(db, "saved", state.saved)
+
+
+def _insert(db: sqlite3.Connection, records: Iterable[LogRecord]) -> None:
+    for record in records:
+        row = msgspec.structs.astuple(record)
+        table, _ = _TABLES[chain_of(record)]
+        db.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
+
+
+def _mend(db: sqlite3.Connection, record: LogRecord, saved: Tip) -> None:
+    chain = chain_of(record)
+    table, make = _TABLES[chain]
+    if record.number >= saved.length(chain):
+        return
+    row = db.execute(f"SELECT * FROM {table} WHERE number = ?", (record.number,)).fetchone()
+    if row is not None:
+        if make(*row).intact:
+            return
+        db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", (chain, *row[:4]))
+        db.execute(f"DELETE FROM {table} WHERE number = ?", (record.number,))
+    _insert(db, (record,))

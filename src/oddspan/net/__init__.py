@@ -1,0 +1,1 @@
+"""What the processes of a cluster share: the cluster file, keys, transport, and what travels over it."""

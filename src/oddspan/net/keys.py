@@ -1,0 +1,110 @@
+"""A cluster's keys: one authority, and a certificate from it for each process, bearing that process's name.
+
+    keys/authority.key    signs new certificates; no process needs it
+    keys/authority.crt    the one certificate that processes trust
+    keys/NAME/            all that one process needs: authority.crt, identity.pem, and a station's token
+
+Certificates are valid from 1970 to 9999, so that a machine with a wrong clock stays in its cluster.
+"""
+
+import datetime
+import os
+import secrets
+import ssl
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING, Final
+
+from oddspan.errors import UserError
+from oddspan.net.config import Cluster, role_of
+from oddspan.net.files import write_whole
+
+if TYPE_CHECKING:
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+_AUTHORITY: Final = "oddspan cluster authority"
+_PRIVATE: Final = 0o600
+
+
+def make_keys(folder: Path, names: Iterable[str]) -> list[str]:
+    """Make the keys that `folder` lacks, keep those that it has, and name the processes that got new ones."""
+    # Only the command that makes keys pays for importing cryptography.
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+    from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not (folder / "authority.key").exists():
+        if any(folder.glob("*/identity.pem")):
+            raise UserError(f"{folder} holds keys but not their authority.key, so no more can be made there")
+        new = Ed25519PrivateKey.generate()
+        write_whole(folder / "token", secrets.token_urlsafe(32).encode(), _PRIVATE)
+        write_whole(folder / "authority.crt", _certificate(_AUTHORITY, new, new))
+        write_whole(folder / "authority.key", _pem(new), _PRIVATE)
+    try:
+        authority = load_pem_private_key((folder / "authority.key").read_bytes(), password=None)
+    except (ValueError, TypeError):
+        authority = None
+    if not isinstance(authority, Ed25519PrivateKey):
+        raise UserError(f"{folder / 'authority.key'} is not a key made by `oddspan keys`")
+
+    made = [name for name in names if not (folder / name / "identity.pem").exists()]
+    for name in made:
+        own = folder / name
+        own.mkdir(mode=0o700, exist_ok=True)
+        write_whole(own / "authority.crt", (folder / "authority.crt").read_bytes())
+        if role_of(name) == "station":
+            write_whole(own / "token", (folder / "token").read_bytes(), _PRIVATE)
+        key = Ed25519PrivateKey.generate()
+        write_whole(own / "identity.pem", _pem(key) + _certificate(name, key, authority), _PRIVATE)
+    return made
+
+
+def _pem(key: "Ed25519PrivateKey") -> bytes:
+    from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+    return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+
+
+def _certificate(name: str, key: "Ed25519PrivateKey", authority: "Ed25519PrivateKey") -> bytes:
+    from cryptography import x509
+    from cryptography.hazmat.primitives.serialization import Encoding
+
+    def subject(text: str) -> x509.Name:
+        return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, text)])
+
+    builder = (
+        x509.CertificateBuilder()
+        .subject_name(subject(name))
+        .issuer_name(subject(_AUTHORITY))
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(datetime.datetime(1970, 1, 1))
+        .not_valid_after(datetime.datetime(9999, 12, 31, 23, 59, 59))
+        .add_extension(x509.BasicConstraints(ca=key is authority, path_length=None), critical=True)
+    )
+    return builder.sign(authority, None).public_bytes(Encoding.PEM)
+
+
+def tls_context(folder: Path, name: str, *, server: bool) -> ssl.SSLContext:
+    """Shows `name`'s certificate, and accepts only peers that have one from the same authority."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # A certificate names a process, not a machine. The transport checks that name.
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    if server:
+        context.num_tickets = 0
+    try:
+        context.load_verify_locations(folder / name / "authority.crt")
+        context.load_cert_chain(folder / name / "identity.pem")
+    except OSError as error:
+        cause = "the files are damaged" if isinstance(error, ssl.SSLError) else os.strerror(error.errno or 0)
+        raise UserError(f"cannot load the keys in {folder / name}: {cause}; see `oddspan keys`") from None
+    return context
+
+
+def token_for(cluster: Cluster, name: str) -> str | None:
+    """The secret that operators must show to this station, if any."""
+    if not cluster.needs_token:
+        return None
+    return Path(cluster.keys, name, "token").read_text(errors="replace").strip()

@@ -1,0 +1,334 @@
+"""Typed messages between the processes of a cluster, over mutual TLS.
+
+An `Endpoint` keeps at most one connection to each peer, known by the name in its certificate. Of two
+processes one dials, and redials for ever: hosts dial stations, and within a role the earlier in the cluster
+file dials the later. Between a `Handler`'s `up` and `down`, messages arrive whole, once and in order. What is
+sent while a peer is down, or just before it goes down, is lost, so say on `up` what a new peer needs to know.
+
+On the wire each message is a 4-byte length and MessagePack. The first one is a greeting that both sides must
+have in common, and an empty one is a heartbeat, sent only when there is nothing else to say. Silence is
+counted in this process's own ticks, not in seconds, so that a process that was itself paused or busy does not
+blame its peers.
+"""
+
+import asyncio
+import logging
+import math
+import os
+import random
+import socket
+import ssl
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Final, cast
+
+import msgspec
+
+from oddspan.errors import DecodeError, UserError
+from oddspan.net.config import Address, Cluster, Role, role_of
+from oddspan.net.keys import tls_context
+
+log = logging.getLogger(__name__)
+
+MAX_MESSAGE_BYTES: Final = 64 << 20
+MAX_QUEUED_BYTES: Final = 2 * MAX_MESSAGE_BYTES
+"""A peer that leaves more than this unread is dropped."""
+BEAT_S: Final = 1.0
+SILENT_BEATS: Final = 3
+"""A connection is dropped after this many beats without a byte. Fewer would mistake a busy peer for dead."""
+TICKS_A_BEAT: Final = 4
+"""A heartbeat is a tick overdue when it is sent, so a connection that carries a message a beat needs none."""
+CONNECT_S: Final = 1.5
+"""A fresh attempt finds a healed network sooner than the kernel's own retries, which back off."""
+HANDSHAKE_S: Final = 10.0
+REDIAL_S: Final = (0.05, 0.5)
+"""The first pause between attempts, and the longest."""
+HOSTS_PER_S: Final = 250
+"""How many hosts may dial a station, or report to it with no news, in a second."""
+
+_VERSION: Final = b"oddspan 3 "
+_HEARTBEAT: Final = bytes(4)
+_encode: Final = msgspec.msgpack.Encoder().encode
+
+
+def stretch(cluster: Cluster) -> float:
+    """How many times longer a beat is between hosts and stations, so that idle hosts cannot swamp one."""
+    return max(1.0, len(cluster.host_addresses) / HOSTS_PER_S)
+
+
+@dataclass(frozen=True)
+class Handler:
+    """What to do with the peers of one role. Each callback gets the peer's name first."""
+
+    message_type: Any
+    """What msgspec decodes their messages as: usually a union of tagged structs."""
+    message: Callable[[str, Any], None]
+    """May raise DecodeError, which drops the connection."""
+    up: Callable[[str], None] = lambda peer: None
+    down: Callable[[str], None] = lambda peer: None
+
+
+class Endpoint:
+    """One process's connections. Use it from the event loop's thread only.
+
+    In lockstep nobody is dropped for silence, as a process may compute for as long as it needs.
+    """
+
+    def __init__(
+        self, cluster: Cluster, name: str, site_fingerprint: object, handlers: Mapping[Role, Handler]
+    ) -> None:
+        self.name = name
+        self._cluster = cluster
+        self._greeting = _VERSION + cluster.agreement(site_fingerprint)
+        self._handlers = {
+            role: (handler, msgspec.msgpack.Decoder(handler.message_type))
+            for role, handler in handlers.items()
+        }
+        self._server_tls = tls_context(Path(cluster.keys), name, server=True)
+        self._client_tls = tls_context(Path(cluster.keys), name, server=False)
+        self._connections: set[_Connection] = set()
+        self._up: dict[str, _Connection] = {}
+        self._complaints: dict[str, str] = {}
+        self._server: asyncio.Server | None = None
+        self._tasks = [asyncio.create_task(self._beat())]
+        self._closing = False
+
+    async def listen(self, address: Address | None = None) -> None:
+        """Accept peers at this process's address in the cluster file, or at `address`."""
+        address = address or self._cluster.addresses[self.name]
+        try:
+            self._server = await asyncio.get_running_loop().create_server(
+                lambda: _Connection(self, None),
+                address.interface,
+                address.port,
+                ssl=self._server_tls,
+                ssl_handshake_timeout=HANDSHAKE_S,
+                backlog=4096,
+            )
+        except OSError as error:
+            raise cannot_listen(address, error) from None
+
+    def dial(self, peer: str) -> None:
+        """Keep a connection to `peer` from now on."""
+        self._tasks.append(asyncio.create_task(self._redial(peer)))
+
+    def is_up(self, peer: str) -> bool:
+        return peer in self._up
+
+    def send(self, peer: str, message: object) -> None:
+        """Never blocks, and never calls a handler. A message to a peer that is down is lost."""
+        self.send_all((peer,), message)
+
+    def send_all(self, peers: Iterable[str], message: object) -> None:
+        frame = _framed(_encode(message))
+        for peer in peers:
+            if connection := self._up.get(peer):
+                connection.write(frame)
+
+    def refuse(self, peer: str, complaint: str) -> None:
+        """End the present connection, and log why. Whoever dialled it dials again."""
+        if connection := self._up.get(peer):
+            connection.refuse(complaint)
+
+    async def close(self) -> None:
+        """Give what was sent a moment to leave, then end everything. No handler is called from now on."""
+        self._closing = True
+        if self._server is not None:
+            self._server.close()
+        for task in self._tasks:
+            task.cancel()
+        connections = list(self._connections)
+        for connection in connections:
+            connection.transport.close()
+        if connections:
+            await asyncio.wait([connection.ended for connection in connections], timeout=BEAT_S)
+        for connection in connections:
+            connection.transport.abort()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _redial(self, peer: str) -> None:
+        pause_s, longest_s = REDIAL_S
+        if (role_of(self.name), role_of(peer)) == ("host", "station"):
+            longest_s = max(longest_s, len(self._cluster.host_addresses) / HOSTS_PER_S)
+        while True:
+            try:
+                connection = await self._connect(peer)
+            except OSError as error:
+                self._complain(peer, f"cannot be reached: {_cause(error)}")
+            else:
+                await asyncio.shield(connection.ended)
+                if connection.greeted:
+                    pause_s = REDIAL_S[0]
+            await asyncio.sleep(pause_s * random.uniform(0.5, 1))
+            pause_s = min(1.5 * pause_s, longest_s)
+
+    async def _connect(self, peer: str) -> "_Connection":
+        _, connection = await asyncio.get_running_loop().create_connection(
+            lambda: _Connection(self, peer),
+            sock=await _reach(self._cluster.addresses[peer]),
+            ssl=self._client_tls,
+            server_hostname="",
+            ssl_handshake_timeout=HANDSHAKE_S,
+        )
+        return connection
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(BEAT_S / TICKS_A_BEAT)
+            if not self._cluster.lockstep:
+                for connection in list(self._connections):
+                    connection.tick()
+
+    def _complain(self, peer: str, complaint: str) -> None:
+        """Log each trouble once, however often the redialling meets it."""
+        if self._complaints.get(peer) != complaint:
+            self._complaints[peer] = complaint
+            log.warning("%s %s", peer, complaint)
+
+    def _admit(self, connection: "_Connection") -> None:
+        if old := self._up.get(connection.peer):
+            old.transport.abort()
+            self._dismiss(old)
+        self._up[connection.peer] = connection
+        if self._complaints.pop(connection.peer, None):
+            log.info("%s is connected", connection.peer)
+        self._handlers[role_of(connection.peer)][0].up(connection.peer)
+
+    def _dismiss(self, connection: "_Connection") -> None:
+        if self._up.get(connection.peer) is connection:
+            del self._up[connection.peer]
+            if not self._closing:
+                self._handlers[role_of(connection.peer)][0].down(connection.peer)
+
+
+async def _reach(address: Address) -> socket.socket:
+    """Only the connect is hurried: a name server may be slow, and a station may be greeting 1,000 hosts."""
+    loop, failure = asyncio.get_running_loop(), OSError()
+    for family, kind, protocol, _, target in await loop.getaddrinfo(*address, type=socket.SOCK_STREAM):
+        try:
+            with ExitStack() as unconnected:
+                plain = unconnected.enter_context(socket.socket(family, kind, protocol))
+                plain.setblocking(False)
+                async with asyncio.timeout(CONNECT_S):
+                    await loop.sock_connect(plain, target)
+                unconnected.pop_all()
+                return plain
+        except OSError as error:
+            failure = error
+    raise failure
+
+
+def cannot_listen(address: Address, error: OSError) -> UserError:
+    return UserError(f"cannot listen on {address}: {_cause(error)}")
+
+
+def _cause(error: OSError) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return "its key is not from this cluster"
+    if isinstance(error, ssl.SSLError):
+        return "it does not speak this cluster's TLS"
+    return os.strerror(error.errno) if error.errno and error.errno > 0 else str(error) or "no answer"
+
+
+def _framed(body: bytes) -> bytes:
+    if len(body) > MAX_MESSAGE_BYTES:
+        raise ValueError(f"a message of {len(body)} bytes is too long to send")
+    return len(body).to_bytes(4) + body
+
+
+class _Connection(asyncio.Protocol):
+    transport: asyncio.Transport
+
+    def __init__(self, endpoint: Endpoint, dialled: str | None) -> None:
+        self.peer = ""
+        self.greeted = False
+        self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._endpoint = endpoint
+        self._dialled = dialled
+        self._buffer = bytearray()
+        self._beat_ticks = TICKS_A_BEAT
+        self._silent_ticks = self._idle_ticks = 0
+        self._refused = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        endpoint = self._endpoint
+        self.transport = cast(asyncio.Transport, transport)
+        self.peer = dict(field[0] for field in transport.get_extra_info("peercert")["subject"])["commonName"]
+        endpoint._connections.add(self)
+        if self._dialled not in (None, self.peer):
+            self.refuse(f"answers at the address of {self._dialled}")
+        elif (
+            self.peer == endpoint.name
+            or self.peer not in endpoint._cluster.addresses
+            or role_of(self.peer) not in endpoint._handlers
+        ):
+            self.refuse(f"is no peer of {endpoint.name} in the cluster file")
+        else:
+            if role_of(self.peer) != role_of(endpoint.name):
+                self._beat_ticks = math.ceil(TICKS_A_BEAT * stretch(endpoint._cluster))
+            self.write(_framed(endpoint._greeting))
+
+    def data_received(self, data: bytes) -> None:
+        self._silent_ticks = 0
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= 4 and not (self._refused or self._endpoint._closing):
+            size = int.from_bytes(buffer[:4])
+            if size > MAX_MESSAGE_BYTES:
+                self.refuse("sent a message that is too long")
+            elif len(buffer) < 4 + size:
+                break
+            else:
+                body = bytes(buffer[4 : 4 + size])
+                del buffer[: 4 + size]
+                self._deliver(body)
+
+    def _deliver(self, body: bytes) -> None:
+        endpoint = self._endpoint
+        if not self.greeted:
+            if body != endpoint._greeting:
+                self.refuse("has another site, cluster file or version of oddspan")
+                return
+            self.greeted = True
+            endpoint._admit(self)
+        elif body and endpoint._up.get(self.peer) is self:
+            handler, decoder = endpoint._handlers[role_of(self.peer)]
+            try:
+                handler.message(self.peer, _decoded(decoder, body))
+            except DecodeError as error:
+                self.refuse(f"sent a bad message: {error}")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._endpoint._connections.discard(self)
+        self.ended.set_result(None)
+        self._endpoint._dismiss(self)
+
+    def write(self, frame: bytes) -> None:
+        if self._refused or self.transport.is_closing():
+            return
+        self._idle_ticks = 0
+        self.transport.write(frame)
+        if self.transport.get_write_buffer_size() > MAX_QUEUED_BYTES:
+            self.refuse("does not read what it is sent")
+
+    def tick(self) -> None:
+        self._silent_ticks += 1
+        self._idle_ticks += 1
+        if self._silent_ticks > SILENT_BEATS * self._beat_ticks + 2:
+            self.refuse("is silent")
+        elif self._idle_ticks > self._beat_ticks:
+            self.write(_HEARTBEAT)
+
+    def refuse(self, complaint: str) -> None:
+        self._refused = True
+        self._endpoint._complain(self.peer, complaint)
+        self.transport.abort()
+
+
+def _decoded(decoder: msgspec.msgpack.Decoder[Any], body: bytes) -> object:
+    try:
+        return decoder.decode(body)
+    except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
+        raise DecodeError(str(error)) from None

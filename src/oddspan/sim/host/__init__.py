@@ -1,0 +1,1 @@
+"""The host's process: one share of the mesh, on sockets."""

@@ -1,0 +1,232 @@
+"""A host: one share of the mesh on its own medium, with sockets to its radio neighbours and the stations."""
+
+import asyncio
+import logging
+import time
+from abc import ABC, abstractmethod
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+
+from oddspan.errors import DecodeError, UserError
+from oddspan.mesh.radio import EXCHANGE_SLOTS
+from oddspan.mesh.wire import Answer
+from oddspan.net.config import Address, Cluster, Role, host_index, host_name
+from oddspan.net.health import Gauge, HostHealth, single_parents
+from oddspan.net.hostlink import Heard, HostToStation, StationToHost
+from oddspan.net.transport import Endpoint, Handler
+from oddspan.sim.border import NEVER, Border, Crossing
+from oddspan.sim.installer import Installer
+from oddspan.sim.local import rare_collections
+from oddspan.sim.medium import Medium, Outage
+from oddspan.sim.meter import Airtime
+from oddspan.sim.outputs import Part, start_part
+from oddspan.sim.world import build_world, hosts_around, settings_for
+from oddspan.site.model import Site
+from oddspan.station.zeros import fingerprint_with_zeros
+
+log = logging.getLogger(__name__)
+
+SLICE_SLOTS: Final = 50
+SLICE_S: Final = 0.05
+"""The medium gives the sockets a turn about this often."""
+
+
+class Host(ABC):
+    """Making one takes seconds, so do it before any peer expects a heartbeat."""
+
+    _endpoint: Endpoint
+    _medium: Medium
+
+    def __init__(self, cluster: Cluster, site: Site, index: int) -> None:
+        hosts, cut_across = len(cluster.host_addresses), cluster.hosts.cut_across
+        nodes = site.share(hosts, index, cut_across)
+        settings = settings_for(site, cluster.protocol)
+        installer = Installer(site, settings, nodes)
+        self._cluster, self._site, self._index = cluster, site, index
+        self._stations = cluster.station_names[:1] if cluster.lockstep else cluster.station_names
+        self._world = build_world(
+            site,
+            settings,
+            nodes,
+            installer.boot,
+            self._flash(installer, nodes.tolist()),
+            seed=cluster.seed,
+            rounds=cluster.rounds,
+            warmup=cluster.warmup,
+        )
+        self._around = hosts_around(site, self._world, hosts, cut_across)
+        self._border = Border(self._around, self._cross)
+        sensors = nodes[nodes < site.sensors]
+        self._gateways = set((nodes[nodes >= site.sensors] - site.sensors).tolist())
+        self._raw_bytes = site.raw_bytes(sensors)
+        exposed = [single_parents(installer.survey(row)) for row in installer.homes]
+        self._gauge = Gauge(index, sensors, np.concatenate([sensors[:0], *exposed]))
+        self._running = False
+        self._reported = HostToStation(0)
+        self._wake = asyncio.Event()
+
+    def _flash(self, installer: Installer, nodes: list[int]) -> dict[int, bytes]:
+        return installer.commission()
+
+    async def serve(self, listen: Address | None = None) -> None:
+        name = host_name(self._index)
+        self._endpoint = Endpoint(self._cluster, name, fingerprint_with_zeros(self._site), self._handlers())
+        try:
+            await self._endpoint.listen(listen)
+            for station in self._stations:
+                self._endpoint.dial(station)
+            for host in self._border.neighbours:
+                if host > self._index:
+                    self._endpoint.dial(host_name(host))
+            with rare_collections(len(self._world.nodes)):
+                await self._play()
+        finally:
+            await self._endpoint.close()
+
+    def _handlers(self) -> dict[Role, Handler]:
+        return {
+            "station": Handler(StationToHost, self._reply, self._station_up, self._station_down),
+            "host": Handler(Crossing | Heard, self._from_neighbour, self._neighbour_up, self._neighbour_down),
+        }
+
+    @abstractmethod
+    async def _play(self) -> None: ...
+
+    @abstractmethod
+    def _hear_station(self, station: str, reply: StationToHost) -> None: ...
+
+    @abstractmethod
+    def _station_down(self, station: str) -> None: ...
+
+    @abstractmethod
+    def _neighbour_down(self, name: str) -> None: ...
+
+    def _station_up(self, station: str) -> None:
+        self._wake.set()
+
+    def _neighbour_up(self, name: str) -> None:
+        self._wake.set()
+
+    def _reply(self, station: str, reply: StationToHost) -> None:
+        if any(gateway not in self._gateways for gateway, _, _ in reply.words):
+            raise DecodeError("words for another host's gateway")
+        self._hear_station(station, reply)
+        self._wake.set()
+
+    def _from_neighbour(self, name: str, message: Crossing | Heard) -> None:
+        if (host := host_index(name)) not in self._border.neighbours:
+            raise DecodeError("frames from a host that is no radio neighbour")
+        if isinstance(message, Crossing):
+            self._crossing(host, message)
+        else:
+            self._meet(host, message)
+        self._wake.set()
+
+    def _crossing(self, host: int, crossing: Crossing) -> None:
+        self._border.receive(host, crossing, self._medium.now if self._running else 0)
+
+    def _meet(self, host: int, heard: Heard) -> None:
+        raise DecodeError("a paced host's words in a lockstep run")
+
+    def _cross(self, host: int, crossing: Crossing) -> None:
+        self._endpoint.send(host_name(host), crossing)
+
+    def _advance(self, limit: int) -> bool:
+        """Simulate for a slice of wall time. Returns whether it could have gone on."""
+        medium, until_s = self._medium, time.monotonic() + SLICE_S
+        while not medium.finished:
+            stop = min(limit, max(medium.now, medium.next_slot) + SLICE_SLOTS)
+            medium.advance(stop)
+            if medium.now < stop or stop == limit:
+                return False
+            if medium.told or medium.closed or time.monotonic() > until_s:
+                return True
+        return False
+
+    def _news(self, eager: bool) -> tuple[HostToStation | None, list[Airtime]]:
+        """What the stations should be told now, and the rounds that have ended.
+
+        If `eager`, a host that is held up says how far it has come: a grant may depend on it.
+        """
+        medium, last = self._medium, self._reported
+        told: list[Answer | Outage] = medium.told
+        closed, medium.told, medium.closed = medium.closed, [], []
+        waiting = eager and (medium.waiting or medium.finished)
+        held = medium.awaited or (medium.waiting and medium.grant <= medium.now)
+        moved = (
+            eager and held and self._gateways and medium.now >= max(last.slot + EXCHANGE_SLOTS, medium.grant)
+        )
+        if not (told or closed or moved or (waiting and not last.waiting)):
+            return None, closed
+        health = [self._health(airtime) for airtime in closed]
+        return HostToStation(medium.now, True, told, waiting, health=health[-1] if health else None), closed
+
+    def _health(self, airtime: Airtime) -> HostHealth:
+        raw_bytes = float(self._raw_bytes[self._medium.powered()].sum())
+        return self._gauge.report(
+            airtime.round, airtime.air_bytes, raw_bytes, *self._world.meters.last_round()
+        )
+
+    def _report(self, report: HostToStation) -> None:
+        self._reported = report
+        self._endpoint.send_all(self._stations, report)
+
+
+class LockstepHost(Host):
+    """Plays every round as fast as its peers allow, leaves its part in `folder`, and ends."""
+
+    def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
+        super().__init__(cluster, site, index)
+        self._folder = folder
+        self._medium = Medium(self._world, self._border, trace=start_part(folder, cluster.trace))
+        self._end = self._world.rounds * self._world.round_slots
+        self._lost: str | None = None
+
+    async def _play(self) -> None:
+        airtime = []
+        peers = [*map(host_name, self._border.neighbours), self._stations[0]]
+        while not all(map(self._endpoint.is_up, peers)):
+            await self._change()
+        self._running = True
+        while not self._medium.finished:
+            more = self._advance(NEVER)
+            report, closed = self._news(eager=True)
+            airtime += closed
+            if report:
+                self._report(report)
+            if more:
+                self._wake.set()
+                await asyncio.sleep(0)
+            if not self._medium.finished:
+                await self._change()
+        Part.of(self._world, airtime, None).save(self._folder)
+        # Closing a socket on which a peer still writes could lose what was last sent on it.
+        while self._medium.grant <= self._end or any(
+            neighbour.said.promise < NEVER for neighbour in self._border.neighbours.values()
+        ):
+            await self._change()
+
+    async def _change(self) -> None:
+        await self._wake.wait()
+        self._wake.clear()
+        if self._lost:
+            raise UserError(f"{host_name(self._index)} lost {self._lost} before the last round")
+
+    def _hear_station(self, station: str, reply: StationToHost) -> None:
+        self._medium.grant = reply.grant
+        for gateway, slot, word in reply.words:
+            self._medium.deliver(gateway, slot, word)
+
+    def _station_down(self, station: str) -> None:
+        self._lose(station, self._medium.grant <= self._end)
+
+    def _neighbour_down(self, name: str) -> None:
+        neighbour = self._border.neighbours.get(host_index(name))
+        self._lose(name, neighbour is not None and neighbour.said.promise < NEVER)
+
+    def _lose(self, peer: str, needed: bool) -> None:
+        if needed:
+            self._lost = peer
+            self._wake.set()

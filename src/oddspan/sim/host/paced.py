@@ -1,0 +1,270 @@
+"""A host that follows the wall clock, and outlives its peers' failures and its own.
+
+It starts in the slot that a station names, as without one it could not know which rounds are past. Only in
+round 0 do its sensors start with the clock; any later start is a reboot of every node. A host that has fallen
+behind catches up by simulating, so that its nodes keep their state. Its neighbours have passed those slots
+and drop its frames. One that is too far behind for that reboots at the cluster's clock.
+
+No radio can live a slot twice, and the protocol's exactness rests on that: a parent and its child would each
+remember another report of the same round. So a host says nothing to a neighbour until it knows which frames
+that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from dataclasses import replace
+from pathlib import Path
+from time import time as wall_s
+from typing import Final
+
+from oddspan.mesh.radio import SLOTS_PER_SECOND
+from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.net.config import Cluster, host_index, host_name
+from oddspan.net.hostlink import REPORT_S, Heard, HostToStation, StationToHost, stage
+from oddspan.net.transport import stretch
+from oddspan.sim.border import Border, Crossing
+from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
+from oddspan.sim.host.host import Host
+from oddspan.sim.host.pace import Pace
+from oddspan.sim.installer import Installer
+from oddspan.sim.medium import Medium
+from oddspan.site.model import Site
+
+log = logging.getLogger(__name__)
+
+MEET_S: Final = 3.0
+"""How long a starting host waits for its neighbours' connections before it says that it is ready."""
+CHECKPOINT_S: Final = 5.0
+"""A checkpoint follows the end of a round, but no sooner than this after the last."""
+SAME_TURN_S: Final = 0.001
+"""A report this near its turn has taken it, or a rounding error could make it due again at once."""
+
+
+def next_turn_s(cluster: Cluster, index: int, running_s: float) -> float:
+    """How long until a host's next report. Hosts take turns, as their reports drive the stations' clock."""
+    period_s = REPORT_S * stretch(cluster)
+    turn_s = period_s * index / len(cluster.host_addresses)
+    return SAME_TURN_S + (turn_s - running_s - SAME_TURN_S) % period_s
+
+
+class PacedHost(Host):
+    _pace: Pace
+    _started_s: float
+
+    def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
+        played = repr((site.fingerprint, cluster.protocol)).encode()
+        self._checkpoints = Checkpoints(folder, played)
+        self._loaded = checkpoint = self._checkpoints.load()
+        super().__init__(cluster, site, index)
+        self._saved_slot = checkpoint.slot if checkpoint else 0
+        if checkpoint:
+            sensors = [node for node in self._world.nodes if node < site.sensors]
+            if checkpoint.sensors != sensors:
+                folders = (cluster.folder(host_name(each)) for each in range(len(cluster.host_addresses)))
+                others = filter(None, (Checkpoints(each, played).load() for each in folders))
+                checkpoint = checkpoint.with_sensors(sensors, others)
+            checkpoint.restore(self._world.meters)
+        else:
+            self._medium = Medium(self._world, self._border)
+        self._met: set[int] = set()
+        self._lived = self._booted = 0
+        """The slot before which neighbours heard earlier lives, and the one in which this life began."""
+        self._replies: dict[str, StationToHost] = {}
+        self._unheeded: dict[str, dict[int, tuple[int, Ask | Finish]]] = {}
+        self._answers: dict[int, Answer] = {}
+        self._report_due_s = self._saved_s = -math.inf
+        self._stage, self._began_s = (-1, False), 0.0
+        self._saving: asyncio.Future[None] | None = None
+
+    def _flash(self, installer: Installer, nodes: list[int]) -> dict[int, bytes]:
+        self._survey = installer.fingerprint()
+        if self._loaded:
+            if (flash := self._loaded.flash_for(nodes, self._survey)) is not None:
+                return flash
+            log.warning("the survey or the firmware has changed; commissioning every node afresh")
+        return installer.commission()
+
+    async def _play(self) -> None:
+        slot = await self._learn_clock()
+        while not self._world.nodes:
+            await self._change(REPORT_S)
+        try:
+            await self._start(slot)
+            while True:
+                await self._change(self._step())
+                clock = max((reply.clock or 0 for reply in self._replies.values()), default=0)
+                if self._pace.left_behind(clock) or self._booted < self._lived:
+                    self._world = replace(self._world, flash=self._medium.flash())
+                    await self._start(max(clock, self._medium.now + 1))
+        finally:
+            if self._saving:
+                await asyncio.wait([self._saving])
+            if self._running and self._medium.now:
+                self._checkpoints.save(Checkpoint.of(self._medium, self._survey))
+
+    async def _change(self, within_s: float) -> None:
+        timer = asyncio.get_running_loop().call_later(within_s, self._wake.set)
+        await self._wake.wait()
+        timer.cancel()
+        self._wake.clear()
+
+    async def _learn_clock(self) -> int:
+        meet_until_s = time.monotonic() + MEET_S
+        while True:
+            now_s = time.monotonic()
+            if clocks := [reply.clock for reply in self._replies.values() if reply.clock is not None]:
+                return max(*clocks, self._saved_slot)
+            met = self._met >= self._border.neighbours.keys()
+            if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
+                self._report_due_s = now_s + REPORT_S * stretch(self._cluster)
+                self._report(HostToStation(self._saved_slot, running=False))
+            await self._change(REPORT_S / 4)
+
+    async def _start(self, slot: int) -> None:
+        started_s, world = time.monotonic(), self._world
+        if self._running or self._saved_slot or self._lived or slot >= world.round_slots:
+            self._booted = slot = max(slot, self._lived)
+            log.info("rebooting every node in round %d", slot // world.round_slots)
+            self._running = False
+            old, self._border = self._border, Border(self._around, self._cross)
+            for host, neighbour in self._border.neighbours.items():
+                before = old.neighbours[host]
+                neighbour.said, neighbour.last_frame_from = before.said, before.last_frame_from
+            slot = min(slot, world.rounds * world.round_slots)
+            self._medium = await asyncio.to_thread(Medium, world, self._border, start=slot)
+        for host, neighbour in self._border.neighbours.items():
+            neighbour.silent = not self._endpoint.is_up(host_name(host))
+        slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
+        self._pace = Pace(self._medium, slots_per_s, started_s)
+        self._running, self._started_s = True, started_s
+        self._note_round()
+        self._report_due_s = -math.inf
+
+    def _step(self) -> float:
+        """Simulate what is due and tell the stations. Returns how long there is nothing to do."""
+        medium, pace, now_s = self._medium, self._pace, time.monotonic()
+        pace.update(now_s, self._grant())
+        if medium.awaited:
+            self._mind_neighbours()
+        more = self._advance(pace.target)
+        self._note_round()
+        report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
+        call = self._replies[voice].call if (voice := self._voice()) else 0
+        if report or now_s >= self._report_due_s or self._reported.slot < call <= medium.now:
+            report = self._dress(report or HostToStation(medium.now, waiting=self._reported.waiting))
+            self._answers.update((told.gateway, told) for told in report.told if isinstance(told, Answer))
+            self._report_due_s = now_s + next_turn_s(self._cluster, self._index, now_s - self._started_s)
+            self._report(report)
+        if closed:
+            pace.turn_round()
+            self._checkpoint(now_s)
+        beat_s = self._report_due_s - now_s
+        return 0 if more else beat_s if medium.finished else min(beat_s, pace.sleep_s(call))
+
+    def _mind_neighbours(self) -> None:
+        for host, neighbour in self._border.neighbours.items():
+            if self._pace.warn(neighbour):
+                self._border.repeat(host, held=True)
+            if (
+                neighbour.silent
+                and neighbour in self._medium.awaited
+                and self._endpoint.is_up(host_name(host))
+            ):
+                log.warning("%s is too slow; its radios are silent here until it catches up", host_name(host))
+
+    def _note_round(self) -> None:
+        slot, round_slots = self._medium.now, self._world.round_slots
+        if (reached := stage(slot, round_slots)) > self._stage:
+            self._stage, self._began_s = reached, time.monotonic() - slot % round_slots / SLOTS_PER_SECOND
+
+    def _dress(self, report: HostToStation) -> HostToStation:
+        report.pace, report.dark = self._pace.target, self._medium.dark_gateways()
+        if self._cluster.speed == 1:
+            age_s = time.monotonic() - self._began_s
+            report.began = round(1000 * age_s), round(1000 * (wall_s() - age_s))
+        return report
+
+    def _checkpoint(self, now_s: float) -> None:
+        due = self._medium.finished or now_s >= self._saved_s + CHECKPOINT_S
+        if due and (self._saving is None or self._saving.done()):
+            self._saved_s = now_s
+            saving = asyncio.to_thread(self._checkpoints.save, Checkpoint.of(self._medium, self._survey))
+            self._saving = asyncio.ensure_future(saving)
+
+    def _voice(self) -> str | None:
+        """The connected station that claims the highest term."""
+        claims = [(reply.term, station) for station, reply in self._replies.items() if reply.term is not None]
+        return max(claims)[1] if claims else None
+
+    def _grant(self) -> int | None:
+        if voice := self._voice():
+            return self._replies[voice].grant
+        return 0 if self._replies else None
+
+    def _hear_station(self, station: str, reply: StationToHost) -> None:
+        if self._running and reply.words:
+            self._step()  # The time that the station took has passed in the mesh too.
+        self._replies[station] = reply
+        if self._running:
+            self._pace.hear(reply.pace)
+            self._heed(voice := self._voice())
+            for gateway, slot, word in reply.words:
+                if station == voice:
+                    self._medium.deliver(gateway, slot, word)
+                else:
+                    self._unheeded.setdefault(station, {})[gateway] = slot, word
+
+    def _heed(self, station: str | None) -> None:
+        """Pass on what a station last said while a higher term was claimed, as it still awaits the answer."""
+        round = self._medium.now // self._world.round_slots
+        for gateway, (slot, word) in self._unheeded.pop(station or "", {}).items():
+            if word.round == round:
+                self._medium.deliver(gateway, slot, word)
+
+    def _station_up(self, station: str) -> None:
+        if self._running:
+            report = HostToStation(
+                self._medium.now, told=[*self._answers.values()], waiting=self._reported.waiting
+            )
+            self._endpoint.send(station, self._dress(report))
+        else:
+            self._report_due_s = -math.inf
+        self._wake.set()
+
+    def _station_down(self, station: str) -> None:
+        self._replies.pop(station, None)
+        self._unheeded.pop(station, None)
+        if self._running:
+            self._heed(self._voice())
+        self._wake.set()
+
+    def _crossing(self, host: int, crossing: Crossing) -> None:
+        super()._crossing(host, crossing)
+        if self._running:
+            self._pace.hear_neighbour(self._border.neighbours[host])
+
+    def _cross(self, host: int, crossing: Crossing) -> None:
+        if host in self._met and self._booted >= self._lived:
+            super()._cross(host, crossing)
+
+    def _neighbour_up(self, name: str) -> None:
+        if neighbour := self._border.neighbours.get(host_index(name)):
+            self._endpoint.send(name, Heard(neighbour.last_frame_from + 1))
+
+    def _meet(self, host: int, heard: Heard) -> None:
+        # After a first meeting, the frames that it speaks of may be this life's own.
+        if host not in self._met:
+            self._met.add(host)
+            self._lived = max(self._lived, heard.before)
+        # Frames that were lost would void the neighbour's claim of quiet here, but not in its own books.
+        # It would see no need for a new promise, and each host would wait for the other.
+        self._border.neighbours[host].last_frame_to = heard.before - 1
+        if self._running:
+            self._border.repeat(host)
+
+    def _neighbour_down(self, name: str) -> None:
+        if neighbour := self._border.neighbours.get(host_index(name)):
+            neighbour.silent, neighbour.said = True, Crossing(0)
+        self._wake.set()

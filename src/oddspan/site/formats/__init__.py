@@ -1,0 +1,1 @@
+"""Users' files: CSV, Parquet and logger files, however they were saved."""

@@ -1,0 +1,121 @@
+"""What each column of a readings file holds, by its heading."""
+
+import re
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Final
+
+from oddspan.errors import UserError
+from oddspan.site.formats.roster import Index
+from oddspan.site.formats.table import heading, shown
+
+_ROLES: Final = {
+    "time": re.compile(
+        r"((date|local|utc|unix|elapsed|epoch)\W?_?\W*)?time\W?(stamp)?([\W_].*)?"
+        r"|(t|ts|tmstamp|x_value|elapsed|epoch|seconds)(\s*[(\[].*|_m?s)?"
+    ),
+    "date": re.compile(r"date(\s*[(\[].*)?"),
+    "value": re.compile(r"value(\s*[(\[].*)?"),
+    "aside": re.compile(r"(comment|note|remark)s?|#|no\.?|index|row|scan|sample|rec(ord|nbr)?( no\.?)?"),
+}
+_ANNOTATION: Final = re.compile(r"\s*(?:[(\[](?P<unit>.*\D.*)[)\]]|, (?P<after>.+?)(?: \(.*)?|\bCH=\d+)$")
+"""As in `S1 (µm/m)`, `S1, °C (serial number)` or `S1 CH=2`; but `S(1)` is a name."""
+
+
+def role(cell: str) -> str:
+    name = heading(cell)
+    return next((role for role, spellings in _ROLES.items() if spellings.fullmatch(name)), name)
+
+
+def _sensor_and_unit(cell: str, sensors: Index) -> tuple[int | None, str]:
+    if (sensor := sensors.get(cell)) is None and (extra := _ANNOTATION.search(cell)):
+        return sensors.get(cell[: extra.start()]), extra["unit"] or extra["after"] or ""
+    return sensor, ""
+
+
+def is_header(cells: list[str], sensors: Index) -> bool:
+    """As against a title row such as `Date,2027-03-02`."""
+    return "sensor" in map(heading, cells) or any(
+        _sensor_and_unit(cell.strip(), sensors)[0] is not None for cell in cells
+    )
+
+
+def mixed_units(units: Iterable[tuple[str, str, str]]) -> list[str]:
+    """Takes a channel, a sensor and its unit. Only a notice, as one unit has many spellings."""
+    channels: dict[str, dict[str, str]] = {}
+    for channel, sensor, unit in units:
+        if unit:
+            channels.setdefault(channel, {}).setdefault(unit, sensor)
+    return [
+        f"channel {channel} compares different units, and none is converted: "
+        + ", ".join(f"{sensor} in {unit}" for unit, sensor in list(found.items())[:3])
+        for channel, found in channels.items()
+        if len(found) > 1
+    ]
+
+
+class Columns:
+    def __init__(self, path: Path, header: list[str], units: Sequence[str], sensors: Index) -> None:
+        self._path, self._header = path, header
+        self._roles = [role(cell) for cell in header]
+        self.long = "sensor" in self._roles and "value" in self._roles
+        self.of_sensors: dict[int, int] = {}
+        """For a wide file, the column of each sensor that has one."""
+        self.units: dict[int, str] = {}
+        """By sensor."""
+        self.round = self._only("round")
+        named = [(None, "") if self.long else _sensor_and_unit(cell, sensors) for cell in header]
+        # A sensor may be called "T" or "Date", and even "time" beside a `round` or after a `time`.
+        times = [column for column, cell in enumerate(header) if heading(cell) == "time"]
+        clocks = [self.round, *times[: self.round is None or len(times) > 1]]
+        for column, (sensor, _) in enumerate(named):
+            if sensor is not None and column not in clocks:
+                self._roles[column] = "a sensor's"
+        self.clock = self._clock()
+        """The columns that give the time: none, one, or a date and a time of day."""
+        self.label = " ".join(f"{header[column]} {units[column]}" for column in self.clock)
+        used = [self.round, *self.clock]
+        if self.long:
+            self.sensor, self.value = self._roles.index("sensor"), self._roles.index("value")
+            used += [self._only("sensor"), self._only("value")]
+        for column, (sensor, unit) in enumerate(named):
+            if sensor is not None and column not in used:
+                if self.of_sensors.setdefault(sensor, column) != column:
+                    both = f"columns {self.of_sensors[sensor] + 1} and {column + 1}"
+                    raise UserError(f"{path}, {both}: duplicate sensor {shown(header[column])}")
+                self.units[sensor] = units[column] or unit
+        read = {*used, *self.of_sensors.values()}
+        unread = [column for column, cell in enumerate(header) if cell and column not in read]
+        self.notices = [f"not read: the column {shown(header[column])}" for column in unread]
+        if not self.long and len(self.of_sensors) < len(sensors.numbers):
+            self._refuse_strangers(unread, sensors)
+
+    def _only(self, role: str) -> int | None:
+        if self._roles.count(role) > 1:
+            raise UserError(f"{self._path}: the column {role!r} appears twice")
+        return self._roles.index(role) if role in self._roles else None
+
+    def _clock(self) -> list[int]:
+        times = [column for column, role in enumerate(self._roles) if role == "time"]
+        plain = [column for column in times if heading(self._header[column]) == "time"]
+        if plain or self.round is not None:
+            times = plain
+        if len(times) > 1:
+            first, second = (shown(self._header[column]) for column in times[:2])
+            raise UserError(f"{self._path}: {first} and {second} could each be the time; head one 'time'")
+        if self.round is not None and not times:
+            return []
+        if not (clock := [column for column in (self._only("date"), *times) if column is not None]):
+            raise UserError(f"{self._path} has no column 'round' or 'time'")
+        return clock
+
+    def _refuse_strangers(self, unread: list[int], sensors: Index) -> None:
+        """While a sensor lacks a column, one that has no known use is more likely that one, misspelt."""
+        for column in unread:
+            if self._roles[column] not in ("aside", "time", "date"):
+                raise UserError(
+                    f"{self._path}, column {column + 1}: {sensors.why_not(self._header[column])} (the "
+                    "columns must be round or time, and then sensor and value, or one for each sensor)"
+                )
+        if not self.of_sensors:
+            raise UserError(f"{self._path} has no column of readings")

@@ -1,0 +1,85 @@
+"""events.csv: faults in the mesh."""
+
+import math
+import re
+from collections.abc import Callable
+from decimal import Decimal
+from functools import cache
+from pathlib import Path
+from typing import Final, get_args
+
+import numpy as np
+
+from oddspan.site import limits
+from oddspan.site.formats.roster import Index
+from oddspan.site.formats.table import Table
+from oddspan.site.model import Action, Event, Site
+from oddspan.site.settings import FREQUENCIES, SLOTS_PER_SECOND
+
+ACTIONS: Final[tuple[Action, ...]] = get_args(Action)
+_FREQUENCY_LIST: Final = f"numbers from 0 to {FREQUENCIES - 1}, with spaces between"
+
+
+def read_events(path: Path, site: Site, find: Callable[[str], int]) -> list[Event]:
+    table = Table(path, ["round", "second", "action"])
+    table.unused(["round", "second", "action", "a", "b", "value", "frequencies"])
+    actions = Index(ACTIONS, "action", f"the list {', '.join(ACTIONS)}")
+    timed: list[tuple[Decimal, Event]] = []
+    for rows in table.batches(limits.MAX_EVENTS):
+        rounds, seconds = rows.floats("round", "second")
+        starts = rows.rounds(rounds) * site.round_slots
+        rows.require(
+            "second", (seconds >= 0) & (seconds <= site.round_seconds), f"from 0 to {site.round_seconds}"
+        )
+        action = rows.look_up("action", lambda cell: actions.find(re.sub(r"[ -]", "_", cell)))
+        a, b = (rows.look_up(column, lambda cell: find(cell) if cell else -1) for column in "ab")
+        value = rows.shares("value")
+        bands = rows.look_up("frequencies", _frequency_bits)
+        of_link, one_way, by_frequency, of_sensor, of_gateway = (
+            np.array([re.search(kind, name) is not None for name in ACTIONS])[action]
+            for kind in ("_loss", "one_way", "frequency", "sensor|battery", "gateway")
+        )
+        rows.require("a", ~of_sensor | ((a >= 0) & (a < site.sensors)), "a sensor for this action")
+        rows.require("a", ~of_gateway | (a >= site.sensors), "a gateway for this action")
+        rows.require("b", of_link | (b < 0), "empty for this action")
+        rows.require("a", ~one_way | (a >= 0), "the sender for this action")
+        rows.require("b", ~one_way | (b >= 0), "the listener for this action")
+        rows.require("frequencies", ~by_frequency | (bands > 0), _FREQUENCY_LIST)
+        rows.require("frequencies", by_frequency | (bands == 0), "empty for this action")
+        rows.require("b", (b < 0) | (a != b), "another node than a")
+        rows.require("value", ~of_link | ((value >= 0) & (value <= 1)), "a loss from 0 to 1")
+        for index, second in enumerate(seconds.tolist()):
+            # In binary, 0.07 * 100 is just above 7, and would round up to the wrong slot.
+            moment = int(starts[index]) + Decimal(str(second)) * SLOTS_PER_SECOND
+            slot = max(math.ceil(moment), int(starts[index]) + (second > 0))
+            ends = (int(a[index]), int(b[index])) if a[index] >= 0 else (int(b[index]), -1)
+            loss = float(value[index]) if of_link[index] else 0.0
+            band = _frequencies(int(bands[index]))
+            timed.append((moment, Event(slot, ACTIONS[action[index]], *ends, loss, band)))
+    return [event for _, event in sorted(timed, key=lambda pair: (pair[1].slot, pair[0]))]
+
+
+def _frequency_bits(cell: str) -> int:
+    """-1 if the cell is not a list of frequencies."""
+    bits = {str(frequency): 1 << frequency for frequency in range(FREQUENCIES)}
+    words = set(cell.split())
+    return sum(bits[word] for word in words) if words <= bits.keys() else -1
+
+
+@cache
+def _frequencies(bits: int) -> tuple[int, ...]:
+    return tuple(frequency for frequency in range(FREQUENCIES) if bits >> frequency & 1)
+
+
+def event_notices(path: Path, site: Site) -> list[str]:
+    """Events that can have no effect."""
+    notices = []
+    if late := sum(event.slot >= site.rounds * site.round_slots for event in site.events):
+        notices.append(f"{path}: events after the last round, which never apply: {late:,}")
+    pairs = {(min(event.a, event.b), max(event.a, event.b)) for event in site.events if event.b >= 0}
+    if pairs:
+        links = site.links([a for a, _ in pairs])
+        if absent := sorted(pairs.difference(zip(links.a.tolist(), links.b.tolist(), strict=True))):
+            example = " and ".join(site.names[node] for node in absent[0])
+            notices.append(f"{path}: a loss for nodes without a link, such as {example}: {len(absent):,}")
+    return notices

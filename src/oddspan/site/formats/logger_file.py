@@ -1,0 +1,88 @@
+"""One Campbell Scientific logger file.
+
+TOA5 has four header rows: the logger, the field names, their units and their processing. The older TOACI1
+has only the first two.
+"""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.site.formats.numerals import BadNumber, is_empty, is_number
+from oddspan.site.formats.table import Rows, Table, logger_format, shown
+
+CLOCKS: Final = ("timestamp", "tmstamp")
+COUNTERS: Final = ("record", "recnbr")
+LONG_NAN: Final = -(2**31)
+"""What a logger writes for NAN in a field of whole numbers."""
+
+
+@dataclass
+class LoggerFile:
+    table: Table
+    station: str
+    serial: str
+    rows: list[int] = field(default_factory=list)
+    stamps: list[str] = field(default_factory=list)
+    records: list[int] = field(default_factory=list)
+    """The logger's own numbering, which rises whatever its clock does; -1 where there is none."""
+    values: dict[int, NDArray[np.float64]] = field(default_factory=dict)
+    """By column, for the fields that hold only numbers."""
+    faults: dict[int, UserError] = field(default_factory=dict)
+    """By column, the first cell of each other field that is no number."""
+    text: set[int] = field(default_factory=set)
+    """The faulty fields that hold mostly text, as against gauges with a bad cell."""
+
+    @property
+    def fields(self) -> list[int]:
+        return sorted([*self.values, *self.faults])
+
+    def unit(self, column: int) -> str:
+        letters = " ".join(self.table.units[column].split())
+        return "".join(letter if letter.isprintable() else "?" for letter in letters)[:40].strip()
+
+
+def read_logger_file(path: Path) -> LoggerFile:
+    kind = logger_format(path)
+    if kind is None:
+        raise UserError(f"{path} is not a TOA5 file: it must begin with a TOA5 row, and then the field names")
+    if kind.startswith("TOB"):
+        raise UserError(f"{path} is a binary {kind} file; convert it to TOA5 with the logger's software")
+    table = Table(path, ["|".join(CLOCKS)], logged=True)
+    _, station, _, serial, *_ = (cell.strip() for cell in [*table.title, "", "", "", ""])
+    file, clock = LoggerFile(table, station, serial), next(filter(table.has, CLOCKS))
+    skipped = (*CLOCKS, *COUNTERS, "")
+    parts: dict[int, list[NDArray[np.float64]]] = {
+        column: [np.empty(0)] for column, name in enumerate(table.headings) if name not in skipped
+    }
+    for rows in table.batches(whole_only=True):
+        file.rows += rows.numbers
+        file.stamps += rows.text(clock)
+        numbers = rows.text(next(filter(table.has, COUNTERS), COUNTERS[0]))
+        file.records += [int(cell) if cell.isdecimal() and len(cell) < 18 else -1 for cell in numbers]
+        for column in list(parts):
+            try:
+                parts[column].append(table.numerals.parse(rows.at(column)))
+            except BadNumber as bad:
+                _set_aside(file, rows, column, bad, np.concatenate(parts.pop(column)))
+    for column, batches in parts.items():
+        values = np.concatenate(batches)
+        file.values[column] = np.where(values == LONG_NAN, np.nan, values)
+    return file
+
+
+def _set_aside(
+    file: LoggerFile, rows: Rows, column: int, bad: BadNumber, before: NDArray[np.float64]
+) -> None:
+    cells = rows.at(column)
+    fault = rows.error(bad.index, f"{file.table.header[column]} {shown(cells[bad.index])} {bad.cause}")
+    if is_number(cells[bad.index]) or is_empty(cells[bad.index]):
+        raise fault  # the decimal mark is in doubt, and so is every other field
+    file.faults[column] = fault
+    numbers = sum(map(is_number, cells))
+    if numbers + np.count_nonzero(~np.isnan(before)) < len(cells) - numbers - sum(map(is_empty, cells)):
+        file.text.add(column)

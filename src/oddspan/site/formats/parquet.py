@@ -1,0 +1,108 @@
+"""readings.parquet, a slice at a time."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+from oddspan.site.formats.columns import Columns
+from oddspan.site.formats.numerals import Numerals
+from oddspan.site.formats.roster import Index
+from oddspan.site.formats.sources import Batch, Source
+from oddspan.site.formats.table import check_size
+
+SLICE_CELLS: Final = 2**20
+"""The usual size of a row group, which has to be decoded whole."""
+BATCH_CELLS: Final = 2**16
+
+
+@contextmanager
+def _reading(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException, OSError) as error:
+        raise UserError(f"{path} cannot be read as Parquet: {str(error).splitlines()[0]}") from None
+
+
+class ParquetSource(Source):
+    def __init__(self, path: Path, sensors: Index) -> None:
+        check_size(path, limits.MAX_READINGS_BYTES)
+        with _reading(path):
+            self._file = pl.scan_parquet(path, glob=False).drop("^__index_level_.*$")
+            schema = self._file.collect_schema()
+            self._length: int = self._file.select(pl.len()).collect().item()
+        names, types, self._sensors = schema.names(), schema.dtypes(), sensors
+        columns = Columns(path, [name.strip() for name in names], [""] * len(names), sensors)
+        super().__init__(path, columns, Numerals(",", "."))
+        if self._length > limits.MAX_READINGS:
+            raise UserError(f"{path} has more than the limit of {limits.MAX_READINGS:,} rows")
+        self._values = [columns.value] if columns.long else list(columns.of_sensors.values())
+        self._round = [] if columns.round is None else [columns.round]
+        for column in self._round + self._values:
+            if not (types[column].is_numeric() or types[column] == pl.Null):
+                raise UserError(f"{path}: the column {names[column]!r} holds {types[column]}, not numbers")
+
+    def _slices(self, columns: list[int]) -> Iterator[tuple[int, pl.DataFrame]]:
+        """Rows, and the number of the first of them, counted from 1."""
+        size = max(SLICE_CELLS // len(self._values), 64)
+        for start in range(0, self._length, size):
+            with _reading(self.path):
+                yield start + 1, self._file.select(pl.nth(columns)).slice(start, size).collect()
+
+    def _stamps(self, clock: pl.DataFrame) -> NDArray[np.int64]:
+        if not clock.width:
+            return np.empty(0, np.int64)
+        distinct = clock.unique(maintain_order=True)
+        numbered = distinct.with_columns(pl.Series(" ", self._numbered(*map(_texts, distinct))))
+        return clock.join(numbered, clock.columns, "left", nulls_equal=True, maintain_order="left")[
+            " "
+        ].to_numpy()
+
+    def _rounds(self, first: int, clock: pl.Series) -> NDArray[np.int64]:
+        values = clock.cast(pl.Float64).to_numpy()
+        good = (values >= 0) & (values < limits.MAX_ROUNDS) & (values == np.floor(values))
+        if not good.all():
+            index = int(good.argmin())
+            rule = f"a whole number from 0 to {limits.MAX_ROUNDS - 1:,}"
+            raise self.error(first + index, f"round is {clock[index]}; it must be {rule}")
+        return values.astype(np.int64)
+
+    def _numbers(self, first: int, names: pl.Series) -> NDArray[np.int64]:
+        distinct, numbers = names.unique(maintain_order=True), []
+        for index, name in enumerate(_texts(distinct)):
+            try:
+                numbers.append(self._sensors.find(name))
+            except LookupError as error:
+                raise self.error(first + names.arg_unique()[index], error.args[0]) from None
+        return names.replace_strict(distinct, numbers, return_dtype=pl.Int64).to_numpy()
+
+    def batches(self) -> Iterator[Batch]:
+        columns, count = self.columns, len(self._values)
+        names = [columns.sensor] if columns.long else []
+        for first, frame in self._slices([*self._values, *self._round, *names, *columns.clock]):
+            values = frame[:, :count].cast(pl.Float64).to_numpy()
+            rounds = self._rounds(first, frame.to_series(count)) if self._round else np.empty(0, np.int64)
+            clock = count + len(self._round) + len(names)
+            stamps = self._stamps(frame.select(frame.columns[clock:]))
+            sensors = (
+                self._numbers(first, frame.to_series(clock - 1))[:, None]
+                if columns.long
+                else np.array([list(columns.of_sensors)])
+            )
+            size = max(BATCH_CELLS // count, 1)
+            for start in range(0, len(frame), size):
+                part = slice(start, start + size)
+                rows = range(first, first + len(frame))[part]
+                yield Batch(
+                    rows, rounds[part], stamps[part], sensors[part] if columns.long else sensors, values[part]
+                )
+
+
+def _texts(series: pl.Series) -> list[str]:
+    return [(text or "").strip() for text in series.cast(pl.String)]

@@ -1,0 +1,132 @@
+"""sensors.csv and gateways.csv, and the look-up of names in the other tables."""
+
+import re
+import unicodedata
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+from oddspan.site.formats.table import Rows, Table, shown
+from oddspan.site.settings import Channel, suggest
+
+SUGGEST_AMONG: Final = 100
+"""Among more names than this, the closest is more likely another sensor than the one that was meant."""
+JOINERS: Final = re.compile("[\u200c\u200d]")
+"""Invisible, but part of ordinary spelling in several scripts."""
+
+
+def _loosely(name: str) -> str:
+    return " ".join(unicodedata.normalize("NFKC", name).casefold().split())
+
+
+def some(names: Sequence[str], chosen: NDArray[np.bool_]) -> str:
+    """How many are chosen, and the first few."""
+    numbers = np.flatnonzero(chosen)
+    first = ", ".join(names[number] for number in numbers[:3]) + ", …" * (len(numbers) > 3)
+    return f"{len(numbers):,} ({first})" if first else "0"
+
+
+class Index:
+    """Names and their numbers. Other letter case or spacing finds a name too, if only one fits."""
+
+    def __init__(self, names: Iterable[str], kind: str, listed_in: str) -> None:
+        self.numbers = {name: number for number, name in enumerate(names)}
+        self._kind, self._listed_in = kind, listed_in
+
+    @cached_property
+    def _loose(self) -> dict[str, list[str]]:
+        loose: dict[str, list[str]] = {}
+        for name in self.numbers:
+            loose.setdefault(_loosely(name), []).append(name)
+        return loose
+
+    def get(self, name: str) -> int | None:
+        if name in self.numbers:
+            return self.numbers[name]
+        fitting = self._loose.get(_loosely(name), [])
+        return self.numbers[fitting[0]] if len(fitting) == 1 else None
+
+    def find(self, name: str) -> int:
+        if (number := self.numbers.get(name)) is None and (number := self.get(name)) is None:
+            raise LookupError(self.why_not(name))
+        return number
+
+    def why_not(self, name: str) -> str:
+        if fitting := self._loose.get(_loosely(name)):
+            return f"{self._kind} {shown(name)} could be {fitting[0]!r} or {fitting[1]!r}"
+        hint = suggest(name, self.numbers) if len(self.numbers) <= SUGGEST_AMONG else ""
+        return f"{self._kind} {shown(name)} is not in {self._listed_in}{hint}"
+
+
+@dataclass(frozen=True)
+class Roster:
+    names: list[str]
+    """Sensors, then gateways."""
+    channel_of: NDArray[np.int32]
+    zero: NDArray[np.float64]
+    positions: NDArray[np.float64]
+    notices: list[str]
+
+
+def read_roster(sensors_path: Path, gateways_path: Path, channels: list[Channel]) -> Roster:
+    listed: dict[str, tuple[str, int]] = {}
+    channel_index = Index((channel.name for channel in channels), "channel", "site.toml")
+    channel_of, zeros, positions = [], [], []
+    sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"])
+    notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"])
+    for rows in sensors.batches(limits.MAX_SENSORS):
+        _list_names(rows, "sensor", listed)
+        channel_of.append(rows.look_up("channel", channel_index.find))
+        numbers = rows.floats("x", "y", "z", "zero")
+        positions.append(_positions(rows, numbers[:3]))
+        rows.require("zero", ~np.isinf(numbers[3]), "finite or empty")
+        zeros.append(np.nan_to_num(numbers[3]))
+    if not listed:
+        raise UserError(f"{sensors_path} lists no sensor")
+    count = len(listed)
+    gateways = Table(gateways_path, ["gateway", "x", "y", "z"])
+    notices += gateways.unused(["gateway", "x", "y", "z"])
+    for rows in gateways.batches(limits.MAX_GATEWAYS):
+        _list_names(rows, "gateway", listed)
+        positions.append(_positions(rows, rows.floats("x", "y", "z")))
+    if len(listed) == count:
+        raise UserError(f"{gateways_path} lists no gateway")
+    return Roster(
+        list(listed),
+        np.concatenate(channel_of).astype(np.int32),
+        np.concatenate(zeros),
+        np.concatenate(positions),
+        notices,
+    )
+
+
+def _list_names(rows: Rows, column: str, listed: dict[str, tuple[str, int]]) -> None:
+    file = rows.table.path.name
+    for index, cell in enumerate(rows.text(column)):
+        name = cell.replace("\xa0", " ")
+        if name.casefold() in ("total", "sum", "grand total"):
+            raise rows.error(index, f"{name!r} looks like a row of totals; delete it, or use another name")
+        if not name:
+            raise rows.error(index, f"{column} is empty")
+        if len(name) > limits.MAX_NAME_CHARS or not JOINERS.sub("", name).isprintable():
+            rule = f"at most {limits.MAX_NAME_CHARS} printable characters on one line"
+            raise rows.error(index, f"the name {shown(name)} must be {rule}")
+        if name in listed:
+            first_file, first_row = listed[name]
+            raise rows.error(
+                index, f"duplicate name {name!r}: it is already in {first_file}, row {first_row}"
+            )
+        listed[name] = file, rows.numbers[index]
+
+
+def _positions(rows: Rows, axes: NDArray[np.float64]) -> NDArray[np.float64]:
+    for column, values in zip("xyz", axes, strict=True):
+        rows.require(column, np.abs(values) <= 1e9, "a position in metres")
+    return axes.T

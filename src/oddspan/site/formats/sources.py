@@ -1,0 +1,95 @@
+"""Readings files, long or wide, as a stream of batches that all have one shape."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+from oddspan.site.formats.columns import Columns, is_header, role
+from oddspan.site.formats.numerals import Numerals
+from oddspan.site.formats.roster import Index
+from oddspan.site.formats.table import Rows, Table, logger_format
+
+
+class Batch(NamedTuple):
+    """Rows of a file. A row holds one value if the file is long, and one for each column if it is wide."""
+
+    rows: Sequence[int]
+    rounds: NDArray[np.int64]
+    """As the file gives them; empty if it has only times."""
+    stamps: NDArray[np.int64]
+    """Indices into the source's `stamps`; empty if the file has only rounds."""
+    sensors: NDArray[np.int64]
+    """Broadcasts to the shape of `values`."""
+    values: NDArray[np.float64]
+
+    def stated(
+        self, among: NDArray[np.bool_] | None = None
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64]]:
+        """The index of the row, the sensor and the value of each cell that is not empty."""
+        stated = ~np.isnan(self.values) if among is None else among & ~np.isnan(self.values)
+        return np.nonzero(stated)[0], np.broadcast_to(self.sensors, stated.shape)[stated], self.values[stated]
+
+
+class Source(ABC):
+    def __init__(self, path: Path, columns: Columns, numerals: Numerals) -> None:
+        self.path, self.columns, self.numerals = path, columns, numerals
+        self.notices = list(columns.notices)
+        self.stamps: dict[str, int] = {}
+        """The distinct times as they are written, numbered as they are met."""
+
+    def error(self, row: int, cause: str) -> UserError:
+        return UserError(f"{self.path}, row {row}: {cause}")
+
+    def _numbered(self, *parts: list[str]) -> NDArray[np.int64]:
+        """Takes the cells of the clock's columns. A date is joined only to a time that has none."""
+        cells = parts[-1] if parts else []
+        if len(parts) == 2:
+            cells = [f"{date} {time}" if ":" in time[:3] else time for date, time in zip(*parts, strict=True)]
+        for cell in dict.fromkeys(cells):
+            self.stamps.setdefault(cell, len(self.stamps))
+        return np.fromiter(map(self.stamps.__getitem__, cells), np.int64, len(cells))
+
+    @abstractmethod
+    def batches(self) -> Iterator[Batch]: ...
+
+
+class CsvSource(Source):
+    def __init__(self, path: Path, sensors: Index, decimal_mark: str | None) -> None:
+        if kind := logger_format(path):
+            raise UserError(f"{path} is a logger's {kind} file; `oddspan import-toa5` reads those")
+        self._sensors = sensors
+        self._table = table = Table(
+            path,
+            ["round|time|date"],
+            limits.MAX_READINGS_BYTES,
+            name=role,
+            fits=lambda cells: is_header(cells, sensors),
+            logged=True,
+            decimal_mark=decimal_mark,
+        )
+        super().__init__(path, Columns(path, table.header, table.units, sensors), table.numerals)
+
+    def batches(self) -> Iterator[Batch]:
+        columns = self.columns
+        names = [self._table.header[column] for column in columns.of_sensors.values()]
+        for rows in self._table.batches():
+            if columns.long:
+                sensors, values = rows.look_up("sensor", self._sensors.find)[:, None], rows.floats("value")
+            else:
+                sensors = np.array([list(columns.of_sensors)])
+                cells = chain.from_iterable(map(rows.at, columns.of_sensors.values()))
+                values = rows.parse(list(cells), names)
+            stamps = self._numbered(*(list(map(str.strip, rows.at(column))) for column in columns.clock))
+            yield Batch(rows.numbers, self._rounds(rows), stamps, sensors, values.T)
+        if self._table.cut_short:
+            self.notices.append("the last row is short and has no line end; delete it if it was cut off")
+
+    def _rounds(self, rows: Rows) -> NDArray[np.int64]:
+        return np.empty(0, np.int64) if self.columns.round is None else rows.rounds(rows.whole("round"))

@@ -1,0 +1,150 @@
+"""A readings file in any order and layout, copied to a file of steps with a row for each round.
+
+The site's file is read once, in batches, and a host then fetches its part of one row each round. A
+`Contents` and its length follow the last row.
+"""
+
+import os
+import weakref
+from datetime import datetime
+from typing import IO
+
+import numpy as np
+from msgspec import Struct, msgpack
+from numpy.typing import ArrayLike, NDArray
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+from oddspan.site.formats.cells import Cells, Clash
+from oddspan.site.formats.columns import mixed_units
+from oddspan.site.formats.roster import Roster, some
+from oddspan.site.formats.sources import Batch, Source
+from oddspan.site.formats.table import shown
+from oddspan.site.formats.timed import TimedReadings
+from oddspan.site.formats.timeline import why_twice
+from oddspan.site.formats.times import SECOND_US, as_datetime
+from oddspan.site.model import Readings, to_steps
+from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings
+
+
+class Contents(Struct):
+    rounds: int
+    notices: list[str]
+    start: datetime | None = None
+    interval_s: float | None = None
+    """None if the file has no times."""
+
+
+def _cells(file: IO[bytes], timed: bool) -> Cells:
+    return Cells(file, "<u4" if timed else "u1", "<i4")
+
+
+class Spool:
+    def __init__(self, file: IO[bytes], sensors: int) -> None:
+        weakref.finalize(self, file.close)
+        file.seek(-8, os.SEEK_END)
+        size = int.from_bytes(file.read(8))
+        file.seek(-8 - size, os.SEEK_END)
+        self.contents = msgpack.decode(file.read(size), type=Contents)
+        self._cells, self._sensors = _cells(file, self.contents.interval_s is not None), sensors
+
+    def readings(self, nodes: ArrayLike) -> Readings:
+        numbers = np.asarray(nodes, np.int64)
+        is_sensor = numbers < self._sensors
+        sensors = numbers[is_sensor]
+        first, last = (int(sensors.min()), int(sensors.max())) if len(sensors) else (0, 0)
+
+        def in_round(number: int) -> NDArray[np.float64]:
+            steps = np.full(len(numbers), np.nan)
+            if number < self.contents.rounds:
+                values = self._cells.values(number * self._sensors + first, last + 1 - first)
+                steps[is_sensor] = values[sensors - first]
+            return steps
+
+        return in_round
+
+
+class SpoolWriter:
+    def __init__(self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes]) -> None:
+        self._source, self._roster, self._channels, self._file = source, roster, settings.channels, file
+        self._sensors = len(roster.zero)
+        self._resolution = np.array([channel.resolution for channel in self._channels])[roster.channel_of]
+        self._timed = None
+        if source.columns.clock:
+            round_seconds = settings.round_slots / SLOTS_PER_SECOND
+            self._timed = TimedReadings(source, self._sensors, settings.readings, round_seconds)
+        self._cells = _cells(file, self._timed is not None)
+        self._rounds = 0
+        self._out_of_range = 0
+        self._first_out_of_range = ""
+        self._sensor_heard = np.zeros(self._sensors, bool)
+        self._round_heard = np.zeros(limits.MAX_ROUNDS, bool)
+
+    def write(self) -> None:
+        timed = self._timed
+        for batch, nearness in timed.batches() if timed else ((b, None) for b in self._source.batches()):
+            self._count_rounds(batch)
+            self._add(batch, nearness)
+        if not self._rounds:
+            raise UserError(f"{self._source.path} has no readings")
+        contents = Contents(self._rounds, self._notices())
+        if timed:
+            contents.interval_s = timed.timeline.interval_us / SECOND_US
+            contents.start = as_datetime(timed.timeline.start_us) if timed.stamps.dated else None
+        encoded = msgpack.encode(contents)
+        self._file.seek(self._rounds * self._sensors * self._cells.dtype.itemsize)
+        self._file.write(encoded + len(encoded).to_bytes(8))
+
+    def _notices(self) -> list[str]:
+        names, channel_of = self._roster.names, self._roster.channel_of
+        notices = self._source.notices + (self._timed.notices if self._timed else [])
+        notices += mixed_units(
+            (self._channels[channel_of[sensor]].name, names[sensor], unit)
+            for sensor, unit in self._source.columns.units.items()
+        )
+        if self._cells.passed_over:
+            notices.append(f"values passed over for one nearer to the round: {self._cells.passed_over:,}")
+        if silent := self._rounds - np.count_nonzero(self._round_heard[: self._rounds]):
+            notices.append(f"rounds in which no sensor has a reading: {silent:,} of {self._rounds:,}")
+        if self._out_of_range:
+            notices.append(
+                f"{self._out_of_range:,} infinite or beyond 32 bits of steps, and so no reading; "
+                f"the first is {self._first_out_of_range}"
+            )
+        if not self._sensor_heard.all():
+            notices.append(f"sensors with no reading in any round: {some(names, ~self._sensor_heard)}")
+        return notices
+
+    def _count_rounds(self, batch: Batch) -> None:
+        last = int(batch.rounds.argmax())
+        self._rounds = max(self._rounds, int(batch.rounds[last]) + 1)
+        if self._rounds * self._sensors > limits.MAX_READINGS:
+            size = f"{self._rounds:,} rounds of {self._sensors:,} sensors"
+            raise self._source.error(
+                batch.rows[last], f"{size} pass the limit of {limits.MAX_READINGS:,} readings"
+            )
+
+    def _add(self, batch: Batch, nearness: NDArray[np.uint32] | None) -> None:
+        # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
+        rows, sensors, values = batch.stated()
+        names = self._roster.names
+        steps = to_steps(values, self._roster.zero[sensors], self._resolution[sensors])
+        if (bad := np.isnan(steps)).any():
+            first = f"{names[sensors[bad.argmax()]]} in row {batch.rows[rows[bad.argmax()]]}"
+            self._first_out_of_range = self._first_out_of_range or first
+            self._out_of_range += int(np.count_nonzero(bad))
+            rows, sensors, steps = rows[~bad], sensors[~bad], steps[~bad]
+        rounds = batch.rounds[rows]
+        self._sensor_heard[sensors] = True
+        self._round_heard[rounds] = True
+        try:
+            self._cells.put(
+                rounds * self._sensors + sensors, 1 if nearness is None else nearness[rows], steps
+            )
+        except Clash as clash:
+            row, when = rows[clash.index], f"round {rounds[clash.index]}, with another value"
+            if self._timed:
+                stamp = self._timed.written(batch.stamps[row])
+                when = f"{shown(stamp)}, with another value; {why_twice(stamp)}"
+            cause = f"duplicate reading of {names[sensors[clash.index]]!r} for {when}"
+            raise self._source.error(batch.rows[row], cause) from None

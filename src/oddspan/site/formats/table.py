@@ -1,0 +1,294 @@
+"""CSV files as people and spreadsheets save them, read in batches so that size costs no memory."""
+
+import csv
+import math
+import re
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import chain, islice, takewhile
+from pathlib import Path
+from typing import Final, TextIO
+
+import numpy as np
+from charset_normalizer import from_bytes
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+from oddspan.site.formats.numerals import BadNumber, Numerals
+from oddspan.site.settings import suggest
+
+BATCH_CELLS: Final = 60_000
+TITLE_ROWS: Final = 60
+"""How far down the header may be."""
+SEPARATORS: Final = ",;\t|"
+ENCODINGS: Final = {"utf_8": "utf-8-sig", "utf_16": "utf-16", "cp1252": "cp1252"}
+SAMPLE_BYTES: Final = 2**20
+"""A file's encoding is told from this much of it."""
+_OF_A_RECORD: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
+"""A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
+
+
+def shown(cell: str) -> str:
+    return repr(cell if len(cell) <= 40 else cell[:40] + "…")
+
+
+def heading(cell: str) -> str:
+    return re.sub(r"\s*[(\[](m|s)[)\]]$", "", cell.strip().casefold())
+
+
+@contextmanager
+def open_text(path: Path) -> Iterator[TextIO]:
+    try:
+        with path.open("rb") as raw:
+            sample = raw.read(SAMPLE_BYTES)
+        while len(sample) > SAMPLE_BYTES // 2 and sample[-1] >= 0x80:
+            sample = sample[:-2]  # half a character would rule out the right encoding
+        matches = from_bytes(
+            sample, cp_isolation=list(ENCODINGS), threshold=math.inf, preemptive_behaviour=False
+        )
+        # Left to its own ranking, the library takes a UTF-8 minus sign among digits for Windows-1252.
+        best = min((list(ENCODINGS).index(match.encoding) for match in matches), default=0)
+        with path.open(encoding=list(ENCODINGS.values())[best], newline="") as file:
+            yield file
+    except UnicodeError:
+        raise UserError(f"{path} is not text in one encoding; save it as 'CSV UTF-8'") from None
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from None
+
+
+def logger_format(path: Path) -> str | None:
+    """The name with which a Campbell logger's file begins."""
+    try:
+        with path.open("rb") as file:
+            found = re.match(rb"\W*(TOA5|TOACI1|TOB\d)\b", file.read(40).replace(b"\0", b"").upper())
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from None
+    return found[1].decode() if found else None
+
+
+def _cells(line: str, separator: str) -> list[str]:
+    try:
+        return next(csv.reader([line], delimiter=separator, skipinitialspace=True))
+    except csv.Error:
+        return []
+
+
+def check_size(path: Path, max_bytes: int) -> None:
+    if path.stat().st_size > max_bytes:
+        raise UserError(f"{path} is larger than the limit of {max_bytes:,} bytes")
+
+
+class Table:
+    """A file whose header is the first row that has one of the spellings of each `needed` column.
+
+    A row that also `fits` is preferred. In a `logged` table, any rows under the header that hold no number
+    or time describe the columns; in others, only rows that begin with an empty cell do.
+    """
+
+    def __init__(
+        self,
+        path: Path,
+        needed: Sequence[str],
+        max_bytes: int = limits.MAX_TABLE_BYTES,
+        *,
+        name: Callable[[str], str] = heading,
+        fits: Callable[[list[str]], bool] = bool,
+        logged: bool = False,
+        decimal_mark: str | None = None,
+    ) -> None:
+        check_size(path, max_bytes)
+        self.path, self._name, self._fits, self._logged = path, name, fits, logged
+        with open_text(path) as file:
+            self.header_row, self.separator, header = self._find_header(file, [c.split("|") for c in needed])
+            file.seek(0)
+            self._head = list(islice(file, self.header_row))
+            self._head += takewhile(self._describes_columns, islice(file, TITLE_ROWS))
+        self.header = [cell.strip() for cell in header]
+        self.headings = [name(cell) for cell in header]
+        self.title = _cells(next(filter(str.strip, self._head)), self.separator)
+        under = _cells(next(filter(str.strip, self._head[self.header_row :]), ""), self.separator)
+        self.units = [cell.strip() for cell in under] + [""] * (len(header) - len(under))
+        self.numerals = Numerals(self.separator, decimal_mark)
+        self.cut_short = False
+        """Once all is read: the last line has no end, and less in it than the line above."""
+
+    def _describes_columns(self, line: str) -> bool:
+        cells = _cells(line, self.separator)
+        return (
+            line.count('"') % 2 == 0
+            and (self._logged or not cells or cells[0].strip() in ("", "-"))
+            and (cells[:1] == ["TS"] or not any(map(_OF_A_RECORD.search, cells)))  # TOA5 allows the unit 1
+        )
+
+    def _find_header(self, file: TextIO, needed: list[list[str]]) -> tuple[int, str, list[str]]:
+        nearest: tuple[list[list[str]], int, list[str]] | None = None
+        unfit = None
+        for number, line in enumerate(islice(file, TITLE_ROWS), 1):
+            for separator in SEPARATORS:
+                cells = _cells(line, separator)
+                headings = set(map(self._name, cells))
+                missing = [spellings for spellings in needed if headings.isdisjoint(spellings)]
+                if not missing and len(cells) > 1:
+                    if self._fits(cells):
+                        return number, separator, cells
+                    unfit = number, separator, cells
+                if len(missing) < len(nearest[0] if nearest else needed):
+                    nearest = missing, number, cells
+        if unfit:
+            return unfit
+        if nearest is None or not nearest[0]:
+            columns = ", ".join(" or ".join(spellings) for spellings in needed)
+            raise UserError(f"{self.path} has no header row of two or more columns with {columns}")
+        missing, number, cells = nearest
+        found = ", ".join(map(shown, cells[:8]))
+        raise UserError(f"{self.path}, row {number}: no column {missing[0][0]!r}; the header has {found}")
+
+    def error(self, row: int, cause: str) -> UserError:
+        return UserError(f"{self.path}, row {row}: {cause}")
+
+    def has(self, column: str) -> bool:
+        return column in self.headings
+
+    def index(self, column: str) -> int:
+        if self.headings.count(column) > 1:
+            raise self.error(self.header_row, f"the column {column!r} appears twice")
+        return self.headings.index(column)
+
+    def unused(self, known: Sequence[str]) -> list[str]:
+        """A notice of the columns that are not read. One that looks like a misspelling is an error."""
+        others = [cell for cell in self.header if cell and heading(cell) not in known]
+        for cell in others:
+            absent = [column for column in known if not self.has(column)]
+            for word in re.findall(r"[^\W_]+", cell):
+                if hint := suggest(word, absent, cutoff=0.75):
+                    raise self.error(self.header_row, f"unknown column {shown(cell)}{hint}")
+        return [f"{self.path}: not read: the column {shown(cell)}" for cell in others]
+
+    def batches(self, max_rows: int | None = None, whole_only: bool = False) -> Iterator["Rows"]:
+        """With `whole_only`, a last line that is cut short is left out."""
+        width, count, last = len(self.header), 0, list[str]()
+        with open_text(self.path) as file:
+            body = islice(file, len(self._head), None)
+            # The added blank line comes out as a row of its own, unless an open quote has swallowed it.
+            lines = chain(self._records(body, whole_only) if self._logged else body, ["\n"])
+            reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True)
+            first = len(self._head) + 1
+            try:
+                while rows := list(islice(reader, max(1, BATCH_CELLS // width))):
+                    numbers: Sequence[int] = range(first, first + len(rows))
+                    first, last = first + len(rows), rows[-1]
+                    if set(map(len, rows)) != {width} or not all(map(str.strip, map("".join, rows))):
+                        numbers, rows = self._squared(numbers, rows)
+                    count += len(rows)
+                    if max_rows is not None and count > max_rows:
+                        raise UserError(f"{self.path} has more than the limit of {max_rows:,} rows")
+                    if rows:
+                        yield Rows(self, numbers, list(chain.from_iterable(rows)))
+            except csv.Error as error:
+                raise self.error(
+                    len(self._head) + reader.line_num, f"{error}; is a quote left open?"
+                ) from None
+        if last:
+            raise self.error(first - 1, "a quote is left open")
+
+    def _records(self, lines: Iterator[str], whole_only: bool) -> Iterator[str]:
+        """Downloads that were joined repeat the head of the file, which becomes blank lines."""
+        head, above = {*self._head, "\ufeff" + self._head[0]}, self._head[-1]
+        for line in lines:
+            if line[-1] not in "\r\n":
+                cells, others = (text.strip().split(self.separator) for text in (line, above))
+                shorter = len(cells[-1]) < len(others[-1]) and above not in head and line[-1] != '"'
+                self.cut_short = len(cells) < len(others) or shorter or line.count('"') % 2 == 1
+                if self.cut_short and whole_only:
+                    return
+            above = line
+            yield "\n" if line in head else line
+
+    def _squared(self, numbers: Sequence[int], rows: list[list[str]]) -> tuple[list[int], list[list[str]]]:
+        """Drop blank rows, and give the others the header's width."""
+        width, kept, squared = len(self.header), [], []
+        for number, row in zip(numbers, rows, strict=True):
+            if "".join(row[width:]).strip():
+                raise self.error(
+                    number,
+                    f"{len(row)} cells, but {width} columns; a cell with {self.separator!r} needs quotes",
+                )
+            if "".join(row).strip():
+                kept.append(number)
+                squared.append(row[:width] + [""] * (width - len(row)))
+        return kept, squared
+
+
+@dataclass
+class Rows:
+    """Consecutive rows of a table, with their numbers as a spreadsheet shows them."""
+
+    table: Table
+    numbers: Sequence[int]
+    cells: list[str]
+
+    def __len__(self) -> int:
+        return len(self.numbers)
+
+    def error(self, index: int, cause: str) -> UserError:
+        return self.table.error(self.numbers[index], cause)
+
+    def at(self, column: int) -> list[str]:
+        return self.cells[column :: len(self.table.header)]
+
+    def text(self, column: str) -> list[str]:
+        """A column's cells; all empty if the table has no such column."""
+        if not self.table.has(column):
+            return [""] * len(self)
+        return list(map(str.strip, self.at(self.table.index(column))))
+
+    def parse(self, cells: list[str], columns: Sequence[str]) -> NDArray[np.float64]:
+        """A row of numbers for each column, from cells that are listed column by column."""
+        try:
+            return self.table.numerals.parse(cells).reshape(len(columns), len(self))
+        except BadNumber as bad:
+            column, index = divmod(bad.index, len(self))
+            raise self.error(index, f"{columns[column]} {shown(cells[bad.index])} {bad.cause}") from None
+
+    def floats(self, *columns: str) -> NDArray[np.float64]:
+        return self.parse(list(chain.from_iterable(map(self.text, columns))), columns)
+
+    def whole(self, column: str) -> NDArray[np.float64]:
+        """Like `floats`, but quicker for a column that repeats a few whole numbers."""
+        cells = self.text(column)
+        if "".join(cells).isdecimal() and all(cells):
+            values = {cell: float(cell) for cell in set(cells)}
+            return np.fromiter(map(values.__getitem__, cells), np.float64, len(cells))
+        return self.floats(column).ravel()
+
+    def shares(self, column: str) -> NDArray[np.float64]:
+        """Numbers that may be written as percentages."""
+        cells = self.text(column)
+        if "%" not in "".join(cells):
+            return self.floats(column).ravel()
+        values = self.parse([cell.removesuffix("%") for cell in cells], [column]).ravel()
+        return np.where([cell.endswith("%") for cell in cells], np.round(values / 100, 12), values)
+
+    def require(self, column: str, good: NDArray[np.bool_], rule: str) -> None:
+        if not good.all():
+            index = int(good.argmin())
+            cell = self.text(column)[index]
+            raise self.error(index, f"{column} is {shown(cell) if cell else 'empty'}; it must be {rule}")
+
+    def rounds(self, values: NDArray[np.float64]) -> NDArray[np.int64]:
+        good = (values >= 0) & (values < limits.MAX_ROUNDS) & (values == np.floor(values))
+        self.require("round", good, f"a whole number from 0 to {limits.MAX_ROUNDS - 1:,}")
+        return values.astype(np.int64)
+
+    def look_up(self, column: str, find: Callable[[str], int]) -> NDArray[np.int64]:
+        """`find` raises LookupError with the cause for a cell that it does not know."""
+        cells = self.text(column)
+        found = dict.fromkeys(cells, 0)
+        for cell in found:
+            try:
+                found[cell] = find(cell)
+            except LookupError as error:
+                raise self.error(cells.index(cell), error.args[0] if cell else f"{column} is empty") from None
+        return np.fromiter(map(found.__getitem__, cells), np.int64, len(cells))

@@ -1,0 +1,124 @@
+"""A readings file that has times, put on rounds.
+
+No row's round is known until every time has been seen, so the batches wait in a scratch file.
+"""
+
+import pickle
+from collections.abc import Iterator
+from contextlib import contextmanager
+from tempfile import TemporaryFile
+from typing import IO, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.site import limits
+from oddspan.site.formats.sources import Batch, Source
+from oddspan.site.formats.table import shown
+from oddspan.site.formats.timeline import JITTER, Timeline, lay_out, seconds, usual_interval
+from oddspan.site.formats.times import SECOND_US, BadStamp, RepeatedHour, Stamps, Times, read_stamps
+from oddspan.site.settings import ReadingsSettings
+
+SERIES: Final = 200
+SERIES_TIMES: Final = 2_000_000
+"""The grid is fitted to at most this many sensors' records, and about this many in all."""
+
+
+class TimedReadings:
+    timeline: Timeline
+    stamps: Stamps
+
+    def __init__(
+        self, source: Source, sensors: int, settings: ReadingsSettings, round_seconds: float
+    ) -> None:
+        self._source, self._settings, self._round_us = source, settings, round(round_seconds * SECOND_US)
+        self._first_rows: list[int] = []
+        self._rounds: list[int] = []
+        """These two are by stamp."""
+        self._counts, self._sums = np.zeros(sensors), np.zeros(sensors)
+        """Of each sensor's stamps. Sensors on one logger have the same."""
+        self.notices: list[str] = []
+
+    def batches(self) -> Iterator[tuple[Batch, NDArray[np.uint32]]]:
+        """Each with its rounds, and with its rows' nearness to them."""
+        with TemporaryFile() as scratch, self._naming_rows():
+            for batch in self._source.batches():
+                self._survey(batch)
+                pickle.dump(batch, scratch)
+            if not self._first_rows:
+                return
+            source = self._source
+            self.stamps = read_stamps(
+                list(source.stamps), source.columns.label, self._settings, source.numerals
+            )
+            series = self._series(scratch)
+            self.timeline, notices = lay_out(self.stamps, series, self._interval_us(series))
+            self.notices += notices
+            for batch, times in self._replay(scratch):
+                yield batch._replace(rounds=self.timeline.rounds(times)), self.timeline.nearness(times)
+
+    def written(self, stamp: int) -> str:
+        return list(self._source.stamps)[stamp]
+
+    @contextmanager
+    def _naming_rows(self) -> Iterator[None]:
+        try:
+            yield
+        except BadStamp as bad:
+            cell = self.written(bad.index)
+            cause = f"time {shown(cell)} {bad.cause}" if cell else "time is empty"
+            raise self._source.error(self._first_rows[bad.index], cause) from None
+
+    def _survey(self, batch: Batch) -> None:
+        stamps, first = np.unique(batch.stamps, return_index=True)
+        first = first[stamps >= len(self._first_rows)]
+        self._first_rows += [batch.rows[row] for row in first]
+        if len(batch.rounds):
+            self._rounds += batch.rounds[first].tolist()
+        rows, sensors = batch.stated()[:2]
+        np.add.at(self._counts, sensors, 1.0)
+        np.add.at(self._sums, sensors, batch.stamps[rows].astype(np.float64))
+
+    def _replay(self, scratch: IO[bytes]) -> Iterator[tuple[Batch, Times]]:
+        hour, end = RepeatedHour(self.stamps), scratch.seek(0, 2)
+        scratch.seek(0)
+        while scratch.tell() < end:
+            batch: Batch = pickle.load(scratch)
+            yield batch, hour.times(batch.stamps, np.broadcast_to(batch.sensors[:, 0], batch.stamps.shape))
+
+    def _series(self, scratch: IO[bytes]) -> list[Times]:
+        """The times of sensors that differ in when they record, the most frequent first."""
+        unlike = np.unique(np.column_stack([-self._counts, self._sums]), axis=0, return_index=True)[1]
+        counts = self._counts[unlike]
+        chosen = unlike[(counts > 0) & (np.cumsum(counts) - counts < SERIES_TIMES)][:SERIES]
+        wanted = np.isin(np.arange(len(self._counts)), chosen)
+        found = []
+        for batch, times in self._replay(scratch):
+            rows, sensors, _ = batch.stated(wanted[batch.sensors])
+            found.append((sensors, times[rows]))
+        sensors, times = map(np.concatenate, zip(*found, strict=True))
+        return [np.unique(times[sensors == sensor]) for sensor in chosen]
+
+    def _interval_us(self, series: list[Times]) -> int:
+        if interval_us := self._numbered_interval_us():
+            return interval_us
+        if self._settings.interval_seconds:
+            return round(self._settings.interval_seconds * SECOND_US)
+        usual_us, regular = usual_interval(series) or (0, False)
+        if regular and usual_us > limits.MAX_ROUND_SECONDS * SECOND_US:
+            self.notices.append(f"the records are {seconds(usual_us)} apart, and each round takes the next")
+            return usual_us
+        if regular and usual_us > (1 + JITTER) * self._round_us:
+            self.notices.append(f"the records are {seconds(usual_us)} apart; set round_seconds to match")
+        return self._round_us
+
+    def _numbered_interval_us(self) -> int | None:
+        """A file with both rounds and times says itself what a round stands for."""
+        if not self._rounds:
+            return None
+        rounds, times = np.array(self._rounds) - min(self._rounds), self.stamps.first
+        interval_us = round(int(np.ptp(times)) / max(int(rounds.max()), 1)) or self._round_us
+        if np.array_equal(Timeline(int(times.min()), interval_us).rounds(times), rounds):
+            return interval_us if rounds.any() else None
+        self.notices.append("not read: the column 'round', because it does not keep step with the times")
+        return None

@@ -1,0 +1,129 @@
+"""Putting records on rounds, for readings files and the importer alike.
+
+Rounds lie on an even grid of the records' own time. A record belongs to the nearest round, and a round takes
+each sensor's nearest record. A *series* is the rising times of one logger or sensor: intervals are measured
+within a series, so that loggers which record at staggered times share their rounds.
+"""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.site import limits
+from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime, how_to_set
+
+JITTER: Final = 0.25
+"""A gap within this share of the usual one is the usual one."""
+SHIFTS: Final = 10
+"""The grids that are tried, if the one from the earliest record puts two of a series in one round."""
+STRAY_US: Final = 300 * 86_400 * SECOND_US
+"""A gap this long, and longer than all the rest of the records, is an unset clock or a mistyped year."""
+SET_BACK: Final = f"if the clock was set back as summer time ended, {how_to_set('time_zone')}"
+
+
+@dataclass(frozen=True)
+class Timeline:
+    start_us: int
+    interval_us: int
+
+    def rounds(self, times: Times) -> NDArray[np.int64]:
+        """Halfway goes to the earlier round. Halves to even would pair such records off."""
+        return (times - self.start_us + (self.interval_us - 1) // 2) // self.interval_us
+
+    def offsets(self, times: Times) -> Times:
+        return times - self.start_us - self.rounds(times) * self.interval_us
+
+    def nearness(self, times: Times) -> NDArray[np.uint32]:
+        """Above 0, greater for a record that is nearer to its round, and equal only for the same time."""
+        offsets = self.offsets(times) // -(-self.interval_us // 2**31)
+        return np.asarray(2**32 - 1 - 2 * np.abs(offsets) + (offsets < 0), np.uint32)
+
+
+def seconds(time_us: float) -> str:
+    return f"{time_us / SECOND_US:,.10g} s"
+
+
+def usual_interval(series: Sequence[Times]) -> tuple[int, bool] | None:
+    """The interval of the series that records most often, and whether it keeps to it."""
+    return min((_interval(np.diff(times)) for times in series if len(times) > 1), default=None)
+
+
+def _interval(gaps: Times) -> tuple[int, bool]:
+    middle = int(np.sort(gaps)[(len(gaps) - 1) // 2])
+    usual = gaps[np.abs(gaps - middle) <= JITTER * middle]
+    regular = len(usual) >= max(2, len(gaps) / 2)
+    if np.count_nonzero(gaps == middle) > len(gaps) / 2:
+        return middle, regular
+    # With jitter, the roundest figure that keeps step with the records from first to last.
+    for grain in (3600 * SECOND_US, 60 * SECOND_US, 10 * SECOND_US, SECOND_US, 1000):
+        figure = round(usual.mean() / grain) * grain
+        if abs(int(usual.sum()) - figure * len(usual)) <= JITTER * middle:
+            return figure, regular
+    return round(usual.mean()), regular
+
+
+def lay_out(stamps: Stamps, series: Sequence[Times], interval_us: int) -> tuple[Timeline, list[str]]:
+    """The grid, and what the user should be told of it. Raises BadStamp."""
+    times = np.unique(stamps.first)
+    notices = _longest_gap(stamps, times, interval_us)
+    timeline, usual = Timeline(int(times[0]), interval_us), usual_interval(series)
+    if usual is None or usual[0] >= (1 - JITTER) * interval_us:
+        timeline = _fitted(timeline, series)
+        furthest = max((int(np.abs(timeline.offsets(each)).max()) for each in series), default=0)
+        if furthest > interval_us / 10:
+            notices.append(f"records are up to {seconds(furthest)} from the time of their round")
+    if timeline.rounds(stamps.second).max() >= limits.MAX_ROUNDS:
+        cause = f"is more than {limits.MAX_ROUNDS:,} rounds of {seconds(interval_us)} after the earliest"
+        raise BadStamp(int(stamps.second.argmax()), cause)
+    if not stamps.zoned:
+        notices.append("the times are taken as UTC; if they are local, set time_zone in [readings]")
+    return timeline, notices
+
+
+def _longest_gap(stamps: Stamps, times: Times, interval_us: int) -> list[str]:
+    if len(times) < 2:
+        return []
+    before = int(np.diff(times).argmax())
+    low, high = times[before : before + 2].tolist()
+    if high - low <= max((times[-1] - times[0]) / 2, 10 * interval_us):
+        return []
+    ends = [
+        f"{as_datetime(time):%Y-%m-%d %H:%M:%S}" if stamps.dated else seconds(time) for time in (low, high)
+    ]
+    if high - low > STRAY_US:
+        stray, other = (low, ends[1]) if before + 1 <= len(times) / 2 else (high, ends[0])
+        cause = f"stands far apart from the records around {other}; was the clock unset? Correct or delete it"
+        raise BadStamp(int((stamps.first == stray).argmax()), cause)
+    return [f"no records from {ends[0]} to {ends[1]}, which is most of the rounds"]
+
+
+def _fitted(plain: Timeline, series: Sequence[Times]) -> Timeline:
+    """The grid that all series keep to; failing that, the first that passes over the fewest records."""
+
+    def through(time: int) -> Timeline:
+        return Timeline(plain.start_us - int(Timeline(time, step).offsets(np.array(plain.start_us))), step)
+
+    def passed_over(timeline: Timeline) -> int:
+        return sum(int(np.count_nonzero(np.diff(timeline.rounds(times)) == 0)) for times in series)
+
+    step = plain.interval_us
+    if series:
+        phases, counts = np.unique(series[0] % step, return_counts=True)
+        phase = int(phases[counts.argmax()])
+        if all(np.mean(times % step == phase) > 1 - JITTER for times in series):
+            return through(phase)
+    if not passed_over(plain):
+        return plain
+    shifts = sorted(range(-SHIFTS // 2, SHIFTS // 2), key=abs)
+    return min((through(plain.start_us + shift * step // SHIFTS) for shift in shifts), key=passed_over)
+
+
+def why_twice(stamp: str) -> str:
+    """The likely cause of two values for one time, and its cure."""
+    if re.search(r"(?<![\d:+-])\d\d?:\d\d(?![\d:])", stamp):
+        return "the times have no seconds: export the file with seconds shown"
+    return f"delete one of the rows; or {SET_BACK}"

@@ -1,0 +1,253 @@
+"""Campbell Scientific logger files, turned into a site's readings.
+
+A logger is known by its station's name and its serial number. A field is taken for the sensor named
+`STATION-SERIAL.FIELD`, or else `STATION.FIELD`, or else `FIELD`.
+"""
+
+import math
+from collections.abc import Iterator
+from itertools import combinations
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import Final, NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.site.formats.cells import Cells, Clash
+from oddspan.site.formats.columns import mixed_units
+from oddspan.site.formats.logger_file import LoggerFile, read_logger_file
+from oddspan.site.formats.outline import write_outline
+from oddspan.site.formats.roster import Index, read_roster
+from oddspan.site.formats.table import shown
+from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, seconds, usual_interval, why_twice
+from oddspan.site.formats.times import SECOND_US, BadStamp, RepeatedHour, Times, as_datetime, read_stamps
+from oddspan.site.load import find_files
+from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings
+from oddspan.site.write import write_csv
+
+FP2_LIMIT: Final = 7999
+"""The logger's two-byte format stores anything out of range as this, with either sign."""
+MAX_CELLS: Final = 100_000_000
+"""Rounds times sensors. An import is held in memory."""
+
+
+class Field(NamedTuple):
+    file: int
+    column: int
+
+
+def import_toa5(
+    folder: Path,
+    paths: list[Path],
+    every_s: float | None = None,
+    replace: bool = False,
+    date_order: str | None = None,
+    time_zone: str | None = None,
+) -> list[str]:
+    """Write the folder's readings.csv, and the rest of a site if it has none. Returns a report."""
+    files = find_files(folder) if folder.exists() else {}
+    old = [files[name] for name in ("readings.csv", "readings.parquet") if name in files]
+    if old and not replace:
+        raise UserError(f"{old[0]} exists already; add --replace to overwrite it")
+    stated, channels = _site(folder, files) if files else (ReadingsSettings(), {})
+    asked = readings_settings("the option", {"date_order": date_order or "", "time_zone": time_zone or ""})
+    settings = structs.replace(
+        stated,
+        date_order=asked.date_order or stated.date_order,
+        time_zone=asked.time_zone or stated.time_zone,
+        interval_seconds=every_s or stated.interval_seconds,
+    )
+    job = _Import([read_logger_file(path) for path in paths])
+    fields = job.match(list(channels) or job.new_names())
+    timeline, values = job.place(fields, settings)
+    units = {name: job.unit(name, own) for name, own in fields.items()}
+    if files:
+        job.notes += mixed_units((channels[name], name, unit) for name, unit in units.items())
+    else:
+        write_outline(folder, job.files[0].station, units, values)
+        job.notes.append("wrote an outline of a site too: edit its positions, channels and queries")
+    rows = _rows(timeline, values, job.zoned, settings.decimal_mark or ".")
+    write_csv(folder / "readings.csv", ["round", "time", *fields], rows)
+    for path in old:
+        if not path.samefile(folder / "readings.csv"):
+            path.unlink()
+    return [
+        f"Wrote {len(values):,} rounds of {len(fields):,} sensors to {folder / 'readings.csv'}.",
+        f"One round is {seconds(timeline.interval_us)} of the logger's time.",
+        f"No reading: {int(np.isnan(values).sum()):,}; records of ±7999 or INF: {job.out_of_range:,}.",
+        *(f"Note: {note}" for note in job.notes),
+    ]
+
+
+def _site(folder: Path, files: dict[str, Path]) -> tuple[ReadingsSettings, dict[str, str]]:
+    """What the site states of its readings, and the channel of each sensor."""
+    for name in ("site.toml", "sensors.csv", "gateways.csv"):
+        if name not in files:
+            raise UserError(f"{folder} has no {name}; name a whole site, or a new folder")
+    settings = read_settings(files["site.toml"])
+    roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings.channels)
+    channels = (settings.channels[channel].name for channel in roster.channel_of)
+    return settings.readings, dict(zip(roster.names, channels, strict=False))
+
+
+def _rows(timeline: Timeline, values: NDArray[np.float64], zoned: bool, mark: str) -> Iterator[list[object]]:
+    for number, row in enumerate(values):
+        time = as_datetime(timeline.start_us + number * timeline.interval_us)
+        cells = ("" if math.isnan(value) else repr(value).replace(".", mark) for value in row.tolist())
+        yield [number, time if zoned else time.replace(tzinfo=None), *cells]
+
+
+class _Import:
+    def __init__(self, files: list[LoggerFile]) -> None:
+        self.notes = [
+            f"{file.table.path}: the last record is unfinished, and was left out"
+            for file in files
+            if file.table.cut_short
+        ]
+        self.notes += [f"{file.table.path} has no records" for file in files if not file.rows]
+        self.files = [file for file in files if file.rows]
+        if not self.files:
+            raise UserError(f"{files[0].table.path} has no records")
+        self.zoned, self.out_of_range = False, 0
+        self._times: list[Times] = []
+        """By file."""
+
+    def new_names(self) -> list[str]:
+        """A sensor for each field of numbers, under the shortest name that tells the loggers apart."""
+        loggers = {(file.station, file.serial) for file in self.files}
+        names = []
+        for file in self.files:
+            shared = sum(station == file.station for station, _ in loggers) > 1
+            choice = 0 if shared else 1 if len(loggers) > 1 else 2
+            names += [_names(file, column)[choice] for column in file.fields if column not in file.text]
+        return list(dict.fromkeys(names))
+
+    def match(self, names: list[str]) -> dict[str, list[Field]]:
+        """The fields of each sensor that has any, in roster order."""
+        index, fields = Index(names, "sensor", "sensors.csv"), dict[int, list[Field]]()
+        for number, file in enumerate(self.files):
+            header, skipped, matched = file.table.header, [], dict[int, int]()
+            for column in file.fields:
+                sensor = next((s for s in map(index.get, _names(file, column)) if s is not None), None)
+                if sensor is None:
+                    skipped.append(header[column] + " (text)" * (column in file.text))
+                elif column in file.faults:
+                    raise file.faults[column]
+                elif matched.setdefault(sensor, column) != column:
+                    both = f"{header[matched[sensor]]!r} and {header[column]!r}"
+                    raise file.table.error(file.table.header_row, f"{both} would both feed {names[sensor]!r}")
+                else:
+                    fields.setdefault(sensor, []).append(Field(number, column))
+            if not matched:
+                found = ", ".join(skipped[:8])
+                raise UserError(
+                    f"{file.table.path}: no field of numbers is named as a sensor; it has {found}"
+                )
+            if skipped:
+                self.notes.append(f"{file.table.path}: fields that feed no sensor: {', '.join(skipped)}")
+        if unfed := [name for sensor, name in enumerate(names) if sensor not in fields]:
+            self.notes.append(f"sensors with no field: {len(unfed):,}, such as {unfed[0]}")
+        return {names[sensor]: fields[sensor] for sensor in sorted(fields)}
+
+    def unit(self, name: str, fields: list[Field]) -> str:
+        found = {self.files[file].unit(column): self.files[file].table.path for file, column in fields}
+        found.pop("", None)
+        if len(found) > 1:
+            where = " and ".join(f"{unit!r} in {path}" for unit, path in found.items())
+            raise UserError(f"{name} is in {where}; convert one, or import them apart")
+        return next(iter(found), "")
+
+    def place(
+        self, fields: dict[str, list[Field]], settings: ReadingsSettings
+    ) -> tuple[Timeline, NDArray[np.float64]]:
+        """The grid, and a row of values for each round."""
+        groups = {tuple(field.file for field in own): name for name, own in fields.items()}
+        timeline = self._timeline(groups, settings)
+        rounds = max(int(timeline.rounds(times).max()) for times in self._times) + 1
+        if rounds * len(fields) > MAX_CELLS:
+            raise UserError(
+                f"these records span {rounds:,} rounds of {seconds(timeline.interval_us)}, and an import "
+                f"holds at most {MAX_CELLS:,} readings. Check the timestamps, or raise --every"
+            )
+        with TemporaryFile() as scratch:
+            cells = Cells(scratch, "<u4", "<f8")
+            for sensor, own in enumerate(fields.values()):
+                self._put(cells, sensor * rounds, timeline, own)
+            values = np.column_stack([cells.values(n * rounds, rounds) for n in range(len(fields))])
+        if cells.passed_over:
+            self.notes.append(f"values passed over for one nearer to the round: {cells.passed_over:,}")
+        return timeline, values
+
+    def _timeline(self, groups: dict[tuple[int, ...], str], settings: ReadingsSettings) -> Timeline:
+        """`groups` has each set of files that feed one sensor, with such a sensor's name."""
+        cells = [stamp for file in self.files for stamp in file.stamps]
+        owners = np.repeat(np.arange(len(self.files)), [len(file.rows) for file in self.files])
+        try:
+            stamps = read_stamps(cells, "", settings, self.files[0].table.numerals)
+            if not stamps.dated:
+                raise BadStamp(0, "is not a date and time")
+            times = RepeatedHour(stamps).times(np.arange(len(cells)), owners)
+            self.zoned = stamps.zoned
+            self._times = np.split(times, np.flatnonzero(np.diff(owners)) + 1)
+            series = [np.unique(np.concatenate([self._times[file] for file in group])) for group in groups]
+            timeline, notices = lay_out(stamps, series, _interval_us(series, settings.interval_seconds))
+            counting_on = np.diff([record for file in self.files for record in file.records]) == 1
+            for index in np.flatnonzero(counting_on & (np.diff(owners) == 0) & (np.diff(times) < 0)).tolist():
+                raise BadStamp(index + 1, f"is before the record above it: correct the times; or {SET_BACK}")
+        except BadStamp as bad:
+            row = [row for file in self.files for row in file.rows][bad.index]
+            cause = f"TIMESTAMP {shown(cells[bad.index])} {bad.cause}"
+            raise self.files[owners[bad.index]].table.error(row, cause) from None
+        self.notes += notices
+        for group, name in groups.items():
+            self._keep_loggers_apart(group, name)
+        return timeline
+
+    def _keep_loggers_apart(self, group: tuple[int, ...], name: str) -> None:
+        """Two loggers may feed one sensor only one after the other, as when a logger is replaced."""
+        spans: dict[str, list[int]] = {}
+        for number in group:
+            file, times = self.files[number], self._times[number]
+            spans.setdefault(f"{file.station}-{file.serial}", []).extend((times.min(), times.max()))
+        for (one, ones), (other, others) in combinations(spans.items(), 2):
+            if min(ones) <= max(others) and min(others) <= max(ones):
+                raise UserError(
+                    f"the loggers {one} and {other} both feed {name!r} at the same time; "
+                    f"give each its own sensors, named as {one}.FIELD"
+                )
+        if len(spans) > 1:
+            self.notes.append(f"{name} and its like are fed by one logger after another: {', '.join(spans)}")
+
+    def _put(self, cells: Cells, start: int, timeline: Timeline, fields: list[Field]) -> None:
+        times = np.concatenate([self._times[file] for file, _ in fields])
+        values = np.concatenate([self.files[file].values[column] for file, column in fields])
+        # A field that holds anything larger is not in the two-byte format, so its 7999 is a value.
+        two_bytes = not (np.isfinite(values) & (np.abs(values) > FP2_LIMIT)).any()
+        clipped = np.isinf(values) | (two_bytes & (np.abs(values) == FP2_LIMIT))
+        self.out_of_range += int(clipped.sum())
+        kept = np.flatnonzero(~clipped & ~np.isnan(values))
+        try:
+            cells.put(start + timeline.rounds(times[kept]), timeline.nearness(times[kept]), values[kept])
+        except Clash as clash:
+            records = [(self.files[n], column, i) for n, column in fields for i in range(len(self._times[n]))]
+            file, column, index = records[kept[clash.index]]
+            other, _, first = records[int((times == times[kept[clash.index]]).argmax())]
+            cause = f"{file.table.header[column]} has another value for this time in {other.table.path}"
+            raise file.table.error(
+                file.rows[index], f"{cause}, row {other.rows[first]}; {why_twice(file.stamps[index])}"
+            ) from None
+
+
+def _interval_us(series: list[Times], stated_s: float | None) -> int:
+    if stated_s:
+        return round(stated_s * SECOND_US)
+    usual = usual_interval(series) or usual_interval([np.unique(np.concatenate(series))])
+    return usual[0] if usual else SECOND_US
+
+
+def _names(file: LoggerFile, column: int) -> tuple[str, str, str]:
+    name = file.table.header[column]
+    return f"{file.station}-{file.serial}.{name}", f"{file.station}.{name}", name

@@ -1,0 +1,117 @@
+"""What a station's threads show to its HTTP interface."""
+
+import asyncio
+import hashlib
+from collections.abc import Callable, Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import Final
+
+from oddspan.api.backend import Unavailable, WebOptions
+from oddspan.api.models import Part, Status
+from oddspan.log.decision import Decision, time_of
+from oddspan.log.record import Entry, Note
+from oddspan.net.config import Address, Cluster
+from oddspan.net.health import HostHealth
+from oddspan.net.keys import token_for
+from oddspan.site.model import Site
+from oddspan.station.desk_thread import DeskThread
+from oddspan.station.replica_thread import ReplicaThread
+
+HUNG_S: Final = 15.0
+"""A thread whose step takes longer has stalled. The others have long given such a station up."""
+
+
+def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
+    station = cluster.station(name)
+    http = Address.parse(station.http)
+    return WebOptions(
+        folder,
+        http.machine,
+        http.port,
+        {each.name: each.public_url for each in cluster.stations},
+        token_for(cluster, name),
+        Path(station.certificate) if station.certificate else None,
+        Path(station.private_key) if station.private_key else None,
+        cluster.webhook,
+    )
+
+
+class StationBackend:
+    def __init__(self, site: Site, pair: ReplicaThread, desk: DeskThread) -> None:
+        self.site = site
+        self._pair = pair
+        self._replica_node = pair.replica_node
+        self._desk = desk
+
+    def status(self) -> Status:
+        status = self._replica_node.status
+        hung = "its disk does not answer" if self._pair.busy_s > HUNG_S else None
+        standstill = self._desk_hung or self._desk.desk.standstill
+        stalls: dict[Part, str | None] = {
+            "log": hung or (status.reason if status.stalled else status.damage),
+            "rounds": standstill,
+        }
+        return Status(
+            name=status.name,
+            leader=status.leader,
+            pair=list(status.pair),
+            last_saved=status.last_saved,
+            saving=status.saving and not hung,
+            serving=status.serving,
+            log=status.identity.log if status.identity else None,
+            term=status.term,
+            pending=status.pending,
+            notes=status.notes,
+            awaiting=status.awaiting,
+            reason=hung or status.reason or standstill,
+            warning=status.warning,
+            stalls={part: cause for part, cause in stalls.items() if cause},
+        )
+
+    def set_fit(self, fit: bool) -> None:
+        self._replica_node.fit = fit and not self._desk_hung
+
+    @property
+    def _desk_hung(self) -> str | None:
+        late = self._desk.busy_s > max(HUNG_S, self.site.round_seconds)
+        return "judging one round is taking longer than a round" if late else None
+
+    def start_time(self) -> datetime:
+        if (identity := self._replica_node.status.identity) is None:
+            raise Unavailable("this station holds no log")
+        return identity.start_time
+
+    def rounds(self, first: int, limit: int) -> Sequence[Entry]:
+        return self._replica_node.reader.rounds(first, limit)
+
+    def time_ms(self, round: int) -> int | None:
+        for entry in self.rounds(round, 1):
+            return time_of(entry.body)
+        raise Unavailable("this station is copying its log again")
+
+    def notes(self, first: int, limit: int) -> Sequence[Note]:
+        return self._replica_node.reader.notes(first, limit)
+
+    async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
+        status = self._replica_node.status
+        if not status.pending:
+            return []
+        drafts = self._replica_node.reader.drafts(max(first, status.rounds), limit)
+        return await asyncio.to_thread(lambda: [Decision.decode(draft.body) for draft in drafts])
+
+    async def submit(self, note: bytes) -> None:
+        saved = self._replica_node.submit(hashlib.sha256(note).hexdigest(), note)
+        self._pair.wake()
+        await asyncio.wrap_future(saved)
+
+    async def most_saved(self) -> int:
+        bound = self._replica_node.most_saved()
+        self._pair.wake()
+        return await asyncio.wrap_future(bound)
+
+    def health(self) -> Sequence[HostHealth]:
+        return list(self._desk.desk.health.values())
+
+    def subscribe(self, wake: Callable[[], None]) -> None:
+        self._pair.subscribers.append(wake)

@@ -1,0 +1,64 @@
+"""The station process: sockets, clocks and threads around the pair's replica, the desk and the web.
+
+    event loop     every socket: hosts, the other stations, HTTP. It never touches the disk or a histogram.
+    replica thread the replicated log. It waits for each sync before it speaks to the other stations.
+    desk thread    the hosts' reports, and the pruning and refining that turn them into decisions.
+
+So a slow disk delays no query, a hard round delays no heartbeat, and neither delays an operator. The threads
+share only queues and frozen snapshots.
+"""
+
+import gc
+import sys
+from collections.abc import Callable, Coroutine
+from contextlib import closing
+from pathlib import Path
+from typing import Any, Final
+
+from oddspan.net.config import Address, Cluster, Role
+from oddspan.net.files import exclusive
+from oddspan.net.process import run_process, together
+from oddspan.net.transport import Endpoint, Handler
+from oddspan.site.load import load_site
+from oddspan.station.replica_thread import ReplicaThread
+from oddspan.station.zeros import fingerprint_with_zeros, require_same_zeros
+
+SWITCH_S: Final = 0.00005
+"""After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
+
+At Python's own 5 ms, a station with 1,000 hosts stops answering for as long as its desk computes.
+"""
+
+
+def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
+    sys.setswitchinterval(SWITCH_S)
+    with exclusive(folder):
+        run_process(name, lambda: _serve(cluster, name, folder, listen))
+
+
+async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
+    site, names = load_site(cluster.site), cluster.station_names
+    require_same_zeros(site, folder)
+    pair = ReplicaThread(cluster, name, folder, site)
+    handlers: dict[Role, Handler] = {"station": pair.handler}
+    parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]
+    # In lockstep the other stations only keep the log, and the rest would be most of their cost.
+    if name == names[0] or not cluster.lockstep:
+        from oddspan.station.backend import StationBackend, web_options
+        from oddspan.station.desk_thread import DeskThread
+        from oddspan.web.server import serve
+
+        desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
+        handlers["host"] = desk.handler
+        parts += [desk.run, lambda _: serve(StationBackend(site, pair, desk), options)]
+
+    gc.freeze()
+    endpoint = Endpoint(cluster, name, fingerprint_with_zeros(site), handlers)
+    with closing(pair.replica_node):
+        try:
+            await endpoint.listen(listen)
+            for peer in names[names.index(name) + 1 :]:
+                endpoint.dial(peer)
+            await together(*(part(endpoint) for part in parts))
+        finally:
+            await endpoint.close()

@@ -1,0 +1,68 @@
+"""A station's replica node on its own thread, between the other stations' sockets and the disk."""
+
+import logging
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from msgspec import structs
+
+from oddspan.log.calendar import Calendar
+from oddspan.log.messages import Message
+from oddspan.log.node import TICK_S, ReplicaNode
+from oddspan.log.store import Store
+from oddspan.net.config import Cluster
+from oddspan.net.transport import Endpoint, Handler
+from oddspan.site.model import Site
+from oddspan.station.worker import Worker
+from oddspan.station.zeros import record_zeros
+
+log = logging.getLogger(__name__)
+
+
+class ReplicaThread(Worker):
+    def __init__(self, cluster: Cluster, name: str, folder: Path, site: Site) -> None:
+        super().__init__("replica_node", TICK_S)
+        self.replica_node = ReplicaNode(
+            Store(folder),
+            name,
+            cluster.station_names,
+            site=site.fingerprint,
+            sensors=site.sensors,
+            channels=len(site.channels),
+            delays=", ".join(f"{key} = {rounds}" for key, rounds in structs.asdict(site.alarms).items()),
+            calendar=Calendar.of(site),
+        )
+        self.handler = Handler(Message, self._receive)
+        self.subscribers: list[Callable[[], None]] = [self._log_standing]
+        """Called on the event loop after the replica node's status has changed."""
+        self._logged = ""
+        self._site, self._folder = site, folder
+
+    def _receive(self, peer: str, message: Message) -> None:
+        self.replica_node.receive(peer, message)
+        self.wake()
+
+    def _step(self) -> Callable[[Endpoint], None] | None:
+        before = self.replica_node.status
+        sends = self.replica_node.step(time.monotonic())
+        if self.replica_node.status.serving and not before.serving:
+            record_zeros(self._site, self._folder)
+        changed = self.replica_node.status != before
+        return partial(self._announce, sends, changed) if sends or changed else None
+
+    def _announce(self, sends: list[tuple[str, Message]], changed: bool, endpoint: Endpoint) -> None:
+        for peer, message in sends:
+            endpoint.send(peer, message)
+        for subscriber in self.subscribers if changed else ():
+            subscriber()
+
+    def _log_standing(self) -> None:
+        status = self.replica_node.status
+        standing = status.reason or f"term {status.term}, and the pair is {' and '.join(status.pair)}"
+        # Catching up changes the figures in the reason many times a second.
+        if (gist := "".join(char for char in standing if char not in "0123456789,")) != self._logged:
+            self._logged = gist
+            if not status.stalled:
+                log.info("%s", standing)

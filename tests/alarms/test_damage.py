@@ -1,0 +1,209 @@
+"""Whatever happens to `derived.sqlite`, a station gives the true answer or 503, and then the true answer."""
+
+import random
+import shutil
+from contextlib import closing
+from itertools import count
+
+import apsw
+import pytest
+
+from oddspan.alarms import indexer, vault
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.notes import Act, Delivered, encode_note
+from oddspan.alarms.vault import PAGE_BYTES, Untrusted
+from tests.alarms.test_index import busy_log
+from tests.web.fake import Log, served
+from tests.web.helpers import answered, eventually, http, small_site
+from tests.web.receiver import changes, handled, receiving
+
+PATHS = [
+    "alarms?limit=1000",
+    "events?limit=1000",
+    *(f"sensor?name=S{sensor}&limit=1000" for sensor in range(40)),
+]
+
+
+def scribble(data, older, rng):
+    for _ in range(10):
+        at = rng.randrange(len(data) - 64)
+        data[at : at + 64] = rng.randbytes(64)
+
+
+def flip(data, older, rng):
+    data[rng.randrange(rng.choice([100, PAGE_BYTES, len(data), len(data)]))] ^= 1 << rng.randrange(8)
+
+
+def blank(data, older, rng):
+    at = rng.randrange(len(data) // PAGE_BYTES) * PAGE_BYTES
+    data[at : at + PAGE_BYTES] = bytes(PAGE_BYTES)
+
+
+def lose_writes(data, older, rng):
+    """Each page is sound by itself, as after a damaged write-ahead log."""
+    for page in rng.sample(range(len(older) // PAGE_BYTES), rng.choice([1, 3, len(older) // PAGE_BYTES])):
+        span = slice(page * PAGE_BYTES, (page + 1) * PAGE_BYTES)
+        data[span] = older[span]
+
+
+def cut(data, older, rng):
+    del data[rng.randrange(len(data)) :]
+
+
+def catch_up(path, log):
+    with closing(AlarmIndex(path, log.site)) as index:
+        index.take(log.entries[index.rounds :], log.notes[index.progress.notes :])
+    return path.read_bytes()
+
+
+def answers(index):
+    yield index.progress
+    yield index.counts(), index.listed(None, 0, 1000), index.events(0, 10**6)
+    for sensor in range(40):
+        yield index.alarms_of(sensor, 50), index.runs_of(sensor, 10**6, 1000)
+    place = index.progress.delivered
+    while delivery := index.next_changes(place):
+        yield delivery
+        place = delivery[0]
+    yield None
+
+
+@pytest.fixture(scope="module")
+def made(tmp_path_factory):
+    """A log, its file at two times, and the true answers."""
+    folder = tmp_path_factory.mktemp("made")
+    log, path = Log(small_site(folder)), folder / "derived.sqlite"
+    busy_log(log, 1, 60)
+    older = catch_up(path, log)
+    log.save_note(encode_note(Delivered(30)))
+    busy_log(log, 2, 60)
+    sound = catch_up(path, log)
+    with closing(AlarmIndex(path, log.site)) as index:
+        return log, older, sound, list(answers(index))
+
+
+def refuses(made, path, damaged, running):
+    """Otherwise every answer was true. If `running`, the damage comes after the file has been opened."""
+    log, _, sound, truth = made
+    path.write_bytes(sound if running else damaged)
+    try:
+        with closing(AlarmIndex(path, log.site)) as index:
+            path.write_bytes(damaged)
+            index.take(log.entries[index.rounds :], log.notes[index.progress.notes :])
+            for answer, true in zip(answers(index), truth, strict=True):
+                assert answer == true
+    except Untrusted:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("running", [False, True], ids=["stopped", "running"])
+@pytest.mark.parametrize("harm", [scribble, flip, blank, lose_writes, cut])
+def test_a_damaged_index_never_gives_another_answer_or_delivery(made, tmp_path, harm, running):
+    (_, older, sound, _), rng, refusals = made, random.Random(0), 0
+    for _ in range(60):
+        harm(data := bytearray(sound), older, rng)
+        refusals += refuses(made, tmp_path / "derived.sqlite", data, running)
+    assert refusals
+
+
+@pytest.mark.parametrize("sector_bytes", [512, PAGE_BYTES])
+def test_every_zeroed_sector_is_noticed_at_the_start(made, tmp_path, sector_bytes):
+    sound = made[2]
+    for at in range(0, len(sound), sector_bytes):
+        damaged = sound[:at] + bytes(sector_bytes) + sound[at + sector_bytes :]
+        assert damaged == sound or refuses(made, tmp_path / "derived.sqlite", damaged, running=False)
+
+
+def test_a_commit_that_finds_no_room_leaves_the_file_as_it_was(made, tmp_path, monkeypatch):
+    (log, older, _, _), path, write = made, tmp_path / "derived.sqlite", vault._CheckedFile.xWrite
+
+    def cramped(file, data, offset):
+        if offset >= len(older):
+            raise apsw.FullError("database or disk is full")
+        write(file, data, offset)
+
+    path.write_bytes(older)
+    monkeypatch.setattr(vault._CheckedFile, "xWrite", cramped)
+    with pytest.raises(apsw.FullError):
+        catch_up(path, log)
+    assert path.read_bytes() == older
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(indexer, "RETRY_S", 0.01)
+    with served(small_site(tmp_path), tmp_path, stations=2) as cluster:
+        yield cluster
+
+
+def told(url):
+    def answer(path):
+        response = http.get(f"{url}/api/{path}")
+        assert response.status_code in (200, 503)
+        return response.is_success and response.json()
+
+    return [eventually(lambda: answer(path)) for path in PATHS]  # noqa: B023
+
+
+def test_a_station_whose_file_was_scribbled_on_answers_as_the_other_does(cluster):
+    busy_log(cluster, 3, 200)
+    truth, path = told(cluster.urls[1]), cluster.options[0].folder / "derived.sqlite"
+    for seed in range(8):
+        cluster.stop(0)
+        scribble(data := bytearray(path.read_bytes()), None, random.Random(seed))
+        path.write_bytes(data)
+        cluster.start(0)
+        assert told(cluster.urls[0]) == truth
+    assert told(cluster.urls[0]) == truth
+
+
+def test_a_leader_sends_every_delivery_whichever_sector_of_its_file_is_zeroed(tmp_path):
+    with receiving() as hook, served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        path, url = cluster.options[0].folder / "derived.sqlite", f"{cluster.urls[0]}/api/events"
+        busy_log(cluster, 5, 20)
+        cluster.save(times=30)
+        for sector in count():
+            events = answered(url, limit=1000)
+            eventually(lambda: len(changes(handled(hook.accepted))) == len(events))  # noqa: B023
+            cluster.stop(0)
+            if sector * PAGE_BYTES >= path.stat().st_size:
+                break
+            with path.open("r+b") as file:
+                file.seek(sector * PAGE_BYTES)
+                file.write(bytes(PAGE_BYTES))
+            cluster.save(outliers=[sector], times=3)
+            cluster.start(0)
+    assert [each["alarm"] for each in events if each["change"] == "raised"][-sector:] == [
+        f"outlier-{sensor}-{52 + 3 * sensor}" for sensor in range(sector)
+    ]
+
+
+def test_rows_that_vanish_under_a_running_station_are_worked_out_again(cluster):
+    busy_log(cluster, 4, 100)
+    truth = told(cluster.urls[0])
+    cluster.stop(0)
+    cluster.start(0)
+    assert http.get(f"{cluster.urls[0]}/api/events", params={"limit": 0}).is_success
+    with closing(apsw.Connection(str(cluster.options[0].folder / "derived.sqlite"))) as db:
+        db.execute("DELETE FROM alarms WHERE raised > 50")
+    assert http.get(f"{cluster.urls[0]}/api/alarms").status_code == 503
+    assert told(cluster.urls[0]) == truth
+
+
+@pytest.mark.parametrize("copy", ["older", "without the notes"])
+def test_a_sound_copy_from_another_time_or_log_leads_to_the_true_answers(cluster, tmp_path, copy):
+    other = Log(cluster.site)
+    for log in (cluster, other):
+        log.save(outliers=[4], times=3)
+    cluster.save_note(encode_note(Act(b"n", ("outlier-4-2",), "day shift", "", 12)))
+    catch_up(tmp_path / "older", cluster)
+    for log in (cluster, other):
+        log.save(outliers=[4], times=30)
+    catch_up(tmp_path / "without the notes", other)
+    truth = told(cluster.urls[0])
+    cluster.stop(0)
+    shutil.copy(tmp_path / copy, cluster.options[0].folder / "derived.sqlite")
+    cluster.start(0)
+    assert told(cluster.urls[0]) == truth
+    assert truth[0]["counts"] == {"new": 1, "standing": 0, "shelved": 0, "returned": 0}

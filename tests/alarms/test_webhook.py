@@ -1,0 +1,202 @@
+import random
+
+import pytest
+
+from oddspan.alarms import indexer, webhook
+from oddspan.api.watch import StatusWatch
+from tests.alarms.test_index import ALARM, busy_log, post
+from tests.web.fake import decide, served
+from tests.web.helpers import eventually, get, small_site
+from tests.web.receiver import changes, handled, receiving
+
+
+@pytest.fixture
+def hook(monkeypatch):
+    monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)
+    with receiving() as server:
+        yield server
+
+
+def test_the_webhook_tells_each_change_once_in_order_when_nothing_fails(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        post(cluster.urls[1], "acknowledge", comment="seen")
+        post(cluster.urls[0], "shelve", seconds=360)
+        cluster.save(unreached=[(10, 30)], times=12)
+        eventually(lambda: len(changes(hook.accepted)) >= 6)
+    assert changes(hook.accepted) == [
+        ("raised", ALARM, 2, False),
+        ("acknowledged", ALARM, 2, False),
+        ("shelved", ALARM, 2, True),
+        ("cleared", ALARM, 12, True),
+        ("raised", "unreached-12", 12, False),
+        ("unshelved", ALARM, 14, False),
+    ]
+    assert hook.accepted[1]["changes"][0]["action"]["comment"] == "seen"
+
+
+def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_path, hook):
+    rng = random.Random(3)
+    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        for turn in range(6):
+            hook.status = 500
+            refusals = len(hook.refused)
+            busy_log(cluster, turn, 60)
+            eventually(lambda: len(hook.refused) > refusals)  # noqa: B023
+            hook.status, accepted = 204, len(hook.accepted)
+            eventually(lambda: len(hook.accepted) > accepted)  # noqa: B023
+            index = "ab".index(cluster.leader)
+            cluster.stop(index)
+            cluster.leader = rng.choice("ab")
+            cluster.wake()
+            cluster.start(index)
+        cluster.save(outliers=[0], times=14)
+        cluster.save(times=10)
+        last = cluster.tip.rounds - 1
+        eventually(lambda: changes(hook.accepted)[-1][2] == last)
+        url, events = f"{cluster.urls[0]}/api/events", []
+        while page := get(url, after=len(events), limit=1000):
+            events += page
+    first = {}
+    for delivery in hook.accepted:
+        assert first.setdefault(delivery["sequence"], delivery) == delivery
+    sent = [change for delivery in handled(hook.accepted) for change in delivery["changes"]]
+    assert sent == [{key: event[key] for key in sent[0]} for event in events]
+
+
+def test_a_failing_webhook_is_logged_once_and_never_with_its_url(tmp_path, hook, caplog):
+    caplog.set_level("INFO")
+    hook.status = 500
+    with served(small_site(tmp_path), tmp_path, webhook=f"{hook.url}secret") as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: len(hook.refused) > 3)
+        hook.status = 204
+        eventually(lambda: "no longer failing" in caplog.text)
+    assert caplog.text.count("the webhook failed: <Response [500") == 1
+    assert "secret" not in caplog.text
+
+
+def test_a_webhook_added_to_an_old_log_starts_a_day_back(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.stop(0)
+        cluster.save(outliers=[4], times=3)
+        cluster.save(outliers=[4, 6], times=2880)
+        cluster.start(0)
+        eventually(lambda: hook.accepted)
+    assert changes(hook.accepted) == [("raised", "outlier-6-5", 5, False)]
+
+
+def test_a_new_leader_does_not_repeat_what_is_known_to_be_delivered(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: len(cluster.notes) == 2)
+        cluster.stop(0)
+        cluster.leader = "b"
+        cluster.save(outliers=[4, 6], times=3)
+        eventually(lambda: len(cluster.notes) == 4)
+    assert [change[1] for change in changes(hook.accepted)] == [ALARM, "outlier-6-5"]
+
+
+def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_new_log(tmp_path, hook):
+    for folder, rounds in ("old", 120), ("new", 0):
+        with served(small_site(tmp_path), tmp_path / folder, webhook=hook.url) as cluster:
+            cluster.stop(0)
+            cluster.save(times=rounds)
+            cluster.save(outliers=[4], times=3)
+            cluster.start(0)
+            eventually(lambda: hook.accepted and hook.accepted[-1]["log"] == cluster.id)
+    assert [change[1] for change in changes(handled(hook.accepted))] == ["outlier-4-122", ALARM]
+    assert hook.accepted[0]["log"] != hook.accepted[1]["log"] == cluster.id
+
+
+def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_backup_is_restored(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: len(cluster.notes) == 2)
+        backup = cluster.tip
+        cluster.save(outliers=[4], times=20)
+        cluster.save(outliers=[4, 6], times=3)
+        eventually(lambda: len(cluster.notes) == 3)
+        cluster.stop(0)
+        del cluster.entries[backup.rounds :], cluster.notes[backup.notes :]
+        cluster.tip = backup
+        cluster.start(0)
+        eventually(lambda: len(cluster.notes) == 3)
+        cluster.save(outliers=[4, 8], times=3)
+        eventually(lambda: len(cluster.notes) == 4)
+    assert [change[1] for change in changes(handled(hook.accepted))] == [ALARM, "outlier-6-25", "outlier-8-5"]
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr(indexer, "STALL_S", 0.1)
+    monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_displacing_saved_ones(
+    tmp_path, hook, impatient, restarted
+):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        url, backend = cluster.urls[0], cluster.backends[0]
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: len(cluster.notes) == 2)
+        # The restart has left round 3 undecided.
+        cluster.pending += [decide(cluster.site, number, [4, 6]) for number in (4, 5)]
+        if restarted:
+            cluster.stop(0)
+        cluster.saving, backend.serving = False, not restarted
+        if restarted:
+            cluster.start(0)
+        eventually(lambda: len(hook.accepted) == 2)
+        assert get(f"{url}/api/pending/alarms") == []
+        cluster.pending += [decide(cluster.site, number, [4, 6]) for number in (6, 7)]
+        eventually(lambda: len(hook.accepted) == 3)
+        assert get(f"{url}/api/pending/alarms") == hook.accepted[2]["changes"]
+
+        pending, cluster.pending = cluster.pending, []
+        cluster.save(status="refused")
+        for decision in pending:
+            cluster.save(decision)
+        cluster.saving = backend.serving = True
+        eventually(lambda: len(hook.accepted) == 5)
+        assert get(f"{url}/api/pending/alarms") == []
+    assert [change[:2] for change in changes(handled(hook.accepted))] == [
+        ("raised", ALARM),
+        ("not_saving", "saving-a-3"),
+        ("unsaved_raised", "outlier-6-6"),
+        ("saving_again", "saving-a-3"),
+        ("raised", "outlier-6-6"),
+    ]
+    assert [each["saved"] for each in hook.accepted] == [True, False, False, False, True]
+    assert "waiting to hear from b" in hook.accepted[1]["changes"][0]["reason"]
+
+
+def test_a_survivor_sends_the_saved_alarms_that_a_dead_leader_had_not(tmp_path, hook, impatient):
+    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        eventually(lambda: cluster.notes)
+        cluster.stop(0)
+        cluster.save(outliers=[4], times=3)
+        cluster.pending += [decide(cluster.site, number, [4, 6]) for number in (3, 4, 5)]
+        cluster.saving = False
+        eventually(lambda: len(hook.accepted) == 3)
+    assert [change[0] for change in changes(handled(hook.accepted))] == [
+        "not_saving",
+        "raised",
+        "unsaved_raised",
+    ]
+
+
+def test_a_station_that_is_merely_cut_off_hides_no_delivery_of_the_leaders(tmp_path, hook, impatient):
+    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        eventually(lambda: cluster.notes)
+        hook.status = 500
+        cluster.save(outliers=[4], times=3)
+        cluster.save(outliers=[4, 6], times=3)
+        cluster.stop(0)
+        cluster.backends[1].frozen, hook.status = cluster.tip, 204
+        eventually(lambda: any(not each["saved"] for each in hook.accepted))
+        cluster.start(0)
+        eventually(lambda: changes(hook.accepted)[-1][1] == "outlier-6-5")
+    saved = [each for each in handled(hook.accepted) if each["saved"]]
+    assert [change[1] for change in changes(saved)] == [ALARM, "outlier-6-5"]

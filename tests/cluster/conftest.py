@@ -1,9 +1,0 @@
-import pytest
-
-from tests.cluster.processes import Processes
-
-
-@pytest.fixture
-def processes(tmp_path):
-    with Processes(tmp_path) as processes:
-        yield processes

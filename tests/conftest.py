@@ -1,0 +1,9 @@
+import pytest
+
+from tests.launch.processes import Processes
+
+
+@pytest.fixture
+def processes(tmp_path):
+    with Processes(tmp_path) as processes:
+        yield processes

@@ -1,0 +1,36 @@
+"""Real stations that cannot save still tell the webhook, and lose it no saved alarm."""
+
+import numpy as np
+import pytest
+
+from tests.launch.processes import kill, until
+from tests.sites import random_site
+from tests.web.receiver import changes, handled, receiving
+
+
+@pytest.mark.parametrize("options", [(), ("--no-spare",)], ids=["three stations", "two"])
+def test_a_crack_is_told_while_one_station_is_dead_and_another_has_restarted(tmp_path, processes, options):
+    readings = np.tile(1000.0 + np.arange(12), (2000, 1))
+    readings[:, 1] = 0
+    # It opens again and again, so that one opening falls into the outage however slow the machine is.
+    readings[np.arange(2000) % 30 >= 20, 2] = 2000
+    site = random_site(tmp_path / "site", sensors=12, readings=readings, loss=0)
+
+    def told(change):
+        return [each[1] for each in changes(handled(hook.accepted)) if each[0] == change]
+
+    with receiving() as hook:
+        _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--webhook", hook.url, *options)
+        until(lambda: told("raised"))
+        kill(cluster["a"])
+        kill(cluster["b"])
+        processes.spawn(cluster["b"]["argv"])
+        unsaved = until(lambda: [each[1] for each in changes(hook.accepted) if each[0] == "unsaved_raised"])
+        assert "not_saving" in (each[0] for each in changes(hook.accepted))
+
+        processes.spawn(cluster["a"]["argv"])
+        until(lambda: unsaved[0] in told("raised"))
+        until(lambda: "saving_again" in (each[0] for each in changes(hook.accepted)))
+        raised = told("raised")
+        events = processes.http.get(f"{cluster['b']['url']}/api/events?limit=1000").json()
+    assert raised == [event["alarm"] for event in events if event["change"] == "raised"][: len(raised)]

@@ -1,0 +1,107 @@
+"""The times that whole stations give to rounds, whatever their clocks say."""
+
+import pytest
+from msgspec import structs
+
+from oddspan.log.calendar import Calendar, Sighting
+from oddspan.log.decision import Decision, refused
+from oddspan.log.node import ReplicaNode
+from tests.harness.stations import START_TIME, Stations
+from tests.harness.workload import exact
+
+START_S = int(START_TIME.timestamp())
+YEAR_S = 365 * 86_400
+
+
+def settled(names="abc", **options):
+    stations = Stations(names=names, **options)
+    assert stations.run_until(stations.settled, 2)
+    return stations
+
+
+def play(stations, number, began_s, **errors_s):
+    """A round begins `began_s` after the log was made. `errors_s` has the clocks that are wrong."""
+
+    def sighting(machine):
+        return Sighting(number, round(1000 * (START_S + began_s + errors_s.get(machine, 0))))
+
+    for name in stations.running():
+        stations.machines[name].replica_node.sighted = sighting(name), sighting("host")
+    stations.run(3)
+    stations.decide(next(name for name in stations.running() if stations.duty(name)), exact(number))
+    stations.run(1)
+
+
+def times_s(stations):
+    return [each.time_ms and each.time_ms / 1000 - START_S for each in stations.decisions()]
+
+
+@pytest.mark.parametrize("error_s", [0, -YEAR_S, -60, 60, YEAR_S])
+@pytest.mark.parametrize(("names", "wrong"), [("abc", "a"), ("abc", "host"), ("ab", "a"), ("ab", "b")])
+def test_a_standstill_is_a_gap_in_time_whichever_one_clock_is_wrong(names, wrong, error_s):
+    stations = settled(names)
+    for number, began_s in enumerate([12.4, 42.1, 73.0, 220.7, 250.2]):
+        play(stations, number, began_s, **{wrong: error_s})
+    assert times_s(stations) == [12, 42, 72, 220, 250]
+
+
+def test_a_log_that_was_made_by_a_wrong_clock_still_dates_its_rounds_truly():
+    stations = settled()
+    for number in range(2):
+        play(stations, number, 30 * number - YEAR_S, a=YEAR_S)
+    assert times_s(stations) == [-YEAR_S, 30 - YEAR_S]
+
+
+@pytest.mark.parametrize("errors_s", [{"a": YEAR_S}, {"a": -YEAR_S}, {"host": 500}, {"host": -500}])
+def test_a_lone_station_and_a_host_that_disagree_go_by_the_log_and_pending_rounds_keep_their_times(errors_s):
+    stations = settled("ab")
+    play(stations, 0, 0)
+    stations.kill("b")
+    play(stations, 1, 30, **errors_s)
+    play(stations, 2, 200, **errors_s)
+    stations.run(600)
+    stations.heal()
+    stations.run(5)
+    assert times_s(stations) == [0, 30, 200]
+
+
+@pytest.mark.parametrize("last", ["sound", "damaged"])
+def test_rounds_that_nobody_saw_begin_follow_the_one_before_also_after_a_restart(last):
+    stations = settled()
+    play(stations, 0, 100)
+    play(stations, 1, 130)
+    stations.kill(*"abc")
+    for machine in stations.machines.values():
+        machine.disk.damaged = {("round", 1)} if last == "damaged" else set()
+    stations.heal()
+    stations.run(2)
+    for machine in stations.machines.values():
+        machine.disk.damaged = set()
+    stations.decide("a", refused(2, "it was cut short"))
+    play(stations, 4, 1000)
+    assert times_s(stations) == [100, 130, 160, 190, 1000]
+
+
+def test_the_readings_own_times_overrule_every_clock_and_date_refusals_too():
+    def replica_node(*arguments, **site):
+        return ReplicaNode(
+            *arguments, **site, calendar=Calendar(30_000, lambda n: 1000 * (START_S + 3600 * n - 7))
+        )
+
+    stations = settled(replica_node=replica_node)
+    play(stations, 1, 500)
+    assert times_s(stations) == [-7, 3593]
+
+
+def test_rounds_that_were_saved_without_times_keep_none_and_later_ones_get_theirs():
+    stations = settled()
+    stations.decide("a", structs.replace(exact(0), version=1))
+    stations.decide("a", exact(1))
+    play(stations, 2, 500)
+    assert times_s(stations) == [None, None, 500]
+
+
+@pytest.mark.parametrize("time_ms", [None, 0, -1, 1_800_000_000_123])
+def test_a_decisions_time_survives_its_encoding(time_ms):
+    decision = structs.replace(exact(7, 3), time_ms=time_ms)
+    assert Decision.decode(decision.encode()) == decision

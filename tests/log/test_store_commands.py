@@ -1,0 +1,204 @@
+"""`verify`, `backup` and `replace-station`."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+import typer
+
+from oddspan.cli import store as commands
+from oddspan.errors import UserError
+from oddspan.launch.ports import Ports
+from oddspan.log.messages import Beat, Message
+from oddspan.log.record import Identity, Tip
+from oddspan.log.replica import ReplicaReport, Role, State
+from oddspan.log.store import FILE, Reader
+from oddspan.log.tools import backup, prepare_replacement, unproved, verify
+from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.keys import make_keys
+from oddspan.net.transport import Endpoint, Handler
+from tests.log.test_store import IDENTITY, all_sound, execute, fill, real_stations
+from tests.sites import random_site
+
+
+@pytest.fixture
+def running(tmp_path):
+    stations, rounds = real_stations(tmp_path)
+    yield stations, rounds
+    stations.kill(*"abc")
+
+
+def replace(stations, folder, name, accept_loss=False):
+    beats = {
+        other: stations.machines[other].replica_node._beat(stations.names.index(name))
+        for other in stations.running()
+    }
+    return prepare_replacement(folder / name, "site", "abc", beats, accept_loss)
+
+
+def test_verify_prints_the_last_digest_or_exits_with_1(tmp_path, capsys):
+    last = fill(tmp_path, 5)[-1]
+    commands.verify(tmp_path)
+    assert f"5 rounds and 1 notes; round 4 has the digest {last.digest.hex()}" in capsys.readouterr().out
+    execute(tmp_path, "UPDATE notes SET id = 'other'")
+    with pytest.raises(typer.Exit) as stop:
+        commands.verify(tmp_path)
+    assert stop.value.exit_code == 1
+    assert "note 0 is damaged" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("number", "fault"), [(2, "round 3 does not continue"), (4, "the last round is not")]
+)
+def test_verify_finds_a_round_that_was_rewritten_with_a_digest_of_its_own(tmp_path, number, fault):
+    fill(tmp_path, 5)
+    forged = Tip(number, Reader(tmp_path).rounds(number, 1)[0].previous).next_round(b"forged")
+    execute(
+        tmp_path,
+        "UPDATE rounds SET body = ?, digest = ? WHERE number = ?",
+        forged.body,
+        forged.digest,
+        number,
+    )
+    assert fault in verify(tmp_path).faults[0]
+
+
+def test_verify_and_backup_refuse_a_folder_without_a_store_and_make_nothing(tmp_path):
+    for command in verify, lambda folder: backup(folder, tmp_path / "copy"):
+        with pytest.raises(UserError, match=f"no {FILE}"):
+            command(tmp_path)
+    assert not any(tmp_path.iterdir())
+
+
+def test_backup_overwrites_nothing_and_refuses_a_damaged_store(tmp_path):
+    fill(tmp_path / "a", 5)
+    with pytest.raises(UserError, match="not an empty folder"):
+        backup(tmp_path / "a", tmp_path / "a")
+    execute(tmp_path / "a", "DELETE FROM rounds WHERE number = 1")
+    with pytest.raises(UserError, match="round 1 is damaged"):
+        backup(tmp_path / "a", tmp_path / "copy")
+    assert not any((tmp_path / "copy").iterdir())
+
+
+def test_a_backup_of_a_running_station_is_one_file_from_which_a_station_catches_up(running, tmp_path):
+    stations, rounds = running
+    assert backup(tmp_path / "a", tmp_path / "copy").rounds == stations.status("a").rounds
+    assert [path.name for path in (tmp_path / "copy").iterdir()] == [FILE]
+    stations.run(1, rounds)
+    stations.kill("b")
+    shutil.rmtree(tmp_path / "b")
+    shutil.copytree(tmp_path / "copy", tmp_path / "b")
+    stations.start("b")
+    assert all_sound(stations, rounds, tmp_path)
+
+
+def test_one_lost_station_is_replaced_without_loss(running, tmp_path):
+    stations, rounds = running
+    stations.kill("a")
+    with pytest.raises(UserError, match="a station's own log"):
+        replace(stations, tmp_path, "a")
+    shutil.rmtree(tmp_path / "a")
+    assert replace(stations, tmp_path, "a") == []
+    stations.start("a")
+    assert all_sound(stations, rounds, tmp_path)
+
+
+def test_a_survivor_that_has_restarted_since_is_named_and_no_loss_need_be_accepted(running, tmp_path):
+    stations, rounds = running
+    stations.kill("a", "b")
+    shutil.rmtree(tmp_path / "a")
+    stations.start("b")
+    stations.run(1, rounds)
+    assert unproved({name: stations.machines[name].replica_node._beat(0) for name in "bc"}) == ["b"]
+    assert replace(stations, tmp_path, "a") == []
+    assert Reader(tmp_path / "a").head()[1].lost, "a second loss must still stop the cluster"
+    stations.start("a")
+    assert all_sound(stations, rounds, tmp_path)
+
+
+def test_a_cluster_comes_back_from_one_backup_only_once_the_loss_is_accepted(running, tmp_path):
+    stations, rounds = running
+    saved = backup(tmp_path / "a", tmp_path / "copy").rounds
+    stations.kill(*"abc")
+    for name in "abc":
+        shutil.rmtree(tmp_path / name)
+    shutil.copytree(tmp_path / "copy", tmp_path / "a")
+    for name in "ab":
+        stations.heal()
+        stations.run(2, rounds)
+        assert not any(stations.status(each).serving for each in "abc")
+        stations.kill(name)
+        with pytest.raises(UserError, match="c has lost data too"):
+            replace(stations, tmp_path, name)
+        assert replace(stations, tmp_path, name, accept_loss=True)
+    stations.heal()
+    assert all_sound(stations, rounds, tmp_path)
+    assert len(stations.rounds) > saved
+
+
+@pytest.mark.parametrize(
+    ("identities", "cause"),
+    [
+        ((None, None), "no station holds a log"),
+        ((IDENTITY, msgspec.structs.replace(IDENTITY, log="other")), "initialised apart"),
+        ((None, msgspec.structs.replace(IDENTITY, site="other")), "another site"),
+    ],
+)
+def test_survivors_must_hold_one_log_of_this_site(tmp_path, identities, cause):
+    report = ReplicaReport(State(), Role.FOLLOWER, 1, None)
+    beats = {name: Beat(identity, report) for name, identity in zip("bc", identities, strict=True)}
+    with pytest.raises(UserError, match=cause):
+        prepare_replacement(tmp_path, "site", "abc", beats, True)
+
+
+@pytest.mark.parametrize(
+    ("answering", "hears", "refusal"),
+    [("bc", False, None), ("b", False, "c did not"), ("bc", True, "a is still running")],
+)
+def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
+    tmp_path, capsys, answering, hears, refusal
+):
+    site = random_site(tmp_path / "site", sensors=10)
+    identity = Identity("log", 0, site.fingerprint, ("a", "b", "c"))
+    beat = Beat(identity, ReplicaReport(State(3, Tip(7)), Role.FOLLOWER, 1, None), hears=hears)
+
+    async def replace_beside_survivors(cluster):
+        endpoints = {}
+        for name in answering:
+            handler = Handler(
+                Message, lambda *_: None, lambda peer, name=name: endpoints[name].send(peer, beat)
+            )
+            endpoints[name] = Endpoint(cluster, name, site.fingerprint, {"station": handler})
+            await endpoints[name].listen()
+        try:
+            await asyncio.to_thread(
+                commands.replace_station, "a", tmp_path / "cluster.toml", wait=2 if refusal else 60
+            )
+        finally:
+            for endpoint in endpoints.values():
+                await endpoint.close()
+
+    with Ports() as ports:
+        stations = tuple(Station(name, str(ports.prefer("127.0.0.1"))) for name in "abc")
+        hosts = Hosts((str(ports.prefer("127.0.0.1")),))
+        cluster = Cluster("site", stations, hosts, keys=str(tmp_path / "keys"))
+        make_keys(Path(cluster.keys), cluster.addresses)
+        entries = "".join(f'[[stations]]\nname = "{s.name}"\naddress = "{s.address}"\n' for s in stations)
+        (tmp_path / "cluster.toml").write_text(
+            f'site = "site"\n{entries}[hosts]\naddresses = ["{hosts.addresses[0]}"]\n'
+        )
+        if refusal:
+            with pytest.raises(UserError, match=refusal):
+                asyncio.run(replace_beside_survivors(cluster))
+        else:
+            asyncio.run(replace_beside_survivors(cluster))
+            assert "No saved round is lost" in capsys.readouterr().out
+            assert Reader(tmp_path / "data" / "a").head()[0] == identity
+
+
+def test_no_station_is_replaced_while_another_cannot_read_its_store(tmp_path):
+    unread = Beat(None, ReplicaReport(State(lost=True), Role.RECOVERING, 0, None), stalled=True)
+    with pytest.raises(UserError, match="b cannot use its store"):
+        prepare_replacement(tmp_path, "site", "abc", {"b": unread}, accept_loss=True)

@@ -1,0 +1,168 @@
+"""Every 4 KiB sector of a station's real files is spoilt in turn, while it is stopped."""
+
+import random
+import shutil
+from contextlib import suppress
+
+import pytest
+
+from oddspan.log import tools, transfer
+from oddspan.log.decision import refused
+from oddspan.log.store import FILE, Store, StoreError
+from tests.harness.disk import RealDisk
+from tests.harness.stations import Stations
+from tests.harness.workload import exact
+
+SECTOR = 4096
+SAVED, NOTES, PENDING = 100, 250, 45
+"""Enough for each table, and the notes' index, to have an interior page."""
+
+
+def stations_in(folder):
+    return Stations(disks={name: RealDisk(folder / name) for name in "abc"}, tick_s=0.1)
+
+
+class Stopped:
+    """Three stations' folders, after a clean stop and after a kill. Only `a` has the pending rounds."""
+
+    def __init__(self, folder):
+        self.closed, self.killed = folder / "closed", folder / "killed"
+        self.before = stations = stations_in(self.closed)
+        stations.machines["a"].disk.initialise(stations.identity)
+        rng = random.Random(0)
+
+        def decide(numbers):
+            for number in numbers:
+                # One round is longer than a page.
+                stations.decide("a", refused(number, rng.randbytes(10_000 if number == 50 else 220).hex()))
+
+        stations.run(1)
+        decide(range(SAVED))
+        for _ in range(NOTES):
+            stations.submit("a", rng.randbytes(32).hex(), rng.randbytes(20))
+        stations.run(10)
+        assert stations.settled() and len(stations.notes) == NOTES
+        stations.isolate("a")
+        stations.run(2)
+        decide(range(SAVED, SAVED + PENDING))
+        stations.step()
+        shutil.copytree(self.closed, self.killed)
+        stations.kill(*"abc")
+
+    def start(self, folder):
+        stations = stations_in(folder)
+        stations.rounds, stations.notes = list(self.before.rounds), list(self.before.notes)
+        stations._decided = self.before._decided
+        return stations
+
+
+@pytest.fixture(scope="module")
+def stopped(tmp_path_factory):
+    return Stopped(tmp_path_factory.mktemp("stopped"))
+
+
+def spoil(path, sector, fill=bytes):
+    with path.open("r+b") as file:
+        file.seek(sector * SECTOR)
+        file.write(fill(SECTOR))
+
+
+def sector_of(path, record):
+    return path.read_bytes().index(record.body) // SECTOR
+
+
+def serves_all(stations, name="a"):
+    reader = stations.machines[name].replica_node.reader
+    with suppress(StoreError):
+        whole = (reader.rounds(0, 999), reader.notes(0, 999)) == (stations.rounds, stations.notes)
+        return whole and stations.settled() and stations.status(name).damage is None
+    return False
+
+
+def assert_recovers(stations, sector):
+    """The harness also checks that nothing served ever changes, and that no note is saved twice."""
+    repeats = [stations.submit("a", note.id) for note in stations.notes]
+    assert stations.run_until(lambda: serves_all(stations), 20) is not None, sector
+    saved = len(stations.rounds)
+    stations.decide(stations.leader(), exact(saved))
+    repeats.append(stations.submit("a", "new"))
+
+    def done():
+        return len(stations.rounds) > saved and all(each.done() for each in repeats) and serves_all(stations)
+
+    assert stations.run_until(done, 10) is not None, sector
+    stations.kill(*"abc")
+
+
+@pytest.mark.parametrize("fill", [bytes, random.Random(1).randbytes], ids=["zeros", "noise"])
+def test_whichever_sector_of_the_log_is_spoilt_the_station_serves_all_of_it_again(stopped, tmp_path, fill):
+    folder = tmp_path / "trial"
+    for sector in range((stopped.closed / "a" / FILE).stat().st_size // SECTOR):
+        shutil.copytree(stopped.closed, folder)
+        spoil(folder / "a" / FILE, sector, fill)
+        assert_recovers(stopped.start(folder), sector)
+        # Noise in a page's free space may stay, as nothing reads it.
+        assert fill is not bytes or tools.verify(folder / "a").faults == [], sector
+        shutil.rmtree(folder)
+
+
+def test_a_spoilt_write_ahead_log_is_no_worse_than_an_old_disk(stopped, tmp_path):
+    folder, wal = tmp_path / "trial", f"a/{FILE}-wal"
+    for sector in range(0, (stopped.killed / wal).stat().st_size // SECTOR, 23):
+        shutil.copytree(stopped.killed, folder)
+        spoil(folder / wal, sector)
+        assert_recovers(stopped.start(folder), sector)
+        shutil.rmtree(folder)
+
+
+def with_broken_page(stopped, folder, **rounds):
+    shutil.copytree(stopped.closed, folder)
+    for name, number in rounds.items():
+        path = folder / name / FILE
+        spoil(path, sector_of(path, stopped.before.rounds[number]))
+    return stopped.start(folder)
+
+
+def test_damage_that_a_repair_does_not_cure_is_shown_and_the_file_kept_while_a_station_is_away(
+    stopped, tmp_path
+):
+    stations = with_broken_page(stopped, tmp_path / "trial", a=10)
+    assert stations.run_until(lambda: all(stations.status(name).serving for name in "abc"), 5)
+    stations.kill("c")
+    stations.run(10)
+    status = stations.status("a")
+    assert (status.leader, status.saving, status.rounds) == ("b", True, SAVED + PENDING)
+    assert status.damage.startswith("its log has a fault")
+    assert not (tmp_path / "trial/a/damaged-1").exists()
+    stations.start("c")
+    assert_recovers(stations, "c is back")
+    assert (tmp_path / "trial/a/damaged-1" / FILE).exists()
+
+
+def test_no_file_is_given_up_while_every_other_is_damaged_too(stopped, tmp_path):
+    stations = with_broken_page(stopped, tmp_path / "trial", a=10, b=15, c=20)
+    stations.run(15)
+    assert all(stations.status(name).damage and stations.status(name).saving for name in "abc")
+    assert not list(tmp_path.glob("trial/*/damaged-*"))
+    stations.kill(*"abc")
+
+
+@pytest.mark.parametrize(("whole_file", "set_aside"), [(False, True), (True, False)])
+def test_a_sector_that_stays_unreadable_costs_the_file_but_a_lack_of_descriptors_does_not(
+    stopped, tmp_path, monkeypatch, whole_file, set_aside
+):
+    stations, records = with_broken_page(stopped, tmp_path / "trial"), Store.records
+    aside = tmp_path / "trial/c/damaged-1"
+
+    def failing(store, chain, first, limit):
+        hit = whole_file or (chain == "round" and first <= 5 < first + limit)
+        if hit and store.path.parent.name == "c" and not aside.exists():
+            raise StoreError("disk I/O error")
+        yield from records(store, chain, first, limit)
+
+    monkeypatch.setattr(Store, "records", failing)
+    monkeypatch.setattr(transfer, "HOPELESS_READS", 5)
+    stations.run(15)
+    assert aside.exists() == set_aside
+    assert (stations.status("c").damage is None) == set_aside
+    stations.kill(*"abc")

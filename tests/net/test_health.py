@@ -1,0 +1,60 @@
+import msgspec
+import numpy as np
+import pytest
+
+from oddspan.net.health import Gauge, HostHealth, median_radio_uc, single_parents
+from tests.sites import write_site
+
+
+def test_a_sensor_with_one_way_towards_the_gateway_is_named(tmp_path):
+    links = [(0, 5), (1, 5), (2, 0), (2, 1), (3, 1), (3, 2), (4, 3)]
+    site = write_site(tmp_path, np.zeros((1, 5)), links)
+    assert single_parents(site.survey(0)).tolist() == [3, 4]
+
+
+def test_small_reports_merge_to_the_median_of_all_hosts():
+    charges = np.random.default_rng(0).lognormal(5, 1, 60_000)
+    reports = []
+    for host, sensors in enumerate(np.array_split(np.argsort(charges), 7)):
+        report = Gauge(host, sensors, sensors).report(0, 1, 10, charges[sensors], charges[sensors] + 100)
+        wire = msgspec.msgpack.encode(report)
+        assert len(wire) < 2000
+        reports.append(msgspec.msgpack.decode(wire, type=HostHealth))
+    assert median_radio_uc(reports) == pytest.approx(np.median(charges), rel=0.011)
+    assert reports[-1].worst.sensor == reports[-1].busiest[0].sensor == charges.argmax()
+
+
+def test_a_host_without_sensors_can_report():
+    none = np.array([], np.int64)
+    report = Gauge(0, none, none).report(0, 0, 0, np.array([]), np.array([]))
+    assert report.worst is None
+    assert median_radio_uc([report]) is None
+
+
+def recurring_uc(charges):
+    """What a gauge makes of one sensor's radio charge in each round."""
+    gauge = Gauge(0, np.arange(1), np.arange(0))
+    for round, charge in enumerate(charges):
+        report = gauge.report(round, 1, 10, np.array([charge], float), np.array([charge + 100.0]))
+    assert (report.rounds, report.worst.total_uc) == (
+        len(charges),
+        pytest.approx(report.worst.radio_uc + 100),
+    )
+    return report.worst.radio_uc
+
+
+REBOOT = [39_000, 210_000, 210_000, 8000]
+
+
+@pytest.mark.parametrize("charges", [REBOOT + [213] * 12, [213] * 30 + REBOOT, (REBOOT + [213] * 20) * 2])
+def test_a_reboot_or_two_are_not_taken_for_recurring_charge(charges):
+    assert recurring_uc(charges) == pytest.approx(213)
+
+
+@pytest.mark.parametrize(
+    "charges",
+    [[3000] * 20 + [100] * 220, (REBOOT + [213] * 20) * 5, [90_000] * 50],
+    ids=["a relay's shift", "reboots that keep coming", "a relay that is always overworked"],
+)
+def test_costs_that_recur_count_in_full(charges):
+    assert recurring_uc(charges) == pytest.approx(np.mean(charges))

@@ -1,0 +1,273 @@
+import asyncio
+import datetime
+import random
+import shutil
+import stat
+from contextlib import AsyncExitStack, suppress
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+from msgspec import Struct, structs
+
+from oddspan.errors import UserError
+from oddspan.launch.ports import Ports
+from oddspan.net import transport
+from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.keys import make_keys, tls_context
+from oddspan.net.transport import Endpoint, Handler
+
+
+class Note(Struct, tag=True):
+    body: bytes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Ports() as ports:
+        a, b, host = (str(ports.prefer("127.0.0.1")) for _ in range(3))
+        cluster = Cluster(
+            "site", (Station("a", a), Station("b", b)), Hosts((host,)), keys=str(tmp_path / "keys")
+        )
+        make_keys(Path(cluster.keys), cluster.addresses)
+        yield cluster
+
+
+class Process:
+    """An endpoint that records what happens to it."""
+
+    def __init__(self, cluster, name, site="site"):
+        self.events = []
+        handler = Handler(
+            Note,
+            lambda peer, note: self.events.append((peer, note.body)),
+            lambda peer: self.events.append((peer, "up")),
+            lambda peer: self.events.append((peer, "down")),
+        )
+        self.endpoint = Endpoint(cluster, name, site, {"station": handler, "host": handler})
+
+
+def play(scenario):
+    """Run `scenario(start)`. It fails if any callback raises, or if a task outlives the endpoints."""
+
+    async def main():
+        raised = []
+        asyncio.get_running_loop().set_exception_handler(lambda loop, context: raised.append(context))
+        async with AsyncExitStack() as stack, asyncio.timeout(60):
+
+            async def start(cluster, name, dial=None, **options):
+                process = Process(cluster, name, **options)
+                stack.push_async_callback(process.endpoint.close)
+                if dial:
+                    process.endpoint.dial(dial)
+                else:
+                    await process.endpoint.listen()
+                return process
+
+            await scenario(start)
+        assert not raised
+        await until(lambda: len(asyncio.all_tasks()) == 1)
+
+    asyncio.run(main())
+
+
+async def until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+async def hung_up_after(data, address, **tls):
+    """Send `data`, and return what came back before the other side hung up."""
+    received = b""
+    with suppress(OSError):
+        reader, writer = await asyncio.open_connection(*address, **tls)
+        writer.write(data)
+        try:
+            while chunk := await reader.read(4096):
+                received += chunk
+        finally:
+            writer.transport.abort()
+    return received
+
+
+def test_messages_arrive_whole_and_in_order_even_if_the_dialler_starts_first(cluster):
+    bodies = [random.Random(size).randbytes(size) for size in (0, 1, 70_000, 3_000_000, *range(200))]
+
+    async def scenario(start):
+        host = await start(cluster, "host-0", dial="a")
+        await asyncio.sleep(0.1)
+        station = await start(cluster, "a")
+        await until(lambda: host.endpoint.is_up("a"))
+        for body in bodies:
+            host.endpoint.send("a", Note(body))
+        await host.endpoint.close()
+        await until(lambda: ("host-0", "down") in station.events)
+        assert [event for _, event in station.events] == ["up", *bodies, "down"]
+
+    play(scenario)
+
+
+def test_a_silent_connection_is_dropped_on_both_sides_and_dialled_again(cluster, monkeypatch):
+    monkeypatch.setattr(transport, "BEAT_S", 0.05)
+
+    async def scenario(start):
+        b = await start(cluster, "b")
+        a = await start(cluster, "a", dial="b")
+        await until(lambda: a.events and b.events)
+        await asyncio.sleep(10 * transport.BEAT_S)
+        assert (a.events, b.events) == ([("b", "up")], [("a", "up")])
+        for process in (a, b):
+            (connection,) = process.endpoint._connections
+            connection.transport.pause_reading()
+        await until(lambda: len(a.events) == len(b.events) == 3)
+        for process in (a, b):
+            assert [event for _, event in process.events] == ["up", "down", "up"]
+
+    play(scenario)
+
+
+@pytest.mark.parametrize(("name", "stretch"), [("a", 1), ("host-0", 4)])
+def test_heartbeats_go_only_where_nothing_else_is_said(cluster, monkeypatch, name, stretch):
+    monkeypatch.setattr(transport, "BEAT_S", 3600)
+    monkeypatch.setattr(transport, "HOSTS_PER_S", 1 / 4)
+
+    async def scenario(start):
+        b = await start(cluster, "b")
+        a = await start(cluster, name, dial="b")
+        await until(lambda: a.events and b.events)
+        (connection,), written = a.endpoint._connections, []
+        monkeypatch.setattr(connection.transport, "write", written.append)
+        for _ in range(2):
+            a.endpoint.send("b", Note(b"report"))
+            for _ in range(stretch * transport.TICKS_A_BEAT):
+                connection.tick()
+        assert len(written) == 2
+        connection.tick()
+        assert written[2:] == [bytes(4)]
+        connection.transport.abort()
+
+    play(scenario)
+
+
+def test_a_restarted_peer_replaces_its_half_open_connection(cluster):
+    async def scenario(start):
+        station = await start(cluster, "a")
+        old = await start(cluster, "host-0", dial="a")
+        await until(lambda: old.events)
+        for task in old.endpoint._tasks:
+            task.cancel()
+        new = await start(cluster, "host-0", dial="a")
+        await until(lambda: new.events)
+        new.endpoint.send("a", Note(b"new"))
+        await until(lambda: len(station.events) == 4)
+        assert [event for _, event in station.events] == ["up", "down", "up", b"new"]
+
+    play(scenario)
+
+
+def test_a_peer_that_never_reads_is_dropped_before_it_fills_memory(cluster, monkeypatch):
+    monkeypatch.setattr(transport, "MAX_QUEUED_BYTES", 1 << 20)
+
+    async def scenario(start):
+        station = await start(cluster, "a")
+        await start(cluster, "host-0", dial="a")
+        await until(lambda: station.events)
+        for _ in range(200):
+            station.endpoint.send("host-0", Note(bytes(1 << 18)))
+        await asyncio.sleep(0.01)
+        assert station.events[:2] == [("host-0", "up"), ("host-0", "down")]
+
+    play(scenario)
+
+
+@pytest.mark.parametrize("trusts_us", [False, True])
+def test_a_peer_with_another_clusters_key_is_refused(cluster, tmp_path, trusts_us):
+    make_keys(tmp_path / "other", ["host-0"])
+    if trusts_us:
+        shutil.copy(Path(cluster.keys, "authority.crt"), tmp_path / "other" / "host-0")
+
+    async def scenario(start):
+        station = await start(cluster, "a")
+        greeting = transport._framed(station.endpoint._greeting)
+        stranger = tls_context(tmp_path / "other", "host-0", server=False)
+        assert await hung_up_after(greeting, cluster.addresses["a"], ssl=stranger) == b""
+        assert station.events == []
+
+    play(scenario)
+
+
+def test_a_peer_with_another_site_is_refused_and_told_why(cluster, caplog):
+    async def scenario(start):
+        station = await start(cluster, "a")
+        host = await start(cluster, "host-0", dial="a", site="another")
+        await until(lambda: "a has another site" in caplog.text)
+        assert station.events == host.events == []
+
+    play(scenario)
+
+
+def test_a_process_cannot_answer_under_anothers_name(cluster, caplog):
+    a, b = cluster.stations
+    swapped = structs.replace(cluster, stations=(Station("a", b.address), Station("b", a.address)))
+
+    async def scenario(start):
+        await start(cluster, "b")
+        host = await start(swapped, "host-0", dial="a")
+        await until(lambda: "b answers at the address of a" in caplog.text)
+        assert host.events == []
+
+    play(scenario)
+
+
+def test_damaged_messages_from_a_peer_with_the_key_end_only_that_connection(cluster):
+    rng = random.Random(1)
+    damaged = [
+        b"\xff" * 8,
+        transport._framed(b"\x81\xa1x" + b"\x91" * 100_000),
+        transport._framed(b"\xa2\xff\xfe"),
+    ]
+    damaged += [transport._framed(rng.randbytes(rng.randrange(1, 60))) for _ in range(40)]
+
+    async def scenario(start):
+        station = await start(cluster, "a")
+        other = await start(cluster, "b", dial="a")
+        await until(lambda: other.events)
+        greeting = transport._framed(station.endpoint._greeting)
+        tls = tls_context(Path(cluster.keys), "host-0", server=False)
+        for data in damaged:
+            await hung_up_after(greeting + data, cluster.addresses["a"], ssl=tls)
+        other.endpoint.send("a", Note(b"still here"))
+        await until(lambda: ("b", b"still here") in station.events)
+        assert [event for peer, event in station.events if peer == "host-0"] == ["up", "down"] * len(damaged)
+        assert other.events == [("a", "up")]
+
+    play(scenario)
+
+
+def test_keys_are_private_kept_and_valid_whatever_the_clock_says(cluster):
+    keys = Path(cluster.keys)
+    identity = (keys / "a" / "identity.pem").read_bytes()
+    assert make_keys(keys, ["a", "host-1"]) == ["host-1"]
+    assert (keys / "a" / "identity.pem").read_bytes() == identity
+    assert not (keys / "host-1" / "token").exists()
+    for path in (keys, *keys.rglob("*")):
+        assert path.suffix == ".crt" or not stat.S_IMODE(path.stat().st_mode) & 0o077, path
+    for pem in (identity, (keys / "authority.crt").read_bytes()):
+        certificate = x509.load_pem_x509_certificate(pem)
+        assert certificate.not_valid_before_utc == datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+        assert certificate.not_valid_after_utc.year == 9999
+
+
+def test_no_second_authority_is_made_among_keys_that_were_handed_out(cluster):
+    Path(cluster.keys, "authority.key").unlink()
+    with pytest.raises(UserError, match=r"authority\.key"):
+        make_keys(Path(cluster.keys), ["host-1"])
+
+
+def test_two_launchers_never_hold_the_same_port():
+    with Ports() as first, Ports() as second:
+        address = first.prefer("127.0.0.1")
+        assert second.prefer(*address) != address
+        with pytest.raises(UserError, match="already in use"):
+            second.take(address)

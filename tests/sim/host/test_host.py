@@ -1,0 +1,226 @@
+"""Real hosts on real sockets, in one process, with a station that is only a desk."""
+
+import asyncio
+import random
+import time
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from oddspan.launch.ports import Ports
+from oddspan.mesh.wire import Answer, Finish
+from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
+from oddspan.net.hostlink import HostToStation, StationToHost
+from oddspan.net.keys import make_keys
+from oddspan.net.transport import Endpoint, Handler
+from oddspan.sim.border import Crossing
+from oddspan.sim.host.host import LockstepHost
+from oddspan.sim.host.paced import PacedHost
+from oddspan.sim.local import play
+from oddspan.sim.outputs import Part, merge
+from oddspan.station.desk import gateway_desk
+from tests.sites import random_site
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Ports() as ports:
+        a, b, *hosts = (str(ports.prefer("127.0.0.1")) for _ in range(6))
+        stations = Station("a", a), Station("b", b)
+        cluster = Cluster("", stations, Hosts(tuple(hosts)), str(tmp_path / "keys"), str(tmp_path), seed=5)
+        make_keys(Path(cluster.keys), cluster.addresses)
+        yield cluster
+
+
+def with_hosts(cluster, count, **changes):
+    return structs.replace(cluster, hosts=Hosts(cluster.hosts.addresses[:count]), **changes)
+
+
+class Desk:
+    def __init__(self, cluster, site, name="a", term=2):
+        self.desk, self.decisions, self.answers = gateway_desk(cluster, site), [], []
+        self.desk.lead(term, 0)
+        handler = Handler(
+            HostToStation, self.receive, down=lambda peer: self.desk.host_down(host_index(peer))
+        )
+        self.endpoint = Endpoint(cluster, name, site.fingerprint, {"host": handler})
+
+    def receive(self, peer, report):
+        self.answers += [told for told in report.told if isinstance(told, Answer)]
+        self.desk.receive(host_index(peer), report, time.monotonic())
+        replies, decisions = self.desk.drain(time.monotonic())
+        self.decisions += decisions
+        for host, reply in replies:
+            self.endpoint.send(host_name(host), reply)
+
+
+@asynccontextmanager
+async def desk_of(*args, **options):
+    desk = Desk(*args, **options)
+    try:
+        await desk.endpoint.listen()
+        yield desk
+    finally:
+        await desk.endpoint.close()
+
+
+def serve(cluster, site, index):
+    folder = cluster.folder(host_name(index))
+    folder.mkdir(exist_ok=True)
+    return (LockstepHost if cluster.lockstep else PacedHost)(cluster, site, index, folder).serve()
+
+
+@asynccontextmanager
+async def serving(*args):
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(serve(*args))
+        yield
+        task.cancel()
+
+
+async def until(condition):
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_process(tmp_path, cluster):
+    events = [(1, 0.5, "sensor_off", 40), (2, 1, "gateway_off", "G1"), (4, 9, "gateway_on", "G1")]
+    site = random_site(tmp_path / "site", sensors=120, gateways=2, rounds=7, events=events, loss=0.1)
+    cluster = structs.replace(cluster, lockstep=True, trace=True)
+
+    async def main():
+        async with desk_of(cluster, site) as desk, asyncio.timeout(120):
+            await asyncio.gather(*(serve(cluster, site, index) for index in range(4)))
+            return desk
+
+    desk, alone = asyncio.run(main()), play(site, seed=5, trace=True)
+    whole = merge([Part.load(cluster.folder(host_name(index))) for index in range(4)])
+    assert desk.decisions == alone.decisions
+    assert (whole.airtime, whole.total_uc.tolist()) == (alone.meters.airtime, alone.meters.total_uc.tolist())
+    assert all(whole.trace(round).tolist() == alone.meters.trace(round).tolist() for round in range(7))
+    assert sum(health.sensors for health in desk.desk.health.values()) == 120
+
+
+def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, cluster):
+    """A dead link makes its scan long enough to stand out. No tree grows meanwhile, for it to miss."""
+    events = [(31, 1, "sensor_off", 3), (32, 10, "sensor_on", 3)]
+    events += [(32, 10, "link_loss", 3, None, 1), (36, 10, "link_loss", 3, None, 0)]
+    site = random_site(tmp_path / "site", "star", 20, rounds=40, events=events, loss=0)
+    cluster = structs.replace(with_hosts(cluster, 1), lockstep=True)
+
+    async def main():
+        async with desk_of(cluster, site) as desk, asyncio.timeout(120):
+            await serve(cluster, site, 0)
+            return desk.desk.health[0]
+
+    health, meters = asyncio.run(main()), Part.load(cluster.folder(host_name(0)))
+    *others_uc, rebooted_uc = sorted(meters.total_uc / meters.rounds)
+    assert health.worst.total_uc < 1.1 * others_uc[-1] < rebooted_uc / 5
+
+
+def test_hosts_that_cannot_keep_up_with_the_speed_lose_nothing_and_stop_with_the_readings(tmp_path, cluster):
+    site = random_site(tmp_path / "site", sensors=120, gateways=2, rounds=8, loss=0)
+    cluster = with_hosts(cluster, 3, speed=10_000)
+
+    async def main():
+        async with desk_of(cluster, site) as desk, serving(cluster, site, 0), serving(cluster, site, 1):
+            async with serving(cluster, site, 2):
+                await until(lambda: len(desk.decisions) >= 8)
+                await asyncio.sleep(1.5)
+            return desk.decisions
+
+    assert [(each.round, each.status) for each in asyncio.run(main())] == [(r, "complete") for r in range(8)]
+
+
+@pytest.mark.parametrize("disk", ["kept", "corrupt"])
+def test_a_host_that_dies_costs_its_own_sensors_until_it_is_back(tmp_path, cluster, disk):
+    site = random_site(tmp_path / "site", "star", 20, gateways=2, rounds=3000, loss=0)
+    cluster = with_hosts(cluster, 2, speed=300)
+
+    async def main():
+        async with desk_of(cluster, site) as desk, serving(cluster, site, 0):
+
+            def covered(count):
+                return lambda: [each.covered for each in desk.decisions[-3:]] == [count] * 3
+
+            async with serving(cluster, site, 1):
+                await until(covered(20))
+            await until(covered(10))
+            if disk == "corrupt":
+                (cluster.folder("host-1") / "checkpoint").write_bytes(b"rubbish")
+            async with serving(cluster, site, 1):
+                await until(covered(20))
+            return desk.decisions
+
+    decisions = asyncio.run(main())
+    assert [each.round for each in decisions] == list(range(len(decisions)))
+    assert min(each.covered for each in decisions) == 10
+
+
+def test_a_restarted_cluster_plays_no_round_again_and_a_host_far_behind_jumps(tmp_path, cluster):
+    site = random_site(tmp_path / "site", "star", 10, rounds=3000, loss=0)
+    cluster = with_hosts(cluster, 1, speed=300)
+
+    async def main():
+        async with desk_of(cluster, site) as before, serving(cluster, site, 0):
+            await until(lambda: len(before.decisions) >= 3)
+        async with desk_of(cluster, site) as after, serving(cluster, site, 0):
+            await until(lambda: after.answers)
+            assert after.answers[0].round > before.answers[-1].round
+            after.desk.lead(3, 2000)
+            await until(lambda: after.answers[-1].round >= 2000)
+            assert len({answer.round for answer in after.answers}) < 900
+
+    asyncio.run(main())
+
+
+def test_the_lower_term_takes_the_round_over_when_the_higher_one_goes(tmp_path, cluster):
+    site = random_site(tmp_path / "site", "star", 10, rounds=3000, loss=0)
+    cluster = with_hosts(cluster, 1, speed=100)
+
+    async def main():
+        async with desk_of(cluster, site, "b", term=1) as lower, serving(cluster, site, 0):
+            async with desk_of(cluster, site, "a", term=5) as higher:
+                await until(lambda: len(higher.decisions) >= 3)
+            count = len(lower.decisions)
+            await until(lambda: len(lower.decisions) >= count + 3)
+            return lower.decisions[count:]
+
+    assert {each.status for each in asyncio.run(main())} == {"complete"}
+
+
+def test_garbage_on_a_hosts_port_and_nonsense_from_its_peers_stop_nothing(tmp_path, cluster):
+    site = random_site(tmp_path / "site", "chain", 12, gateways=2, rounds=3000, loss=0)
+    cluster, rng = with_hosts(cluster, 2, speed=300), random.Random(1)
+    nonsense = [
+        Crossing(5, frames=[(7, 99, 3, 4, b"", True, 0.0)]),
+        Crossing(5, frames=[(7, 0, 3, 4, bytes(111), True, 0.0)]),
+        Crossing(5, frames=[(7, 0, 3, 4, b"", True, float("nan"))]),
+        Crossing(-1),
+        Crossing(2**61, 2**61, 2**61, [(2**61, 0, 10**9, -7, b"", True, 0.0)], [(2**61, -1, 0.0)]),
+        StationToHost(9),
+        "text",
+    ]
+
+    async def main():
+        async with desk_of(cluster, site) as desk, serving(cluster, site, 1):
+            peer = Endpoint(cluster, "host-0", site.fingerprint, {"host": Handler(object, lambda *_: None)})
+            peer.dial("host-1")
+            for message in nonsense:
+                await until(lambda: peer.is_up("host-1"))
+                peer.send("host-1", message)
+                desk.endpoint.send("host-1", StationToHost(9, [(77, 0, Finish(0, 9, b""))]))
+                _, writer = await asyncio.open_connection(*cluster.addresses["host-1"])
+                writer.write(rng.randbytes(rng.randrange(1, 5000)))
+                writer.close()
+                with suppress(OSError):
+                    await writer.wait_closed()
+                await asyncio.sleep(0.1)
+            await peer.close()
+            async with serving(cluster, site, 0):
+                await until(lambda: desk.decisions and desk.decisions[-1].covered == 12)
+
+    asyncio.run(main())

@@ -1,0 +1,90 @@
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from oddspan.errors import UserError
+from oddspan.site import graph, tables
+from oddspan.site.formats import cache
+from oddspan.site.load import load_site
+
+
+@pytest.fixture(autouse=True)
+def cache_small_tables(monkeypatch):
+    monkeypatch.setattr(cache, "WORTHWHILE_BYTES", 0)
+
+
+def facts(site):
+    return site.readings([0])(0).tolist(), site.links([3]).loss.tolist()
+
+
+def test_a_second_process_reads_neither_links_nor_readings(site_with, monkeypatch):
+    first = site_with()
+    notices = first.check()
+    monkeypatch.delattr(graph, "read_links")
+    monkeypatch.delattr(tables, "SpoolWriter")
+    second = load_site(first.folder)
+    assert (second.check(), facts(second)) == (notices, ([6000], [0.5]))
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "wanted"),
+    [
+        ("readings.csv", "612.5", "712.5", ([7000], [0.5])),
+        ("sensors.csv", "12.5", "22.5", ([5900], [0.5])),
+        ("site.toml", "= 0.1", "= 0.2", ([3000], [0.5])),
+        ("links.csv", "007,0.5", "007,0.7", ([6000], [0.7])),
+    ],
+)
+def test_an_edit_is_seen_even_if_size_and_time_stay_the_same(site_with, file, old, new, wanted):
+    site = site_with()
+    site.check()
+    path, before = site.folder / file, (site.folder / file).stat()
+    path.write_bytes(path.read_bytes().replace(old.encode(), new.encode()))
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert facts(load_site(site.folder)) == wanted
+
+
+def test_sites_load_without_a_writable_cache(site_with, tmp_path, monkeypatch):
+    (tmp_path / "file").touch()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "file"))
+    assert facts(site_with()) == ([6000], [0.5])
+
+
+def test_processes_that_start_together_build_once(tmp_path):
+    (table := tmp_path / "table").touch()
+    builds = []
+
+    def read(_):
+        with cache.cached([table], None, lambda file: builds.append(file.write(b"built"))) as file:
+            return file.read()
+
+    with ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(read, range(8))) == [b"built"] * 8
+    assert len(builds) == 1
+
+
+def test_a_table_that_changes_while_it_is_read_leaves_no_entry(tmp_path, cache_folder):
+    (table := tmp_path / "table").touch()
+    with pytest.raises(UserError, match="changed while"):
+        cache.cached([table], None, lambda _: table.write_text("more"))
+    assert [path.suffix for path in cache_folder.iterdir()] == [".lock"]
+
+
+def test_the_entries_used_longest_ago_make_room(tmp_path, cache_folder, monkeypatch):
+    monkeypatch.setattr(cache, "KEPT_BYTES", 150)
+    (table := tmp_path / "table").touch()
+    entries = []
+    for number in range(3):
+        with cache.cached([table], number, lambda file: file.write(bytes(100))) as file:
+            entries.append(file.name)
+        os.utime(entries[-1], (number, number))
+    assert [os.path.exists(entry) for entry in entries] == [False, True, True]
+
+
+def test_the_time_of_round_0_is_kept_in_the_cache(site_with, monkeypatch):
+    assert site_with().start is None
+    first = site_with(readings_csv="time,H1\n2027-07-02T08:00:30+02:00,1\n2027-07-02T08:00:00+02:00,2\n")
+    first.check()
+    monkeypatch.delattr(tables, "SpoolWriter")
+    assert load_site(first.folder).start.isoformat() == "2027-07-02T06:00:00+00:00"

@@ -1,0 +1,225 @@
+"""How a readings file's times become rounds."""
+
+import re
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import polars as pl
+import pytest
+from numpy import nan
+from numpy.testing import assert_array_equal
+
+from oddspan.errors import UserError
+from oddspan.site.formats import table
+
+START = datetime(2027, 3, 2, 8, tzinfo=UTC)
+
+
+@pytest.fixture(params=[table.BATCH_CELLS, 5])
+def load(request, site_with, clean, monkeypatch):
+    """Loads readings under the given [readings] settings."""
+    monkeypatch.setattr(table, "BATCH_CELLS", request.param)
+
+    def load(text, **settings):
+        stated = "".join(f"{key} = {value!r}\n" for key, value in settings.items())
+        site = site_with(readings_csv=text, site_toml=f"{clean['site.toml']}[readings]\n{stated}")
+        site.notes = "\n".join(site.check())
+        return site
+
+    return load
+
+
+def column(site, sensor="007"):
+    readings = site.readings([site.number(sensor)])
+    return [readings(number)[0] / 1000 for number in range(site.rounds)]
+
+
+def counting(stamps, head="time"):
+    return f"{head};007\n" + "".join(f"{stamp};{n}\n" for n, stamp in enumerate(stamps))
+
+
+def after(seconds):
+    return [START + timedelta(seconds=float(each)) for each in seconds]
+
+
+@pytest.mark.parametrize(
+    "spelling",
+    [
+        "%Y-%m-%dT%H:%M:%SZ",
+        "%Y-%m-%d %H:%M:%S UTC",
+        "%Y%m%dT%H%M%S",
+        "%Y/%m/%d %H:%M:%S",
+        "%d.%m.%Y %H:%M:%S",
+        "%d/%m/%Y %H:%M:%S",
+        "%m/%d/%y %I:%M:%S %p",
+        "%d-%b-%Y %H:%M:%S",
+        "%d-%b-%y %H:%M:%S",
+        "%A, %B %d, %Y %I:%M:%S %p",
+        "%a, %d %b %Y %H:%M:%S +0000",
+    ],
+)
+def test_dates_in_other_spellings_give_the_same_rounds(load, spelling):
+    rounds, first = [1, 0, 2, 1442, 1443], datetime(2027, 3, 12, 23, 59, tzinfo=UTC)
+    site = load(counting((first + timedelta(seconds=30 * n)).strftime(spelling) for n in rounds))
+    assert site.start == first
+    assert [column(site)[n] for n in rounds] == [0, 1, 2, 3, 4]
+
+
+def test_a_time_belongs_to_the_nearest_round_across_time_zones(load):
+    site = load(counting(["2027-03-28T01:59:50+01:00", "2027-03-28T03:00:06+02:00", "2027-03-28T01:01:34Z"]))
+    assert_array_equal(column(site), [0, 1, nan, 2])
+
+
+@pytest.mark.parametrize(
+    ("date", "meanings"),
+    [
+        ("02/03/2027", {"dmy": "2027-03-02", "mdy": "2027-02-03"}),
+        ("21.04.08", {"dmy": "2008-04-21", "ymd": "2021-04-08"}),
+    ],
+)
+def test_a_date_with_two_meanings_is_refused_unless_the_site_states_its_order(load, date, meanings):
+    text = counting([f"{date} 08:00:00"])
+    with pytest.raises(UserError, match=r"row 2: .* could be " + " or ".join(sorted(meanings.values()))):
+        load(text)
+    assert {order: f"{load(text, date_order=order).start:%F}" for order in meanings} == meanings
+
+
+@pytest.mark.parametrize(
+    ("head", "stamps", "start"),
+    [
+        *[
+            (head, after([0, 30]), START)
+            for head in ("Timestamp", "Date Time", "Time (UTC)", "Time (-)", "ts")
+        ],
+        ("Date", ["2027-03-02 08:00:00", "2027-03-02 08:00:30"], START),
+        ("Date Time, GMT-05:00", ["2027-03-02 03:00:00", "2027-03-02 03:00:30"], START),
+        ("Date;Time", ["02.03.2027;08:00:00", "02.03.2027;8:00:30"], START),
+        ("#;time_utc", ["1;2027-03-02 08:00:00", "2;2027-03-02 08:00:30"], START),
+        ("time", [1803974400, 1803974430], START),
+        ("time", [1803974400000, 1803974430000], START),
+        ("X_Value", ["0,5", "30,5"], None),
+        ("Time [ms]", [0, 30000], None),
+        ("Elapsed (min)", [46000, "46000,5"], None),
+        ("Time  1 - default sample rate CH=1", [0, 30], None),
+    ],
+)
+def test_time_columns_of_other_names_and_kinds_are_read(load, head, stamps, start):
+    site = load(counting(stamps, head))
+    assert (site.start, column(site)) == (start, [0, 1])
+
+
+def test_titles_units_and_a_repeated_head_are_no_records(load):
+    head = "Date;2027-03-02\nTime;08:00:00\n\nTime;007 (mg);V4 CH=2\nUTC+01:00;mg;1/s\n;Avg;Avg\n"
+    site = load(f"{head}2027-03-02 09:00:00;1;2\n{head}2027-03-02 09:00:30;3;4\n")
+    assert (site.start, column(site), column(site, "V4")) == (START, [1, 3], [2, 4])
+    assert "007 in mg, V4 in 1/s" in site.notes
+
+
+def test_other_columns_are_left_unread_once_every_sensor_has_its_own(load):
+    site = load("time,H1,Süd 2,007,V4,Battery,End Of File\n0,1,2,3,4,3.6,Logged\n")
+    assert column(site) == [3] and "not read: the column 'Battery'" in site.notes
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (counting([46448, 46449]), "row 2: time '46448' could be a date or time elapsed"),
+        (counting([0, ""]), "row 3: time is empty"),
+        (counting([0, "1e30"]), "row 3: time '1e30' is not a time"),
+        (counting(["08:00:00"]), "row 2: time '08:00:00' is not a date"),
+        (counting(["March 2027 08:00"]), "row 2: time 'March 2027 08:00' is not a date"),
+        (counting(["2027-03-02 08:00:00"], "Time (EST)"), "is in EST, which may mean several zones"),
+        (counting(["0;0"], "Timestamp;Elapsed"), "could each be the time"),
+        (counting(after([0, 30, 400 * 86400])), "row 4: time '2028-04-05 08:00:00+00:00' stands far apart"),
+        (counting(after([0, 30, 0])), "row 4: duplicate reading of '007'"),
+    ],
+)
+def test_a_time_that_is_unclear_is_refused_with_its_row(load, text, message):
+    with pytest.raises(UserError, match=re.escape(message)):
+        load(text)
+
+
+def test_of_faster_records_each_round_takes_the_nearest_in_any_order(load):
+    seconds = np.random.default_rng(0).permutation(np.arange(0, 70, 7))
+    site = load("time,007\n" + "".join(f"{second},{second}\n" for second in seconds))
+    assert column(site) == [0, 28, 63]
+    assert "passed over for one nearer to the round: 7" in site.notes
+
+
+@pytest.mark.parametrize("jitter_s", [0, 20])
+def test_hourly_records_take_a_round_each_and_keep_their_times(load, jitter_s):
+    hours = np.delete(np.arange(400), 5)
+    seconds = 3600 * hours + np.random.default_rng(0).uniform(0, jitter_s, len(hours))
+    site = load(counting(after(seconds)))
+    assert_array_equal(column(site), np.insert(np.arange(399.0), 5, nan))
+    assert abs(site.time_of(399) - START - timedelta(hours=399)).total_seconds() <= jitter_s
+    assert site.round_seconds == 30
+
+
+def test_a_site_may_state_what_a_round_stands_for(load):
+    assert load(counting(after([0, 3600, 7200])), interval_seconds=30).rounds == 241
+    assert column(load(counting(after([0, 60, 120, 180])), interval_seconds=180)) == [0, 3]
+
+
+def test_records_that_a_longer_round_could_match_keep_to_round_seconds(load):
+    site = load(counting(after([0, 60, 120])))
+    assert_array_equal(column(site), [0, nan, 1, nan, 2])
+    assert "set round_seconds to match" in site.notes
+
+
+def test_rounds_beside_times_say_what_a_round_stands_for_if_they_keep_step(load):
+    site = load(counting(["0;0", "1;60", "3;180"], "round;time"))
+    assert (site.rounds, site.interval_s) == (4, 60)
+    site = load(counting(["0;0", "1;30", "2;300"], "round;time"))
+    assert (site.rounds, site.interval_s) == (11, 30) and "not read: the column 'round'" in site.notes
+
+
+@pytest.mark.parametrize("interval_s", [30, 600])
+@pytest.mark.parametrize("late", [0.01, 0.3, 0.5, 0.8])
+@pytest.mark.parametrize("jitter", [0, 0.03])
+@pytest.mark.parametrize("layout", ["long", "wide", "parquet"])
+def test_staggered_loggers_load_whole(site_with, interval_s, late, jitter, layout):
+    rng, numbers = np.random.default_rng(0), np.arange(40)
+    frame = pl.concat(
+        pl.DataFrame(
+            {
+                "time": after(interval_s * (numbers + offset + rng.uniform(-jitter, jitter, 40))),
+                "sensor": sensor,
+                "value": numbers,
+            }
+        )
+        for sensor, offset in (("007", 0), ("V4", late))
+    )
+    if layout == "parquet":
+        site = site_with(readings_csv=None, readings_parquet=frame)
+    else:
+        frame = frame.pivot("sensor", index="time") if layout == "wide" else frame
+        site = site_with(readings_csv=frame.write_csv())
+    assert site.rounds <= 41
+    for sensor in ("007", "V4"):
+        assert [value for value in column(site, sensor) if not np.isnan(value)] == numbers.tolist()
+
+
+@pytest.mark.parametrize(
+    "clock", [["01:30", "02:00", "02:30", "02:00", "02:30", "03:00"], ["01:00", "02:00", "02:00", "03:00"]]
+)
+def test_the_hour_that_repeats_in_autumn_needs_the_time_zone(load, clock):
+    text = counting(f"2027-10-31 {time}:00" for time in clock)
+    with pytest.raises(UserError, match="set back as summer time ended, set time_zone"):
+        load(text)
+    site = load(text, time_zone="Europe/Berlin")
+    assert column(site) == list(range(len(clock)))
+    assert site.time_of(site.rounds - 1) == datetime(2027, 10, 31, 2, tzinfo=UTC)
+
+
+def test_a_repeated_row_does_not_end_summer_time(load):
+    rows = [("02:00", 0), ("02:20", 1), ("02:20", 1), ("02:40", 2), ("02:00", 3)]
+    text = "time,007\n" + "".join(f"2027-10-31 {time}:00,{value}\n" for time, value in rows)
+    assert column(load(text, time_zone="Europe/Berlin")) == [0, 1, 2, 3]
+
+
+def test_the_hour_that_spring_skips_is_no_gap_and_holds_no_record(load):
+    site = load(counting(["2027-03-28 01:59:30", "2027-03-28 03:00:00"]), time_zone="Europe/Berlin")
+    assert column(site) == [0, 1]
+    with pytest.raises(UserError, match=r"row 2: .* is skipped in Europe/Berlin"):
+        load(counting(["2027-03-28 02:30:00"]), time_zone="Europe/Berlin")

@@ -1,0 +1,239 @@
+"""A station's side of paced hosts, on a made-up clock."""
+
+import numpy as np
+import pytest
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.wire import Answer
+from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.hostlink import HostToStation
+from oddspan.net.transport import HOSTS_PER_S
+from oddspan.sim.host.paced import next_turn_s
+from oddspan.sim.medium import Outage
+from oddspan.station.conductor import REFUSAL_CALL
+from oddspan.station.desk import GATHER_S, REGATHER_S, gateway_desk
+from tests.sites import random_site
+
+ROUND = 3000
+
+
+def desk_for(site, hosts):
+    stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
+    desk = gateway_desk(Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:3",)), speed=10), site)
+    desk.lead(3, 0)
+    return desk
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return desk_for(random_site(tmp_path, "star", 8, gateways=2, rounds=100), 2)
+
+
+@pytest.fixture
+def cut(tmp_path):
+    """The desk of one mesh on two running hosts, the host with the gateway, and the other."""
+    site = random_site(tmp_path, "chain", 8, rounds=100)
+    desk, (home,) = desk_for(site, 2), site.owner(2, [site.sensors]).tolist()
+    connect(desk, 0)
+    return desk, home, 1 - home
+
+
+def connect(desk, slot):
+    for host in 0, 1:
+        tell(desk, host, 0, slot)
+
+
+def tell(desk, host, now_s, slot, **report):
+    desk.receive(host, HostToStation(slot, **report), now_s)
+    replies, decisions = desk.drain(now_s)
+    return dict(replies), decisions
+
+
+def answer(gateway, round, slot=300):
+    return Answer(gateway, round, slot, [], [], [], [], [], 0, 0)
+
+
+def test_round_zero_starts_for_all_hosts_at_once(desk):
+    assert tell(desk, 0, 0, 0, running=False)[0][0].clock is None
+    replies, _ = tell(desk, 1, GATHER_S - 1, 0, running=False)
+    assert [replies[host].clock for host in (0, 1)] == [0, 0]
+
+
+@pytest.mark.parametrize(("slot", "patience_s"), [(0, GATHER_S), (ROUND, REGATHER_S)])
+def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot, patience_s):
+    tell(desk, 0, 0, slot, running=False)
+    assert tell(desk, 0, patience_s - 0.1, slot, running=False)[0][0].clock is None
+    assert tell(desk, 0, patience_s + 0.1, slot, running=False)[0][0].clock == slot
+
+
+def test_a_host_that_never_came_does_not_delay_the_first_query(desk):
+    tell(desk, 0, 0, 0, running=False)
+    tell(desk, 0, GATHER_S + 1, 0, running=False)
+    replies, _ = tell(desk, 0, GATHER_S + 2, 300, told=[answer(0, 0)])
+    assert [gateway for gateway, _, _ in replies[0].words] == [0]
+
+
+@pytest.mark.parametrize("hosts", [3, 1000, 10_000])
+def test_idle_hosts_report_in_even_turns_at_a_bounded_rate(hosts):
+    stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
+    cluster = Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:7410",)))
+    turns_s = sorted(next_turn_s(cluster, index, 5.4321) for index in range(0, hosts, 1 + hosts // 1000))
+    assert turns_s[-1] == pytest.approx(max(1, hosts / HOSTS_PER_S), abs=max(1 / hosts, 0.05))
+    assert np.diff(turns_s).max() <= max(1 / hosts, 0.05) + 1e-9
+    waits_s = [next_turn_s(cluster, 1, 0.1)]
+    for _ in range(1000):
+        waits_s.append(next_turn_s(cluster, 1, 0.1 + sum(waits_s)))
+    assert waits_s[1:] == pytest.approx([max(1, hosts / HOSTS_PER_S)] * 1000)
+
+
+def test_a_station_that_does_not_conduct_starts_nobody(desk):
+    desk.lead(None, 0)
+    tell(desk, 0, 0, 0, running=False)
+    assert tell(desk, 1, 0, 0, running=False)[0][1].clock is None
+
+
+@pytest.mark.parametrize(("logged", "checkpoint", "start"), [(0, 0, 8), (20, 0, 20), (0, 30 * ROUND + 1, 31)])
+def test_time_stands_still_without_hosts_and_goes_on_from_the_first_round_not_begun(
+    desk, logged, checkpoint, start
+):
+    connect(desk, 7 * ROUND + 5)
+    desk.host_down(1)
+    desk.host_down(0)
+    assert desk.drain(1e6)[1] == []
+    desk.lead(4, logged)
+    tell(desk, 0, 1e6, checkpoint, running=False)
+    assert tell(desk, 1, 1e6, 0, running=False)[0][0].clock == start * ROUND
+
+
+def test_a_returning_host_joins_the_running_ones_in_mid_round(desk):
+    tell(desk, 0, 0, 5 * ROUND + 70, pace=5 * ROUND + 80)
+    reply = tell(desk, 1, 0.5, ROUND, running=False)[0][1]
+    assert (reply.clock, reply.pace) == (5 * ROUND + 70, 5 * ROUND + 80 + 500)
+
+
+def test_hosts_that_run_in_rounds_already_logged_are_told_the_logs_time(desk):
+    desk.lead(4, 60)
+    assert tell(desk, 0, 0, 10)[0][0].clock == 59 * ROUND
+
+
+def test_a_round_is_refused_only_once_a_gateway_has_passed_it(desk):
+    connect(desk, 0)
+    assert tell(desk, 0, 1e6, ROUND - 1, pace=9 * ROUND)[1] == []
+    assert [(each.round, each.status) for each in tell(desk, 0, 1e6, ROUND)[1]] == [(0, "refused")]
+
+
+@pytest.mark.parametrize("fault", ["lost", "dark"])
+def test_with_no_gateway_up_each_round_is_refused_at_its_last_call(cut, fault):
+    desk, home, other = cut
+    if fault == "lost":
+        desk.host_down(home)
+    host, dark = (other, []) if fault == "lost" else (home, [0])
+    for round in range(3):
+        call = tell(desk, host, 3 * round + 1, round * ROUND + 1000, dark=dark)[0][host].call
+        assert call == (round + REFUSAL_CALL) * ROUND <= (round + 1) * ROUND - 300
+        assert tell(desk, host, 3 * round + 2, call - 1, dark=dark, pace=9 * ROUND)[1] == []
+        assert desk.drain(1e6)[1] == []
+        (refusal,) = tell(desk, host, 3 * round + 3, call, dark=dark)[1]
+        assert (refusal.round, refusal.status) == (round, "refused")
+        assert refusal.reason.startswith("no gateway was up") and refusal.decided_slot < ROUND
+
+
+def test_a_gateway_that_returns_before_the_last_call_is_still_asked(cut):
+    desk, home, other = cut
+    desk.host_down(home)
+    tell(desk, other, 1, 2000)
+    replies, decisions = tell(desk, home, 1, 2010, told=[answer(0, 0)])
+    assert (decisions, replies[home].call, len(replies[home].words)) == ([], 0, 1)
+
+
+@pytest.mark.parametrize("dark", [[], [0]])
+def test_a_host_without_a_gateway_cannot_run_the_clock_away_from_one_that_has(cut, dark):
+    desk, home, other = cut
+    tell(desk, home, 1, 10, dark=dark)
+    assert tell(desk, other, 1, 9 * ROUND)[1] == []
+
+
+def test_rounds_that_a_paused_host_plays_late_stay_refused(cut):
+    desk, home, other = cut
+    desk.host_down(home)
+    decisions = tell(desk, other, 1, 4 * ROUND)[1]
+    for round in range(4):
+        decisions += tell(desk, home, 2, round * ROUND + 300, told=[answer(0, round)])[1]
+        decisions += tell(desk, other, 2, 4 * ROUND + round)[1]
+    assert [(each.round, each.status) for each in decisions] == [(round, "refused") for round in range(4)]
+
+
+def test_a_new_station_refuses_nothing_until_the_gateways_host_has_had_time_to_connect(tmp_path):
+    site = random_site(tmp_path, "chain", 8, rounds=100)
+    desk, other = desk_for(site, 2), 1 - int(site.owner(2, [site.sensors])[0])
+    for now_s, refusals in (0, 0), (REGATHER_S - 0.1, 0), (REGATHER_S, 0), (REGATHER_S, 2):
+        assert len(tell(desk, other, now_s, 2 * ROUND)[1]) == refusals
+
+
+def test_the_desk_says_when_no_host_runs(cut):
+    desk, home, other = cut
+    desk.host_down(home)
+    assert desk.standstill is None
+    desk.host_down(other)
+    assert "time stands still" in desk.standstill
+
+
+def test_the_desk_says_when_the_readings_have_ended(desk):
+    connect(desk, 100 * ROUND - 1)
+    assert desk.standstill is None
+    connect(desk, 100 * ROUND)
+    assert desk.standstill == "the readings have ended"
+
+
+@pytest.mark.parametrize("station", ["new", "back from a pause"])
+def test_a_station_that_had_no_host_judges_no_round_on_some_of_the_gateways(desk, station):
+    """Each gateway repeats only its latest Answer, and one has just moved on to the next round."""
+    if station != "new":
+        connect(desk, 0)
+        desk.host_down(0)
+        desk.host_down(1)
+    replies, decisions = tell(desk, 0, 9, ROUND + 310, told=[answer(0, 1)])
+    assert (replies[0].words, decisions) == ([], [])
+    replies, decisions = tell(desk, 1, 9.5, ROUND + 360, told=[answer(1, 0)])
+    assert [(each.round, each.reason) for each in decisions] == [
+        (0, "no gateway's answer reached a station in time")
+    ]
+    assert not any(reply.words for reply in replies.values())
+    replies, _ = tell(desk, 1, 9.6, ROUND + 370, told=[answer(1, 1)])
+    assert [word.round for host in (0, 1) for _, _, word in replies[host].words] == [1, 1]
+
+
+def test_a_waiting_gateway_is_granted_time_as_the_awaited_one_moves_on(desk):
+    tell(desk, 1, 0, 100)
+    assert tell(desk, 0, 0, 300, told=[answer(0, 0)], waiting=True)[0][0].grant == 305
+    assert tell(desk, 1, 0, 700)[0][0].grant == 705
+
+
+@pytest.mark.parametrize("fault", ["lost", "dark", "far behind"])
+def test_nobody_waits_for_a_gateway_that_cannot_answer(desk, fault):
+    tell(desk, 0, 0, 0)
+    tell(desk, 1, 0, 2 * ROUND + 10 if fault != "far behind" else 10, dark=[1] * (fault == "dark"))
+    if fault == "lost":
+        desk.host_down(1)
+    replies, _ = tell(desk, 0, 0, 2 * ROUND + 300, told=[answer(0, 2)])
+    assert [(gateway, word.round) for gateway, _, word in replies[0].words] == [(0, 2)]
+
+
+def test_a_new_station_does_not_decide_on_the_first_host_to_connect(desk):
+    assert tell(desk, 0, 0, 2 * ROUND + 300, told=[answer(0, 2)])[0][0].words == []
+
+
+@pytest.mark.parametrize(
+    "report",
+    [
+        {"told": [answer(1, 0)]},
+        {"told": [answer(-1, 0)]},
+        {"told": [answer(0, 100)]},
+        {"told": [answer(0, 0, slot=-1)]},
+        {"told": [Outage(7, 0)]},
+        {"dark": [1]},
+    ],
+)
+def test_a_report_that_its_host_cannot_have_made_is_refused(desk, report):
+    with pytest.raises(DecodeError):
+        desk.receive(0, HostToStation(0, **report), 0)

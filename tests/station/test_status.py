@@ -1,0 +1,40 @@
+from types import SimpleNamespace
+
+import pytest
+
+from oddspan.log.status import Status
+from oddspan.station.backend import StationBackend
+from tests.launch.processes import kill, until
+from tests.sites import random_site
+
+
+def test_the_status_says_when_time_stands_still_for_want_of_a_host(tmp_path, processes):
+    site = random_site(tmp_path / "site", sensors=20, rounds=900)
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    url = cluster["a"]["url"]
+    processes.rounds(url, at_least=2)
+    kill(cluster["host-0"])
+    until(lambda: "time stands still" in (processes.status(url).get("reason") or ""))
+    assert 'oddspan_stalled{part="rounds"} 1' in processes.http.get(f"{url}/metrics").text
+    processes.spawn(cluster["host-0"]["argv"])
+    until(lambda: processes.status(url).get("reason", "no answer") is None)
+
+
+@pytest.mark.parametrize(
+    ("disk_s", "desk_s", "damage", "stalls", "saving", "fit"),
+    [
+        (1, 1, None, [], True, True),
+        (1, 1, "round 7 is damaged", ["log"], True, True),
+        (60, 1, None, ["log"], False, True),
+        (1, 60, None, ["rounds"], True, False),
+    ],
+)
+def test_damage_and_threads_that_hang_are_stalls(disk_s, desk_s, damage, stalls, saving, fit):
+    replica_node = SimpleNamespace(status=Status("a", pair=("a", "b"), serving=True, damage=damage))
+    backend = StationBackend(
+        SimpleNamespace(round_seconds=30),
+        SimpleNamespace(replica_node=replica_node, busy_s=disk_s),
+        SimpleNamespace(desk=SimpleNamespace(standstill=None), busy_s=desk_s),
+    )
+    backend.set_fit(True)
+    assert (list(backend.status().stalls), backend.status().saving, replica_node.fit) == (stalls, saving, fit)
