@@ -1,5 +1,6 @@
 """What the dashboard's tests share: a small site, and pages that must end without a script's error."""
 
+import os
 from contextlib import contextmanager
 from dataclasses import replace
 
@@ -20,6 +21,13 @@ CHANNELS = {"strain": {"unit": "microstrain", "resolution": 0.1, "k": 3, "thresh
 
 # Generous, so that a slow machine fails nothing. No test here measures time.
 expect.set_options(timeout=40_000)
+
+SLOW_PAGES = int(os.environ.get("SLOW_PAGES", 0))
+"""To look for races in the tests: each request waits up to so many ms each way, on a slow processor."""
+DELAY_REQUESTS = f"""{{
+  const [ask, lag] = [fetch, () => new Promise((go) => setTimeout(go, Math.random() ** 2 * {SLOW_PAGES}))];
+  fetch = (...request) => lag().then(() => ask(...request)).finally(lag);
+}}"""
 
 
 def small_site(folder, **more):
@@ -83,6 +91,9 @@ def pages(browser):
         page = browser.new_page(viewport={"width": width, "height": height}, **options)
         page.on("pageerror", lambda error: faults.append(error.stack))
         page.on("console", note_breach)
+        if SLOW_PAGES:
+            page.add_init_script(DELAY_REQUESTS)
+            page.context.new_cdp_session(page).send("Emulation.setCPUThrottlingRate", {"rate": 4})
         page.goto(url)
         return page
 
@@ -90,6 +101,19 @@ def pages(browser):
     for context in browser.contexts:
         context.close()
     assert faults == []
+
+
+def hold(page, url):
+    """The requests, as they come. Each waits to be let through or cut off."""
+    held = []
+    page.route(url, lambda route: held.append(route))
+    return held
+
+
+def next_held(page, held):
+    while not held:
+        page.wait_for_timeout(20)
+    return held.pop(0)
 
 
 def figure(page, label):

@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_station, send_note, served
+from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_station, hold, next_held, send_note, served
 
 ACTIONS = re.compile("/api/alarms/(acknowledge|shelve)")
 
@@ -18,19 +18,6 @@ def cluster(tmp_path):
         yield cluster
 
 
-def hold_actions(page):
-    """The requests, as they come. Each waits to be let through or cut off."""
-    held = []
-    page.route(ACTIONS, lambda route: held.append(route))
-    return held
-
-
-def next_held(page, held):
-    while not held:
-        page.wait_for_timeout(20)
-    return held.pop(0)
-
-
 @pytest.mark.parametrize(
     "close",
     [lambda page: page.click("#note-cancel"), lambda page: page.keyboard.press("Escape")],
@@ -38,7 +25,7 @@ def next_held(page, held):
 )
 def test_a_save_that_outlasts_its_dialog_is_followed_to_its_end(cluster, visit, close):
     page = visit(cluster.urls[0])
-    held, notices = hold_actions(page), page.locator("#left-notes")
+    held, notices = hold(page, ACTIONS), page.locator("#left-notes")
     send_note(page, "Shelve S3", "Painting")
     expect(page.locator("#note-dialog")).to_contain_text("Closing this does not stop it")
     expect(page.locator("#note-cancel")).to_have_text("Close")
@@ -58,7 +45,7 @@ def test_a_save_that_outlasts_its_dialog_is_followed_to_its_end(cluster, visit, 
 def test_an_action_keeps_its_key_across_tries_and_stations_and_the_next_has_another(cluster, visit):
     page = visit(cluster.urls[0])
     expect(page.locator("#stations li")).to_have_count(2)
-    held, keys = hold_actions(page), []
+    held, keys = hold(page, ACTIONS), []
 
     def next_try():
         route = next_held(page, held)

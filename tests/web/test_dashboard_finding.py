@@ -6,7 +6,18 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, expect_round, figure, painted, served
+from tests.web.dashboard import (
+    ALARM_ROUNDS,
+    SENSORS,
+    alarms,
+    expect_round,
+    figure,
+    hold,
+    next_held,
+    painted,
+    served,
+)
+from tests.web.helpers import http
 
 cluster = pytest.fixture(dashboard.one_station)
 
@@ -105,6 +116,31 @@ def test_the_keyboard_goes_from_a_name_to_its_panel_and_back_and_out_of_the_sear
         page.keyboard.press(key)
     expect_round(page, 1)
     expect(page.locator("#find")).to_have_value("")
+
+
+@pytest.mark.parametrize("late", ["status", "layout", "stream"])
+def test_keys_that_are_pressed_while_the_page_loads_count_from_the_newest_round(cluster, visit, late):
+    cluster.save(times=6)
+    page = visit("about:blank")
+    held = hold(page, f"**/api/{late}*")
+    page.goto(cluster.urls[0])
+    next_held(page, held)
+    for key in "[[[]":
+        page.keyboard.press(key)
+    page.unroute_all()
+    expect_round(page, 3)
+
+
+def test_the_round_before_the_newest_is_never_shown_as_the_newest(cluster, visit):
+    cluster.save(times=6)
+    page = visit("about:blank")
+    held = hold(page, "**/api/stream*")
+    page.goto(cluster.urls[0])
+    before = http.get(f"{cluster.urls[0]}/api/rounds/4/view").text
+    next_held(page, held).fulfill(body=f"data: {before}\n\n")
+    next_held(page, held)
+    page.click("#go-live")
+    expect_round(page, 5)
 
 
 def test_terms_are_explained_where_they_are_used(cluster, visit):

@@ -3,8 +3,8 @@
 import { address, go } from "./address.js";
 import { byId } from "./dom.js";
 
-/** `newest()` is the number of the newest round. */
-export function watchControls(newest) {
+/** `newest()` is the number of the newest round. What is pressed before the page is `ready` waits for that. */
+export function watchControls(newest, ready) {
   const number = byId("round-number");
   const step = (by) => {
     const round = (address().round ?? newest()) + by;
@@ -16,12 +16,15 @@ export function watchControls(newest) {
     l: () => go({ round: null }),
     "/": () => byId("find").focus(),
   };
+  const buttons = {
+    earlier: keys["["],
+    later: keys["]"],
+    "go-live": () => go({ round: address().round === null ? (newest() ?? null) : null }),
+  };
 
-  byId("earlier").addEventListener("click", keys["["]);
-  byId("later").addEventListener("click", keys["]"]);
-  byId("go-live").addEventListener("click", () =>
-    go({ round: address().round === null ? (newest() ?? null) : null }),
-  );
+  for (const [id, action] of Object.entries(buttons)) {
+    byId(id).addEventListener("click", () => ready.then(action));
+  }
   byId("round-form").addEventListener("submit", (event) => {
     event.preventDefault();
     go({ round: number.valueAsNumber });
@@ -34,7 +37,7 @@ export function watchControls(newest) {
     const action = keys[event.key.toLowerCase()];
     if (typing || shortcut || !action) return;
     event.preventDefault();
-    action();
+    ready.then(action);
   });
 }
 

@@ -39,6 +39,10 @@ const resources = new Map();
 const failures = new Map();
 const notes = new Notes(stations, changed);
 const act = (verb, alarms) => notes.open(verb, alarms);
+const { promise: ready, resolve: becomeReady } = Promise.withResolvers();
+
+/** The status tells of a round before the stream brings it. */
+const newestRound = () => stream.newest?.round ?? stations.status?.last_saved ?? undefined;
 
 /** Renders soon, once for any number of changes. A timer, since a hidden tab's title still counts alarms. */
 function changed() {
@@ -179,12 +183,13 @@ function render() {
   if (layout && !roster) setUp(site, layout);
   const stale = staleness(stations, stream, site);
   const shown = roster ? renderSite(site, chosen, stale) : {};
-  showControls(chosen.round, stream.newest?.round);
+  if (roster && stations.status?.serving) becomeReady();
+  showControls(chosen.round, newestRound());
   showStations(stations);
   showBanners({ ...shown, stations, site, failures, stale, round: chosen.round, newest: stream.newest });
 }
 
-watchControls(() => stream.newest?.round);
+watchControls(newestRound, ready);
 watchFind((letters) => roster.search(letters));
 watchTabs();
 watchLogFilter();

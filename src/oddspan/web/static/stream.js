@@ -89,11 +89,16 @@ export class Stream {
   async #read(signal) {
     if (this.newest && !(await this.#hasNewest())) return;
     // After a long absence only the last two rounds matter: the rest are in the timeline.
-    const after = Math.max(this.newest?.round ?? -1, (this.#stations.status.last_saved ?? -1) - 2);
+    const saved = this.#stations.status.last_saved ?? -1;
+    const after = Math.max(this.newest?.round ?? -1, saved - 2);
     const path = `/api/stream?view=true${after < 0 ? "" : `&after=${after}`}`;
+    let last = this.newest;
     for await (const data of events(await this.#stations.open(path, signal))) {
-      const view = JSON.parse(data);
-      this.before = this.newest?.round === view.round - 1 ? this.newest : null;
+      const [before, view] = [last, JSON.parse(data)];
+      last = view;
+      // It comes only for comparison. Shown for a moment, it could be held or stepped from as the newest.
+      if (view.round < saved) continue;
+      this.before = before?.round === view.round - 1 ? before : null;
       this.newest = view;
       this.#owedSince = null;
       this.#changed();
