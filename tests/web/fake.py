@@ -39,7 +39,7 @@ START = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
 def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), status=None, **more):
     """A made-up decision. `outliers` and `top` are sensors, or a map from sensor to (value, distance).
 
-    `too_few` (channel numbers), `certain` and `explanation` may also be given.
+    `too_few` (channel numbers), `certain`, `charges` and `explanation` may also be given.
     """
     if status == "refused":
         return refused(number, "no station was up", site.sensors, len(site.channels))
@@ -67,6 +67,7 @@ def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), 
         list(no_reading),
         channels,
         more.get("explanation", Explanation()),
+        charges=more.get("charges", []),
     )
 
 

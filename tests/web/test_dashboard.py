@@ -221,6 +221,19 @@ def test_mesh_health_shows_the_meters_and_warns_of_a_short_life(cluster, visit):
     expect(page.locator("#single-parents a")).to_have_text(["S6"])
 
 
+def test_a_low_battery_shows_in_mesh_health_and_as_an_alarm_until_it_is_changed(cluster, visit):
+    dashboard.report_health(cluster)
+    cluster.save(charges=[(3, 9150), (5, 100)])
+    page = visit(cluster.urls[0])
+    expect(figure(page, "Least charge left")).to_contain_text("8.5%S3 · 1 low")
+    expect(figure(page, "Least charge left")).to_contain_class("warning")
+    expect(page.locator("#batteries")).to_contain_text("2 of 40 sensors have reported")
+    expect(alarms(page, "new")).to_contain_text("1 sensor with a low battery Severity 1S3")
+    cluster.save(charges=[(3, 0)])
+    expect(figure(page, "Least charge left")).to_contain_text("99.0%S5")
+    expect(alarms(page, "returned")).to_contain_text("1 sensor with a new battery")
+
+
 def test_one_reboot_does_not_name_a_sensor_for_the_shortest_life(cluster, visit):
     gauge = Gauge(0, np.arange(SENSORS), np.array([6]))
     for round in range(40):

@@ -228,6 +228,22 @@ def test_health_merges_the_hosts_that_still_report(cluster):
     assert health["worst"]["life_years"] == pytest.approx(3, rel=0.002)
 
 
+def test_charge_left_and_the_low_battery_alarm_follow_the_saved_reports(cluster):
+    cluster.save(charges=[(1, 2500), (4, 8999)])
+    cluster.save(charges=[(4, 9000)])
+    cluster.save(status="refused", times=20)
+    for url in cluster.urls:
+        batteries = get(f"{url}/api/health")["batteries"]
+        lowest = [(each["place"]["name"], each["left_mah"], each["round"]) for each in batteries["lowest"]]
+        assert (batteries["reported"], batteries["low"], lowest) == (2, 1, [("S4", 200, 1), ("S1", 1500, 0)])
+        assert "oddspan_least_charge_ratio 0.1\n" in http.get(f"{url}/metrics").text
+    cluster.save(charges=[(4, 0)])
+    history = get(f"{url}/api/sensor?name=S4")
+    (alarm,) = (each for each in history["alarms"] if each["kind"] == "low_battery")
+    assert (alarm["raised_round"], alarm["cleared_round"], history["battery"]["left_share"]) == (1, 22, 1)
+    assert "oddspan_batteries_low 0.0\n" in http.get(f"{url}/metrics").text
+
+
 def test_rounds_shorter_than_a_second_have_distinct_times(tmp_path):
     with served(small_site(tmp_path, round_seconds=2.5), tmp_path) as cluster:
         cluster.save(times=2)

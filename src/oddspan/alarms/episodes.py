@@ -50,6 +50,8 @@ CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WIT
 CREATE TABLE runs (
     block INTEGER, first INTEGER, kind INTEGER, more INTEGER, PRIMARY KEY (block, first, kind)
 ) WITHOUT ROWID;
+CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);  -- the latest reports
+CREATE INDEX by_parts ON charges (parts DESC);
 """
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
 _RISE: Final = msgspec.msgpack.Decoder(Rise)
@@ -88,6 +90,14 @@ class Episode(NamedTuple):
     deeds: list[Deed]
 
 
+class Charge(NamedTuple):
+    """A sensor's latest report of the parts of its battery that it has spent."""
+
+    sensor: int
+    round: int
+    parts: int
+
+
 class Progress(Struct):
     """How far the log has been taken, and what must be remembered to go on."""
 
@@ -103,6 +113,8 @@ class Progress(Struct):
     numbered: bool = False
     """The log has a `Numbering`."""
     delivered: int | None = None
+    charged: int = 0
+    """How many sensors have a `Charge`. Counting the rows would be slow on a large site."""
 
 
 class Episodes:
@@ -151,6 +163,14 @@ class Episodes:
         # The next page begins at a round, so this one must not end between two runs of the same round.
         page = [run for run in runs if run.first >= runs[:limit][-1].first]
         return page, len(page) < len(runs)
+
+    def charge_of(self, sensor: int) -> Charge | None:
+        row = self._db.execute("SELECT * FROM charges WHERE sensor = ?", (sensor,)).get
+        return Charge(*row) if row else None
+
+    def lowest_charges(self, limit: int) -> list[Charge]:
+        query = "SELECT * FROM charges ORDER BY parts DESC, sensor LIMIT ?"
+        return [Charge(*row) for row in self._db.execute(query, (limit,))]
 
     def events(
         self,

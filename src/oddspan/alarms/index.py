@@ -36,7 +36,7 @@ COMMIT_S: Final = 60.0
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 3
+_VERSION: Final = 4
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
@@ -144,6 +144,9 @@ class AlarmIndex(Episodes):
                 self._escalate(rise, round)
             else:
                 self._raise(rise, replacing=has_first_rules(decision))
+        for sensor, parts in decision.charges:
+            self.progress.charged += self.charge_of(sensor) is None
+            self._db.execute("REPLACE INTO charges VALUES (?, ?, ?)", (sensor, round, parts))
         # A saved round never changes, so one that lists a sensor twice must not stop the alarms for ever.
         self._db.executemany(
             "INSERT OR IGNORE INTO runs VALUES (?, ?, ?, ?)",

@@ -7,7 +7,7 @@ data never clears an alarm, and why a lossy link cannot keep one from being rais
 either.
 
 An outlier alarm belongs to one sensor. Sensors that go missing and reach the delay in the same round share
-one alarm, which clears when the last of them is back.
+one alarm, which clears when the last of them is back. So do those that report a low battery together.
 
 All state is kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs
 time in proportion to its lists of ranges, however many sensors they hold.
@@ -21,9 +21,10 @@ from msgspec import Struct, field
 
 from oddspan.alarms.severity import Course, absence_severity, outlier_severity
 from oddspan.log.decision import Decision, Outlier, ranges
+from oddspan.mesh.battery import LOW_PARTS
 from oddspan.site.load import Site
 
-Kind = Literal["outlier", "unreached", "no_reading"]
+Kind = Literal["outlier", "unreached", "no_reading", "low_battery"]
 RunKind = Literal["threshold", "top", "unreached", "no_reading"]
 Range = tuple[int, int]
 A = TypeVar("A")
@@ -112,16 +113,17 @@ class Tracker(Struct):
         step, delays, evidence = Step([], [], []), site.alarms, self._evidence(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         readings = {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
-        rules: list[tuple[Kind, RunKind, int]] = [
-            ("outlier", "threshold", delays.on_rounds),
-            ("unreached", "unreached", delays.unreached_rounds),
-            ("no_reading", "no_reading", delays.unreached_rounds),
+        rules: list[tuple[Kind, _Evidence, Condition, int, int]] = [
+            ("outlier", evidence["threshold"], unlisted, delays.on_rounds, delays.off_rounds),
+            ("unreached", evidence["unreached"], unlisted, delays.unreached_rounds, delays.off_rounds),
+            ("no_reading", evidence["no_reading"], unlisted, delays.unreached_rounds, delays.off_rounds),
+            ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1),
         ]
-        for kind, run_kind, on in rules:
+        for kind, listed, otherwise, on, off in rules:
             before = self.timers.get(kind, [])
             after = self.timers[kind] = _joined(
-                (start, stop, _advance(timer, said or unlisted, decision, kind, start, on, delays.off_rounds))
-                for start, stop, timer, said in overlay(before, evidence[run_kind])
+                (start, stop, _advance(timer, said or otherwise, decision, kind, start, on, off))
+                for start, stop, timer, said in overlay(before, listed)
             )
             active = _members(after)
             step.cleared.extend(alarm for alarm in _members(before) if alarm not in active)
@@ -265,6 +267,14 @@ def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, list[Ran
     for start, stop, alarm in _joined((start, stop, timer.alarm) for start, stop, timer in timers):
         members.setdefault(alarm, []).append((start, stop))
     return members
+
+
+def _batteries(decision: Decision) -> _Evidence:
+    """Reports are rare and free of noise, so one of them raises an alarm, and one clears it."""
+    return [
+        (sensor, sensor + 1, Condition.PRESENT if parts >= LOW_PARTS else Condition.ABSENT)
+        for sensor, parts in decision.charges
+    ]
 
 
 def _said(present: Sequence[Range], unknown: Sequence[Range]) -> _Evidence:

@@ -4,14 +4,16 @@ import heapq
 from datetime import UTC, datetime
 from typing import Final
 
-from oddspan.alarms.episodes import Deed, Episode, Happening
+from oddspan.alarms.episodes import Charge, Deed, Episode, Episodes, Happening
 from oddspan.alarms.notes import change_of
 from oddspan.alarms.rules import Rise, Run, Tracker
 from oddspan.alarms.severity import absence_severity
 from oddspan.api import models
 from oddspan.api.views import VIEW_RANGES, Views
+from oddspan.mesh.battery import LOW_PARTS, PARTS
 
 ALARM_RANGES: Final = 1_000
+LOWEST_BATTERIES: Final = 10
 
 
 class AlarmViews(Views):
@@ -96,6 +98,21 @@ class AlarmViews(Views):
         whole = max(len(unreached), len(no_reading)) <= VIEW_RANGES
         round = tracker.rounds - 1 if tracker.rounds else None
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
+
+    def batteries(self, episodes: Episodes) -> models.Batteries:
+        timers = episodes.progress.tracker.timers.get("low_battery", [])
+        return models.Batteries(
+            reported=episodes.progress.charged,
+            low=sum(stop - start for start, stop, _ in timers),
+            low_share=(PARTS - LOW_PARTS) / PARTS,
+            lowest=[self.battery(charge) for charge in episodes.lowest_charges(LOWEST_BATTERIES)],
+        )
+
+    def battery(self, charge: Charge) -> models.Battery:
+        share = (PARTS - charge.parts) / PARTS
+        left_mah = round(share * self._site.battery.capacity_mah, 9)
+        place = self.places([charge.sensor])[0]
+        return models.Battery(place, share, left_mah, charge.round, self.time(charge.round))
 
     def _reading(self, origin: Rise) -> tuple[str, models.Outlier] | tuple[None, None]:
         if origin.reading is None:

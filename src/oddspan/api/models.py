@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
-AlarmKind = Literal["outlier", "unreached", "no_reading"]
+AlarmKind = Literal["outlier", "unreached", "no_reading", "low_battery"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
 ActionKind = Literal["acknowledged", "shelved", "unshelved"]
@@ -262,8 +262,8 @@ class Alarm:
     anyone acknowledged it. `shelved`: hidden for a set time. `closed`: over, and only in histories.
 
     An `outlier` alarm has a `place`, a `channel`, and the reading that raised it. The other kinds stand for
-    all the sensors that went missing together. `sensors` holds those still missing, or, once the alarm has
-    cleared, those that raised it.
+    all the sensors that went missing, or reported a low battery, together. `sensors` holds those of which
+    that is still so, or, once the alarm has cleared, those that raised it.
 
     `severity` counts from 1, and `escalated` tells when it last rose. `acknowledged` is the first
     acknowledgement since then, and `shelved` is the shelving that holds the alarm now. `actions` has the last
@@ -361,6 +361,27 @@ class Run:
 
 
 @dataclass(frozen=True)
+class Battery:
+    """The charge that a sensor had left when it last reported by radio, in `round`."""
+
+    place: Place
+    left_share: float
+    left_mah: float
+    round: int
+    time: str
+
+
+@dataclass(frozen=True)
+class Batteries:
+    """`reported` sensors have ever reported. The last reports of `low` of them leave `low_share` or less."""
+
+    reported: int
+    low: int
+    low_share: float
+    lowest: list[Battery]
+
+
+@dataclass(frozen=True)
 class SensorHistory:
     """A sensor's runs and alarms as of `round`, the newest first. For older runs, pass `next` as `before`."""
 
@@ -370,6 +391,7 @@ class SensorHistory:
     runs: list[Run]
     next: int | None
     alarms: list[Alarm]
+    battery: Battery | None
 
 
 @dataclass(frozen=True)
@@ -410,6 +432,9 @@ class MeshHealth:
     for single rounds, as (round, share). `busiest` goes by radio charge; `worst` has the shortest life.
     `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
     Every charge is a mean over at least `metered_rounds`.
+
+    `batteries` rests on the sensors' saved reports, not on the meters. It is null until the station has
+    caught up.
     """
 
     round: int | None
@@ -423,3 +448,4 @@ class MeshHealth:
     worst: Load | None
     single_parent_count: int
     single_parents: list[Place]
+    batteries: Batteries | None = None

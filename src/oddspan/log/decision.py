@@ -78,6 +78,8 @@ class Decision(Struct, frozen=True):
     """Of its stored form. Rounds of version 1 keep the alarm rules under which operators acted on them."""
     time_ms: int | None = None
     """When its readings were taken, in Unix milliseconds, if `calendar.py` has dated it."""
+    charges: list[tuple[int, int]] = []
+    """The battery reports that came in this round, by rising sensor: what each has spent, in parts."""
 
     def encode(self) -> bytes:
         out = Writer()
@@ -96,6 +98,9 @@ class Decision(Struct, frozen=True):
         out.number(len(self.channels))
         for channel in self.channels:
             _write_channel(out, channel)
+        if self.version > 1:
+            out.rising(sensor for sensor, _ in self.charges)
+            out.rice([parts for _, parts in self.charges])
         out.number(len(self.explanation.histograms))
         for bands in self.explanation.histograms:
             _write_bands(out, bands)
@@ -118,18 +123,20 @@ class Decision(Struct, frozen=True):
             reason = source.blob().decode() if source.flag() else None
         except UnicodeDecodeError as error:
             raise DecodeError("a decision's reason is not text") from error
+        head = source.number(10), source.number(12), _read_ranges(source), _read_ranges(source)
+        channels = [_read_channel(source) for _ in range(source.number())]
+        reporting = source.rising() if version > 1 else []
+        charges = list(zip(reporting, source.rice(len(reporting)), strict=True))
         return Decision(
             number,
             status,
             reason,
-            source.number(10),
-            source.number(12),
-            _read_ranges(source),
-            _read_ranges(source),
-            [_read_channel(source) for _ in range(source.number())],
+            *head,
+            channels,
             _read_explanation(source) if explained else Explanation(),
             version,
             time_of(data),
+            charges,
         )
 
 

@@ -69,7 +69,7 @@ class Kit:
         if self.settings.protocol == "raw":
             return raw.boot_sensor(node, channel, flash, self.settings)
         return self._parts.sensor(
-            node, channel, _read(flash), self.timeline, self._kinds, self._digest, self.settings.first_plan
+            node, channel, _read(flash), self.timeline, self._kinds, self._digest, self.settings
         )
 
     def boot_gateway(self, survey: Survey, flash: bytes) -> Firmware:

@@ -10,6 +10,7 @@ from typing import Final
 
 import msgspec
 
+from oddspan.mesh.battery import Reporter
 from oddspan.mesh.collect import values, waves
 from oddspan.mesh.collect.messages import FIRST_PLAN, Errand, Means, Wave, Way
 from oddspan.mesh.collect.relay import Digest, Relay
@@ -26,6 +27,7 @@ from oddspan.mesh.routing import beacons, offers
 from oddspan.mesh.routing.beacons import Beacon
 from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.routing.growth import Growth
+from oddspan.mesh.settings import Settings
 from oddspan.mesh.timeline import PATIENCE_PERIODS, Timeline
 
 LOST_MISSES: Final = 12
@@ -47,6 +49,7 @@ _BLIND_ERROR_SLOTS: Final = 48
 
 class Sensor:
     __slots__ = (
+        "_battery",
         "_calling",
         "_channel",
         "_first_plan",
@@ -67,14 +70,15 @@ class Sensor:
         timeline: Timeline,
         kinds: Kinds,
         digest: Digest,
-        first_plan: bytes,
+        settings: Settings,
     ) -> None:
         self.link = Link(node, flash.route, timeline)
         self.relay = Relay(self.link, kinds)
         self.memory = Memory(flash.around, digest)
         self.memory.under_aggregator = flash.route.under_aggregator
         self.misses = 0
-        self._channel, self._first_plan = channel, first_plan
+        self._channel, self._first_plan = channel, settings.first_plan
+        self._battery = Reporter(node, settings)
         self._growth = Growth(self.link, flash.around)
         self._calling = self._ringing = -1
         """The last rounds in which it sends beacons: at the round's end, and in its ring's turn."""
@@ -87,6 +91,7 @@ class Sensor:
     def run(self, slot: int | None) -> Steps[None]:
         link = self.link
         if slot is None:
+            self._battery.rebooted()
             yield from self._rejoin((yield from beacons.scan_blindly(link)), _REBOOTED_ROUNDS)
         while True:
             start = link.end
@@ -129,6 +134,8 @@ class Sensor:
         link, relay, timeline = self.link, self.relay, self.link.timeline
         kind, value = self._entry(reading)
         feeds = relay.open({link.node * relay.kinds.count + kind: value})
+        if self._battery.has_turn(link.round) and (parts := (yield from self._battery.report())) is not None:
+            relay.named |= relay.kinds.charge_note(link.node, parts)
         if link.route.spine or relay.plan:
             duty: Duty | None = Duty(link, relay, self.memory).aggregate(feeds, None)
         else:

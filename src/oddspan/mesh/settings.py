@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from oddspan.mesh.radio import BATTERY_UC
+
 Protocol = Literal["detector", "classic", "packed", "raw"]
 
 
@@ -17,3 +19,4 @@ class Settings(Struct, frozen=True):
     """The mean length of a link's bad spells, if the site gives one."""
     first_plan: bytes = b""
     """The query that round 0 answers unasked."""
+    capacity_uc: float = BATTERY_UC

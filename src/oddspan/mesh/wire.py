@@ -33,6 +33,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """It will answer no further Ask that needs the radio in this round; `queries` may be an older list."""
     mending: bool = False
     """It is looking for missing sensors, and will follow this with another Answer before the round ends."""
+    charges: list[tuple[int, int]] = []
+    """This round's battery reports: the sensor, and what it has spent in `battery.PARTS`."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

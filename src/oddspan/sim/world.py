@@ -29,8 +29,9 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
     if protocol == "raw":
         round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
     first_plan = Query(tuple(blind(query.within(site.sensors)) for query in queries_of(site))).encode()
+    burst_slots, capacity_uc = site.burst_slots or 0, site.battery.capacity_uc
     return Settings(
-        protocol, round_slots, len(site.channels), site.sensors, site.burst_slots or 0, first_plan
+        protocol, round_slots, len(site.channels), site.sensors, burst_slots, first_plan, capacity_uc
     )
 
 

@@ -76,6 +76,7 @@ class Evaluation(NamedTuple):
             Pass(len(query), sum(len(answer.summaries[row]) for answer in self.answers.values()))
             for row, query in enumerate(self.queries)
         ]
+        charges = {sensor: parts for answer in self.answers.values() for sensor, parts in answer.charges}
         return Decision(
             round,
             status if self.decided else "incomplete",
@@ -88,6 +89,7 @@ class Evaluation(NamedTuple):
             Explanation(
                 [histogram(scene.finding.picture, len(self.scenes)) for scene in self.scenes], passes
             ),
+            charges=sorted(charges.items()),
         )
 
 

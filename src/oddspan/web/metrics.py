@@ -11,7 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.api.backend import Unavailable
-from oddspan.api.models import Part, RoundStatus, RoundView
+from oddspan.api.models import Batteries, Part, RoundStatus, RoundView
 from oddspan.api.views import YEAR_S
 from oddspan.log.store import StoreError
 from oddspan.web.service import Service
@@ -59,6 +59,7 @@ async def exposition(station: Service) -> bytes:
             _add_round(scrape, msgspec.json.decode(body, type=RoundView))
     with suppress(Unavailable):
         scrape.gauges("alarms", "Alarms by state", "state", await station.ask(AlarmIndex.counts))
+        _add_batteries(scrape, await station.ask(station.views.batteries))
     if webhook := station.webhook:
         scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)
         scrape.counter("webhook_failures", "Deliveries that failed, and were tried again", webhook.failures)
@@ -72,6 +73,13 @@ async def exposition(station: Service) -> bytes:
             "single_parent_sensors", "Sensors with only one possible parent", health.single_parent_count
         )
     return generate_latest(scrape)
+
+
+def _add_batteries(scrape: _Scrape, batteries: Batteries) -> None:
+    scrape.gauge("batteries_reported", "Sensors that have reported their charge", batteries.reported)
+    scrape.gauge("batteries_low", "Sensors whose last report was of a low battery", batteries.low)
+    least = batteries.lowest[0].left_share if batteries.lowest else None
+    scrape.gauge("least_charge_ratio", "The least charge left in any sensor's last report", least)
 
 
 def _add_round(scrape: _Scrape, last: RoundView) -> None:

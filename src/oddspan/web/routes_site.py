@@ -1,10 +1,13 @@
 """The site, its absent sensors, the health of its mesh, and metrics."""
 
 import asyncio
+from contextlib import suppress
+from dataclasses import replace
 
 from fastapi import APIRouter, Response
 from fastapi.responses import PlainTextResponse
 
+from oddspan.api.backend import Unavailable
 from oddspan.api.models import Absences, Layout, MeshHealth, SiteInfo
 from oddspan.web.metrics import CONTENT_TYPE, exposition
 from oddspan.web.service import Station, answer
@@ -32,10 +35,11 @@ async def absences(station: Station) -> Response:
 
 @router.get("/api/health", response_model=MeshHealth)
 async def health(station: Station) -> Response:
-    """What the hosts' meters say. It is not saved, and may differ a little between stations."""
-    return answer(
-        await asyncio.to_thread(station.views.health, station.reports(), list(station.recent_shares))
-    )
+    """What the hosts' meters say, which may differ a little between stations, and the batteries' reports."""
+    health = await asyncio.to_thread(station.views.health, station.reports(), list(station.recent_shares))
+    with suppress(Unavailable):
+        health = replace(health, batteries=await station.ask(station.views.batteries))
+    return answer(health)
 
 
 @router.get("/metrics", response_class=PlainTextResponse)

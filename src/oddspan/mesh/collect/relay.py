@@ -115,7 +115,7 @@ class Relay:
             child, named = children[feed.node], self._absorb(feed)
             if named is None:
                 if child.standing == Standing.PROVEN:
-                    self.named[feed.node * self.kinds.count + self.kinds.note] = self.link.node - feed.node
+                    self.named |= self.kinds.silence_note(feed.node, self.link.node)
                 child.standing = child.standing if feed.heard else child.standing.after_silence()
             else:
                 self.forwarded[feed.node] = named

@@ -24,7 +24,7 @@ class Kinds:
         self.blank = channels
         """The sensor has no reading in this round."""
         self.note = channels + 1
-        """No reading: the sensor's parent has not heard it. The value is that one's number less its own."""
+        """Not a reading, but news of the sensor. Two sorts share it, as each kind widens every key."""
         self.count = channels + 2
 
     def sensors(self, values: Values) -> set[int]:
@@ -32,10 +32,27 @@ class Kinds:
         count, note = self.count, self.note
         return {key // count for key in values if key % count != note}
 
+    def silence_note(self, sensor: int, parent: int) -> Values:
+        return {sensor * self.count + self.note: 2 * (parent - sensor)}
+
+    def charge_note(self, sensor: int, parts: int) -> Values:
+        return {sensor * self.count + self.note: 2 * parts + 1}
+
     def silent(self, values: Values) -> dict[int, int]:
         """The sensors that their parents miss, each with its parent."""
+        return {sensor: sensor + offset for sensor, offset in self._notes(values, 0)}
+
+    def charges(self, values: Values) -> list[tuple[int, int]]:
+        """The sensors that report on their batteries, each with the parts that it has spent."""
+        return sorted(self._notes(values, 1))
+
+    def _notes(self, values: Values, sort: int) -> list[tuple[int, int]]:
         count, note = self.count, self.note
-        return {key // count: key // count + value for key, value in values.items() if key % count == note}
+        return [
+            (key // count, value >> 1)
+            for key, value in values.items()
+            if key % count == note and value & 1 == sort
+        ]
 
     def blanks(self, values: Values) -> set[int]:
         count, blank = self.count, self.blank

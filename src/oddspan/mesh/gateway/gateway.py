@@ -311,6 +311,7 @@ class Gateway:
             branches=len(self.relay.reports),
             pass_slots=self._pass_slots(),
             last=last,
+            charges=self.relay.kinds.charges(files.named),
         )
 
     def _close(self, finish: Finish | None) -> None:

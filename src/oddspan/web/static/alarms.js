@@ -50,7 +50,7 @@ function aboutOutlier(alarm, { site, newest }) {
 /** An alarm outlasts its cause by some rounds. Null if the newest round cannot tell. */
 function stillAbsent({ kind, sensors, cleared }, newest) {
   if (cleared !== null) return 0;
-  if (!newest) return null;
+  if (!newest || kind === "low_battery") return null;
   const absent = kind === "unreached" ? [newest.unreached] : [newest.unreached, newest.no_reading];
   const sets = absent.filter((set) => set.count > 0);
   if (!sets.every((set) => set.exact && sensors.exact)) return null;
@@ -62,7 +62,8 @@ function aboutAbsence(alarm, { newest }) {
   const still = stillAbsent(alarm, newest);
   const some = still > 0 && still < sensors.count ? `${count(still)} of ` : "";
   const all = plural(sensors.count, "sensor");
-  const title = still === 0 ? `${all} back after being ${ABSENCES[kind]}` : `${some}${all} ${ABSENCES[kind]}`;
+  const over = kind === "low_battery" ? "with a new battery" : `back after being ${ABSENCES[kind]}`;
+  const title = still === 0 ? `${all} ${over}` : `${some}${all} ${ABSENCES[kind]}`;
   const waiting = still === 0 && alarm.cleared === null && " · clears if they stay";
   const names = sensors.names.slice(0, MOST_NAMES);
   const more = sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`;

@@ -3,7 +3,7 @@
 import { sensorLink } from "./address.js";
 import { axis, chart, colour, line, scale, text, ticks } from "./canvas.js";
 import { bar, byId, figure, fill, h, note, row, table } from "./dom.js";
-import { count, duration, percent, plural } from "./format.js";
+import { count, duration, moment, percent, plural } from "./format.js";
 
 const MOST_SHARE = 0.2;
 const LEAST_LIFE_YEARS = 3;
@@ -61,10 +61,31 @@ function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median,
   ];
 }
 
+function leastCharge({ lowest: [least], low }) {
+  if (!least) return null;
+  const about = [sensorLink(least.place.name), low > 0 && ` · ${count(low)} low`];
+  return figure("Least charge left", percent(least.left_share), about, low > 0 ? "warning" : "");
+}
+
+function showBatteries(batteries, site) {
+  if (!batteries) return fill(byId("batteries"));
+  const battery = ({ place, left_share, time }) =>
+    row([sensorLink(place.name), bar(left_share), percent(left_share), moment(time)]);
+  const headings = [["Sensor"], ["Charge", "grow"], ["Left", "right"], ["Reported", "right"]];
+  fill(
+    byId("batteries"),
+    h("h3", null, "Lowest batteries"),
+    batteries.reported > 0 && table(headings, batteries.lowest.slice(0, RELAYS).map(battery)),
+    note(`${count(batteries.reported)} of ${plural(site.sensors, "sensor")} have reported by radio.`),
+  );
+}
+
 export function showHealth(health, site) {
+  const charge = health?.batteries && leastCharge(health.batteries);
+  showBatteries(health?.batteries, site);
   const reported = health?.round != null;
   byId("health-details").hidden = !reported;
-  if (!reported) return fill(byId("health-figures"), note("No meters have been reported yet."));
+  if (!reported) return fill(byId("health-figures"), charge, note("No meters have been reported yet."));
   const whose =
     health.sensors < site.sensors
       ? `${count(health.sensors)} of ${count(site.sensors)} sensors`
@@ -72,7 +93,7 @@ export function showHealth(health, site) {
   const period = `${plural(health.metered_rounds, "round")} (${duration(health.metered_rounds * site.round_seconds)})`;
   byId("health-period").textContent =
     `Meters of ${whose}, as of round ${health.round}. Charges are means over ${period}, without one-off costs`;
-  fill(byId("health-figures"), figures(health));
+  fill(byId("health-figures"), figures(health), charge);
 
   const shares = health.recent_shares;
   byId("share").setAttribute(

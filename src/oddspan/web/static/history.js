@@ -2,7 +2,7 @@
 
 import { link, roundLink } from "./address.js";
 import { byId, fill, h, note, row, symbol, table } from "./dom.js";
-import { count, duration, moment, secondsBetween } from "./format.js";
+import { count, duration, moment, percent, secondsBetween } from "./format.js";
 import { remarks, severityTag } from "./wording.js";
 
 const KINDS = {
@@ -11,7 +11,12 @@ const KINDS = {
   unreached: "Unreached",
   no_reading: "No reading",
 };
-const ALARMS = { outlier: "Outlier alarm", unreached: "Unreached alarm", no_reading: "No-reading alarm" };
+const ALARMS = {
+  outlier: "Outlier alarm",
+  unreached: "Unreached alarm",
+  no_reading: "No-reading alarm",
+  low_battery: "Low-battery alarm",
+};
 const PAGE_RUNS = 50;
 const LEAST_ROUNDS = 120;
 
@@ -127,6 +132,8 @@ export function showHistory(history, roundSeconds, changed) {
     byId("history-lanes"),
     h("header", null, h("h3", null, "History"), h("div", { class: "actions" }, pages)),
     rows.length === 0 ? note("Never flagged and never absent.") : lanes(history),
+    history.battery &&
+      note(`Battery: ${percent(history.battery.left_share)} left, reported ${moment(history.battery.time)}`),
   );
   fill(
     byId("history-rows"),

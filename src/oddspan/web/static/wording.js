@@ -3,7 +3,11 @@
 import { h } from "./dom.js";
 import { measure, moment, plural, reading } from "./format.js";
 
-export const ABSENCES = { unreached: "unreached", no_reading: "with no reading" };
+export const ABSENCES = {
+  unreached: "unreached",
+  no_reading: "with no reading",
+  low_battery: "with a low battery",
+};
 
 export function alarmTitle({ kind, sensors }) {
   if (kind === "outlier") return sensors.names[0];

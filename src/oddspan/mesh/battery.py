@@ -1,0 +1,58 @@
+"""When a sensor reports the charge that it has spent.
+
+A report travels as a note beside the sensor's reading, so it needs no frame of its own. It is sent for each
+so much charge spent, which bounds its share of every battery, and has the hardest workers report most often.
+A sensor speaks only in its turn, so that a whole mesh with the same news cannot crowd its readings out.
+"""
+
+from typing import Final
+
+from oddspan.mesh.radio import CHARGE, Steps
+from oddspan.mesh.settings import Settings
+
+PARTS: Final = 10_000
+"""A report gives the charge spent in so many parts of a full battery."""
+LOW_PARTS: Final = 9_000
+"""From here on a battery is low. One that lasts three years then has over three months left."""
+_STEP_UC: Final = 2_000_000
+"""A leaf spends this in about two days. Half of it would double what the reports cost the relays."""
+_LEAST_STEPS: Final = 16
+"""In the life of a battery too small for that."""
+_NEWS_REPORTS: Final = 2
+"""Nobody confirms a report, so one that may raise or end an alarm is repeated in the next turn."""
+_TURN_SENSORS: Final = 64
+_MOST_TURNS: Final = 240
+_GOLDEN: Final = 0.6180339887
+
+
+class Reporter:
+    __slots__ = ("_capacity_uc", "_node", "_owed", "_spent_uc", "_turns")
+
+    def __init__(self, node: int, settings: Settings) -> None:
+        self._node, self._capacity_uc = node, settings.capacity_uc
+        self._turns = min(_MOST_TURNS, 1 + settings.sensors // _TURN_SENSORS)
+        self._spent_uc = self._owed = 0
+
+    def rebooted(self) -> None:
+        """It cannot know what it last reported, or whether it has a new battery."""
+        self._owed = _NEWS_REPORTS
+
+    def has_turn(self, number: int) -> bool:
+        return not (number - self._node) % self._turns
+
+    def report(self) -> Steps[int | None]:
+        """Call this in its turn. Returns the parts spent, if it has anything to tell."""
+        before, self._spent_uc = self._spent_uc, (yield (CHARGE,))
+        parts = self._parts(self._spent_uc)
+        if self._spent_uc < before or self._parts(before) < LOW_PARTS <= parts:
+            self._owed = _NEWS_REPORTS
+        due = self._owed or self._step(before) != self._step(self._spent_uc)
+        self._owed = max(0, self._owed - 1)
+        return parts if due else None
+
+    def _parts(self, spent_uc: int) -> int:
+        return min(PARTS, int(spent_uc * PARTS / self._capacity_uc))
+
+    def _step(self, spent_uc: int) -> int:
+        """Sensors that spend alike are spread evenly over a step."""
+        return int(spent_uc / min(_STEP_UC, self._capacity_uc / _LEAST_STEPS) + self._node * _GOLDEN % 1)

@@ -1,0 +1,105 @@
+"""Reports of spent charge, and what a battery change does to them and to the rotation."""
+
+from collections import Counter
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from oddspan.alarms.rules import Tracker
+from oddspan.log.decision import Decision
+from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter
+from oddspan.mesh.collect import values
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.settings import Settings
+from oddspan.sim.meter import PER_UC, Meters
+from tests.mesh.patches import booted, watched
+from tests.mesh.scenes import event, played, routes_of
+from tests.sites import random_site
+
+
+def reports(node, spent_uc, sensors=6000, rebooted=False):
+    """By round, for a sensor with the default battery that has spent so much by each round."""
+    reporter, told = Reporter(node, Settings("detector", 3000, 2, sensors)), {}
+    if rebooted:
+        reporter.rebooted()
+    for number in filter(reporter.has_turn, range(len(spent_uc))):
+        next(steps := reporter.report())
+        with pytest.raises(StopIteration) as end:
+            steps.send(int(spent_uc[number]))
+        if end.value.value is not None:
+            told[number] = end.value.value
+    return told
+
+
+def test_a_bridge_sends_about_one_report_a_round_evenly():
+    spent_uc = 330 * np.arange(1000)
+    rounds = Counter(number for node in range(6000) for number in reports(node, spent_uc))
+    assert 0.9 < rounds.total() / len(spent_uc) < 1.1
+    assert max(rounds.values()) < 8
+
+
+def test_a_mesh_that_reboots_all_at_once_reports_in_turns():
+    rounds = Counter(number for node in range(6000) for number in reports(node, [9] * 300, rebooted=True))
+    assert (rounds.total(), max(rounds.values())) == (2 * 6000, 64)
+
+
+def test_a_low_battery_and_a_new_one_are_each_reported_at_once_and_again():
+    low_uc = 7.2e9 * LOW_PARTS / PARTS
+    told = reports(3, [low_uc - 2] * 5 + [low_uc] * 5 + [0] * 5, sensors=10)
+    assert told == {0: LOW_PARTS - 1, 5: LOW_PARTS, 6: LOW_PARTS, 10: 0, 11: 0}
+
+
+def test_both_sorts_of_note_share_a_list_and_cover_nobody():
+    kinds = Kinds(2)
+    notes = kinds.silence_note(9, 4) | kinds.silence_note(5, 8) | kinds.charge_note(7, 0)
+    named = values.decode(values.encode(notes | kinds.charge_note(2, PARTS), 0), 0)
+    assert (kinds.silent(named), kinds.charges(named)) == ({9: 4, 5: 8}, [(2, PARTS), (7, 0)])
+    assert not kinds.sensors(named)
+
+
+@pytest.mark.parametrize("protocol", ["detector", "packed"])
+def test_saved_rounds_hold_what_each_sensor_has_spent(tmp_path, protocol):
+    site = random_site(tmp_path, "strip", 200, rounds=30, degree=12, capacity_mah=0.02)
+    with watched(Meters, "close_round", lambda meters, _: (meters.radio + meters.rest) / PER_UC) as spent_uc:
+        decisions = played(site, protocol=protocol).decisions
+    saved = [Decision.decode(decision.encode()) for decision in decisions]
+    told = [(sensor, each.round, parts) for each in saved for sensor, parts in each.charges]
+    assert len({sensor for sensor, _, _ in told}) > 0.95 * site.sensors
+    for sensor, number, parts in told:
+        assert parts == int(int(spent_uc[number][sensor]) * PARTS / site.battery.capacity_uc)
+
+
+def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_reboot(tmp_path):
+    """S0 gets a new battery while it still runs, and S1 once it has stopped."""
+    site = random_site(tmp_path, "star", 3, rounds=130, loss=0, capacity_mah=0.004)
+    first = next(each.round for each in played(site).decisions if each.unreached)
+    changes = event(site, first - 2, 9, "battery_change", 0), event(site, first + 9, 9, "battery_change", 1)
+    tracker, low = Tracker(), []
+    for decision in played(site, *changes, rounds=first + 30).decisions:
+        tracker.take(decision, site)
+        timers = tracker.timers["low_battery"]
+        low.append({sensor for start, stop, _ in timers for sensor in range(start, stop)})
+    assert not low[first * 8 // 10]
+    assert (low[first - 2], low[first - 1], low[first + 9], low[-1]) == ({0, 1, 2}, {1, 2}, {1, 2}, {2})
+
+
+def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path):
+    """All start nearly half spent, so it has by far the most to give. Otherwise they would take turns."""
+    site = random_site(tmp_path, "strip", 200, rounds=2000, degree=12)
+    routes = routes_of(site)
+    fresh = next(node for node in routes[site.sensors].children if not routes[node].spine)
+    start = Meters.__init__
+
+    def worn(meters, *arguments):
+        start(meters, *arguments)
+        meters.rest += 3 * 10**9 * PER_UC
+
+    def note(decision):
+        shifts.append(sensors[fresh].link.route.spine)
+
+    shifts = []
+    with patch.object(Meters, "__init__", worn), booted() as sensors:
+        played(site, event(site, 0, 1, "battery_change", fresh), rounds=180, on_decision=note)
+    assert all(shifts[shifts.index(True) :])
+    assert shifts.index(True) < 60
