@@ -16,12 +16,13 @@ import numpy as np
 from alternatives import every_slot_medium, neighbour_scan_radios
 
 from oddspan.mesh.radio import SAMPLE, TELL, WAIT
-from oddspan.sim.border import NEVER
+from oddspan.net.port import NEVER
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play, rare_collections
 from oddspan.sim.medium import Medium
-from oddspan.sim.world import build_world, settings_for
+from oddspan.sim.world import build_world
 from oddspan.site.load import load_site
+from oddspan.station.setup import settings_for
 
 
 class Recorder:

@@ -76,7 +76,7 @@ def prepare(plan, spans, sensors_per_span, rounds, seed, stations, http_port, ho
 def serve(plan, name, data, out):
     """`oddspan station`, but for noting when the hosts' clocks were at slot 0, and when each Answer came."""
     from oddspan.mesh.wire import Answer
-    from oddspan.station.desk import PacedDesk
+    from oddspan.station.pacing import PacedDesk
     from oddspan.station.process import run_station
 
     note, receive = out / f"{name}.start", PacedDesk.receive

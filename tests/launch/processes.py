@@ -72,9 +72,11 @@ class Processes(ExitStack):
         self.log = Path(folder, "output.txt")
         self.http = self.enter_context(httpx.Client(trust_env=False, timeout=30))
 
-    def spawn(self, argv):
+    def spawn(self, argv, **options):
         with self.log.open("ab") as log:
-            process = subprocess.Popen(list(map(str, argv)), stdout=log, stderr=log, start_new_session=True)
+            process = subprocess.Popen(
+                list(map(str, argv)), stdout=log, stderr=log, start_new_session=True, **options
+            )
         self.callback(process.wait)
         self.callback(process.kill)
         return process

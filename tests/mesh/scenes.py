@@ -9,8 +9,8 @@ from oddspan.log.decision import members
 from oddspan.mesh.routing.flash import Flash
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
-from oddspan.sim.world import settings_for
 from oddspan.site.model import Event
+from oddspan.station.setup import settings_for
 
 
 def routes_of(site, protocol="detector"):

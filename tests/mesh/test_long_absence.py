@@ -8,7 +8,7 @@ from oddspan.mesh.mac.link import Route
 from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.routing.offers import Request, adopt
 from oddspan.mesh.timeline import Timeline
-from oddspan.sim.world import settings_for
+from oddspan.station.setup import settings_for
 from tests.mesh.scenes import event, played, power, routes_of, unreached
 from tests.sites import random_site, write_site
 

@@ -3,7 +3,7 @@
 import pytest
 
 from oddspan.mesh.install import Kit
-from oddspan.sim.world import settings_for
+from oddspan.station.setup import settings_for
 from tests.mesh.scenes import played, power, routes_of, subtree, unreached
 from tests.sites import random_site
 

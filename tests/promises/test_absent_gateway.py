@@ -6,11 +6,11 @@ from itertools import pairwise
 import pytest
 
 from oddspan.mesh.wire import Answer
-from oddspan.sim.medium import Outage
-from oddspan.sim.turns import Turns
+from oddspan.net.hostlink import Outage
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
+from oddspan.station.turns import Turns
 from tests.mesh.scenes import event, played, power, routes_of, subtree, unreached
 from tests.sites import random_site
 

@@ -6,8 +6,9 @@ from functools import partial
 import numpy as np
 
 from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, LISTEN, SAMPLE, SCAN, SEND, TAKE_TIME
+from oddspan.net.port import NEVER
 from oddspan.sim import trace
-from oddspan.sim.border import NEVER, Border
+from oddspan.sim.border import Border
 from oddspan.sim.links import Links
 from oddspan.sim.medium import Medium, World
 from oddspan.sim.meter import Meters

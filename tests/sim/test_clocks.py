@@ -8,8 +8,9 @@ import pytest
 from oddspan.mesh.radio import BROADCAST, CHARGE, SAMPLE, SCAN, TAKE_TIME
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
-from oddspan.sim.world import build_world, settings_for
+from oddspan.sim.world import build_world
 from oddspan.site.settings import Battery
+from oddspan.station.setup import settings_for
 from tests.sim.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, stamped, world_of
 from tests.sites import random_site
 

@@ -8,9 +8,10 @@ import numpy as np
 import pytest
 
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
+from oddspan.net.hostlink import Outage
 from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.links import Links
-from oddspan.sim.medium import Medium, Outage
+from oddspan.sim.medium import Medium
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
 from oddspan.site.model import Event

@@ -11,7 +11,8 @@ import pytest
 
 from benchmarks.alternatives.every_slot_medium import simulate
 from oddspan.sim.outputs import Part, RadioRow, start_part, write_outputs
-from oddspan.sim.world import build_world, settings_for
+from oddspan.sim.world import build_world
+from oddspan.station.setup import settings_for
 from tests.sim.rigs import ROUND_SLOTS, Chatter, Gossip, rows_of, run, run_hosts, split
 from tests.sites import random_site
 

@@ -20,8 +20,8 @@ from oddspan.log.decision import Decision
 from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
-from oddspan.sim.world import settings_for
 from oddspan.station.evidence import Evaluator, ParsedAnswer
+from oddspan.station.setup import settings_for
 from tests.harness.faults import RECOVERY_S, Faults
 from tests.harness.stations import BrokenPromise, Stations
 from tests.soak.checks import check_round, require

@@ -6,12 +6,12 @@ import pytest
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.net.hostlink import HostToStation
+from oddspan.net.hostlink import HostToStation, Outage
 from oddspan.net.transport import HOSTS_PER_S
 from oddspan.sim.host.paced import next_turn_s
-from oddspan.sim.medium import Outage
 from oddspan.station.conductor import REFUSAL_CALL
-from oddspan.station.desk import GATHER_S, REGATHER_S, gateway_desk
+from oddspan.station.desk import GATHER_S, REGATHER_S
+from oddspan.station.pacing import gateway_desk
 from tests.sites import random_site
 
 ROUND = 3000
@@ -97,8 +97,8 @@ def test_time_stands_still_without_hosts_and_goes_on_from_the_first_round_not_be
     desk, logged, checkpoint, start
 ):
     connect(desk, 7 * ROUND + 5)
-    desk.host_down(1)
-    desk.host_down(0)
+    desk.peer_down(1)
+    desk.peer_down(0)
     assert desk.drain(1e6)[1] == []
     desk.lead(4, logged)
     tell(desk, 0, 1e6, checkpoint, running=False)
@@ -126,7 +126,7 @@ def test_a_round_is_refused_only_once_a_gateway_has_passed_it(desk):
 def test_with_no_gateway_up_each_round_is_refused_at_its_last_call(cut, fault):
     desk, home, other = cut
     if fault == "lost":
-        desk.host_down(home)
+        desk.peer_down(home)
     host, dark = (other, []) if fault == "lost" else (home, [0])
     for round in range(3):
         call = tell(desk, host, 3 * round + 1, round * ROUND + 1000, dark=dark)[0][host].call
@@ -140,7 +140,7 @@ def test_with_no_gateway_up_each_round_is_refused_at_its_last_call(cut, fault):
 
 def test_a_gateway_that_returns_before_the_last_call_is_still_asked(cut):
     desk, home, other = cut
-    desk.host_down(home)
+    desk.peer_down(home)
     tell(desk, other, 1, 2000)
     replies, decisions = tell(desk, home, 1, 2010, told=[answer(0, 0)])
     assert (decisions, replies[home].call, len(replies[home].words)) == ([], 0, 1)
@@ -155,7 +155,7 @@ def test_a_host_without_a_gateway_cannot_run_the_clock_away_from_one_that_has(cu
 
 def test_rounds_that_a_paused_host_plays_late_stay_refused(cut):
     desk, home, other = cut
-    desk.host_down(home)
+    desk.peer_down(home)
     decisions = tell(desk, other, 1, 4 * ROUND)[1]
     for round in range(4):
         decisions += tell(desk, home, 2, round * ROUND + 300, told=[answer(0, round)])[1]
@@ -172,9 +172,9 @@ def test_a_new_station_refuses_nothing_until_the_gateways_host_has_had_time_to_c
 
 def test_the_desk_says_when_no_host_runs(cut):
     desk, home, other = cut
-    desk.host_down(home)
+    desk.peer_down(home)
     assert desk.standstill is None
-    desk.host_down(other)
+    desk.peer_down(other)
     assert "time stands still" in desk.standstill
 
 
@@ -190,8 +190,8 @@ def test_a_station_that_had_no_host_judges_no_round_on_some_of_the_gateways(desk
     """Each gateway repeats only its latest Answer, and one has just moved on to the next round."""
     if station != "new":
         connect(desk, 0)
-        desk.host_down(0)
-        desk.host_down(1)
+        desk.peer_down(0)
+        desk.peer_down(1)
     replies, decisions = tell(desk, 0, 9, ROUND + 310, told=[answer(0, 1)])
     assert (replies[0].words, decisions) == ([], [])
     replies, decisions = tell(desk, 1, 9.5, ROUND + 360, told=[answer(1, 0)])
@@ -214,7 +214,7 @@ def test_nobody_waits_for_a_gateway_that_cannot_answer(desk, fault):
     tell(desk, 0, 0, 0)
     tell(desk, 1, 0, 2 * ROUND + 10 if fault != "far behind" else 10, dark=[1] * (fault == "dark"))
     if fault == "lost":
-        desk.host_down(1)
+        desk.peer_down(1)
     replies, _ = tell(desk, 0, 0, 2 * ROUND + 300, told=[answer(0, 2)])
     assert [(gateway, word.round) for gateway, _, word in replies[0].words] == [(0, 2)]
 
@@ -230,7 +230,7 @@ def test_a_new_station_does_not_decide_on_the_first_host_to_connect(desk):
         {"told": [answer(-1, 0)]},
         {"told": [answer(0, 100)]},
         {"told": [answer(0, 0, slot=-1)]},
-        {"told": [Outage(7, 0)]},
+        {"outages": [Outage(7, 0)]},
         {"dark": [1]},
     ],
 )

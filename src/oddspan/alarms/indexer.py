@@ -173,7 +173,7 @@ class AlarmIndexer:
         await self._on_thread(self._close)
         self._damage = None
         if isinstance(error, StoreError | Unavailable):
-            pass  # The fault is in the log, whose own indexer reports and repairs it.
+            pass  # The fault is in the log, whose replica node reports and repairs it.
         elif isinstance(error, OSError) or (isinstance(error, _DISK_FAULTS) and lacks_room(self._path)):
             self._trouble.report(failed_write(self._path, error), "no alarms are served here meanwhile")
         elif isinstance(error, (Untrusted, *_DISK_FAULTS)):

@@ -154,8 +154,8 @@ def keys(cluster_file: ClusterFile, keys: KeysOverride = None) -> None:
     from oddspan.net.keys import make_keys
 
     cluster = load_cluster(cluster_file, keys=keys)
-    made = make_keys(Path(cluster.keys), cluster.addresses)
-    print(f"Made keys for {len(made):,} of {len(cluster.addresses):,} processes in {cluster.keys}")
+    made = make_keys(Path(cluster.keys), cluster.names)
+    print(f"Made keys for {len(made):,} of {len(cluster.names):,} processes in {cluster.keys}")
     print("Give each process only the folder that has its name, and keep authority.key to yourself.")
 
 
@@ -173,7 +173,7 @@ def init(
     cluster = load_cluster(cluster_file, site=site)
     station = cluster.station(name)
     folder = data or cluster.folder(station.name)
-    fingerprint = _checked_site(Path(cluster.site)).fingerprint
+    fingerprint = _checked_site(Path(cluster.site), need_readings=False).fingerprint
     with exclusive(folder):
         initialise(folder, Identity.new(fingerprint, cluster.station_names, datetime.now(UTC)))
     print(f"Made a new log in {folder}. Start the other stations with empty folders.")
@@ -200,10 +200,10 @@ def _tell(line: str) -> None:
     print(printable(line), file=sys.stderr, flush=True)
 
 
-def _checked_site(folder: Path) -> "Site":
+def _checked_site(folder: Path, need_readings: bool = True) -> "Site":
     from oddspan.site.load import load_site
 
-    site = load_site(folder)
+    site = load_site(folder, need_readings)
     for notice in site.check():
         _tell(f"Note: {notice}")
     return site

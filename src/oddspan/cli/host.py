@@ -25,6 +25,8 @@ def host(
     from oddspan.site.load import load_site
 
     config = load_cluster(cluster_file, site=site, keys=keys)
+    if config.gateways:
+        raise UserError(f"{cluster_file} has real gateways, and no hosts")
     if index >= len(config.host_addresses):
         raise UserError(f"{cluster_file} has hosts 0 to {len(config.host_addresses) - 1}, so no host {index}")
     address = Address.parse(listen) if listen else None

@@ -62,7 +62,7 @@ def replace_station(
 
     config = load_cluster(cluster, site=site, keys=keys)
     folder = data or config.folder(config.station(name).name)
-    loaded = load_site(Path(config.site))
+    loaded = load_site(Path(config.site), need_readings=False)
     fingerprint = fingerprint_with_zeros(loaded)
     with exclusive(folder):
         survivors = asyncio.run(_hear_survivors(config, config.station(name).name, fingerprint, wait))

@@ -12,19 +12,15 @@ never changes, and a standstill is a gap between two rounds' times.
 
 from collections import defaultdict
 from collections.abc import Callable
-from typing import Annotated, Final, NamedTuple, Self
-
-from msgspec import Meta
+from typing import Final, NamedTuple, Self
 
 from oddspan.log.record import Count
+from oddspan.net.port import Milliseconds
 from oddspan.site.model import Site
 
 AGREEMENT_MS: Final = 2000
 """Rounds stay evenly spaced until the clocks disagree with that by more. Less would let delays show."""
 KEPT_ROUNDS: Final = 16
-
-Milliseconds = Annotated[int, Meta(ge=-(2**45), le=2**47)]
-"""In a message. The limits keep it within the years that a date can have."""
 
 
 class Sighting(NamedTuple):

@@ -17,10 +17,12 @@ from msgspec import Meta, Struct, structs
 from oddspan.errors import UserError
 from oddspan.mesh.settings import Protocol
 
-Role = Literal["station", "host"]
+Role = Literal["station", "host", "gateway"]
 
 MAX_HOSTS: Final = 10_000
 _HOST_PREFIX: Final = "host-"
+_GATEWAY_PREFIX: Final = "gateway_"
+"""No station's name has an underscore."""
 _RANGE: Final = re.compile(r"\{([0-9]{1,9})\.\.([0-9]{1,9})\}")
 _ADDRESS: Final = re.compile(r"(?:\[([0-9a-fA-F:.]+)\]|([A-Za-z0-9._-]+)):([0-9]{1,5})")
 
@@ -64,7 +66,14 @@ def host_index(name: str) -> int:
     return int(name.removeprefix(_HOST_PREFIX))
 
 
+def peer_index(name: str) -> int:
+    """Of a host, or of a real gateway."""
+    return host_index(name.removeprefix(_GATEWAY_PREFIX))
+
+
 def role_of(name: str) -> Role:
+    if name.startswith(_GATEWAY_PREFIX):
+        return "gateway"
     return "host" if name.startswith(_HOST_PREFIX) else "station"
 
 
@@ -123,7 +132,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     site: str
     stations: Annotated[tuple[Station, ...], Meta(min_length=2, max_length=3)]
     """Two are a fixed pair. A third is the spare."""
-    hosts: Hosts
+    hosts: Hosts = Hosts(())
     keys: str = "keys"
     data: str = "data"
     """Each process keeps its files in the subfolder that has its name."""
@@ -140,6 +149,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     trace: bool = False
     webhook: str | None = None
     """A URL that is sent each change of an alarm."""
+    gateways: Annotated[int, Meta(ge=0, le=MAX_HOSTS)] = 0
+    """In place of `hosts`: how many real gateways there are, which dial the stations."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:
@@ -147,9 +158,25 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
     @cached_property
     def addresses(self) -> dict[str, Address]:
-        """Every process by name: the stations, then the hosts."""
+        """Every process that listens, by name: the stations, then the hosts."""
         stations = {station.name: Address.parse(station.address) for station in self.stations}
         return stations | {host_name(index): address for index, address in enumerate(self.host_addresses)}
+
+    @property
+    def peer_role(self) -> Role:
+        """Who is at the other end of the gateway port."""
+        return "gateway" if self.gateways else "host"
+
+    @cached_property
+    def peer_names(self) -> list[str]:
+        if self.gateways:
+            return [f"{_GATEWAY_PREFIX}{row}" for row in range(self.gateways)]
+        return [host_name(index) for index in range(len(self.host_addresses))]
+
+    @cached_property
+    def names(self) -> list[str]:
+        """Of every process."""
+        return [*self.station_names, *self.peer_names]
 
     @property
     def station_names(self) -> list[str]:
@@ -210,6 +237,10 @@ def load_cluster(path: Path, *, site: Path | None = None, keys: Path | None = No
 def check_cluster(cluster: Cluster) -> None:
     if len(set(cluster.station_names)) < len(cluster.stations):
         raise UserError("two stations have the same name")
+    if bool(cluster.gateways) == bool(cluster.hosts.addresses):
+        raise UserError("a cluster needs either [hosts], which simulate the mesh, or a number of `gateways`")
+    if cluster.gateways and (cluster.lockstep or cluster.speed != 1):
+        raise UserError("real gateways keep real time, so `lockstep` and `speed` need [hosts]")
     if len(cluster.host_addresses) > MAX_HOSTS:
         raise UserError(f"a cluster has at most {MAX_HOSTS:,} hosts")
     owners: dict[Address, str] = {}

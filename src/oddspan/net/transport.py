@@ -1,9 +1,10 @@
 """Typed messages between the processes of a cluster, over mutual TLS.
 
 An `Endpoint` keeps at most one connection to each peer, known by the name in its certificate. Of two
-processes one dials, and redials for ever: hosts dial stations, and within a role the earlier in the cluster
-file dials the later. Between a `Handler`'s `up` and `down`, messages arrive whole, once and in order. What is
-sent while a peer is down, or just before it goes down, is lost, so say on `up` what a new peer needs to know.
+processes one dials, and redials for ever: hosts and gateways dial stations, and within a role the earlier in
+the cluster file dials the later. Between a `Handler`'s `up` and `down`, messages arrive whole, once and in
+order. What is sent while a peer is down, or just before it goes down, is lost, so say on `up` what a new peer
+needs to know.
 
 On the wire each message is a 4-byte length and MessagePack. The first one is a greeting that both sides must
 have in common, and an empty one is a heartbeat, sent only when there is nothing else to say. Silence is
@@ -48,14 +49,14 @@ REDIAL_S: Final = (0.05, 0.5)
 HOSTS_PER_S: Final = 250
 """How many hosts may dial a station, or report to it with no news, in a second."""
 
-_VERSION: Final = b"oddspan 3 "
+_VERSION: Final = b"oddspan 4 "
 _HEARTBEAT: Final = bytes(4)
 _encode: Final = msgspec.msgpack.Encoder().encode
 
 
 def stretch(cluster: Cluster) -> float:
     """How many times longer a beat is between hosts and stations, so that idle hosts cannot swamp one."""
-    return max(1.0, len(cluster.host_addresses) / HOSTS_PER_S)
+    return max(1.0, len(cluster.peer_names) / HOSTS_PER_S)
 
 
 @dataclass(frozen=True)
@@ -150,8 +151,8 @@ class Endpoint:
 
     async def _redial(self, peer: str) -> None:
         pause_s, longest_s = REDIAL_S
-        if (role_of(self.name), role_of(peer)) == ("host", "station"):
-            longest_s = max(longest_s, len(self._cluster.host_addresses) / HOSTS_PER_S)
+        if role_of(self.name) != role_of(peer):
+            longest_s = max(longest_s, len(self._cluster.peer_names) / HOSTS_PER_S)
         while True:
             try:
                 connection = await self._connect(peer)
@@ -261,7 +262,7 @@ class _Connection(asyncio.Protocol):
             self.refuse(f"answers at the address of {self._dialled}")
         elif (
             self.peer == endpoint.name
-            or self.peer not in endpoint._cluster.addresses
+            or self.peer not in endpoint._cluster.names
             or role_of(self.peer) not in endpoint._handlers
         ):
             self.refuse(f"is no peer of {endpoint.name} in the cluster file")

@@ -20,15 +20,13 @@ another. The claim lapses once the neighbour sends a frame that it did not take 
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from heapq import heappop, heappush
-from typing import Annotated, Final
+from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from oddspan.mesh.radio import FREQUENCIES, MAX_PAYLOAD
+from oddspan.net.port import NEVER, Slot
 
-NEVER: Final = 1 << 62
-
-Slot = Annotated[int, Meta(ge=0, le=NEVER)]
 ClockError = Annotated[float, Meta(ge=-NEVER, le=NEVER)]
 """By how many slots a clock is fast."""
 Transmission = tuple[

@@ -17,9 +17,10 @@ from oddspan.sim.installer import Installer
 from oddspan.sim.medium import Medium
 from oddspan.sim.outputs import Part, RadioRow, merge, radio_rows, write_outputs
 from oddspan.sim.trace import Rows, Trace
-from oddspan.sim.turns import Turns, conductor_for
-from oddspan.sim.world import Boot, build_world, hosts_around, settings_for
+from oddspan.sim.world import Boot, build_world, hosts_around
 from oddspan.site.model import Event, Site
+from oddspan.station.setup import conductor_for, settings_for
+from oddspan.station.turns import Turns
 
 WARMUP_ROUNDS: Final = 20
 

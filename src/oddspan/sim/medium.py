@@ -16,11 +16,12 @@ from operator import attrgetter
 from typing import Any, Final
 
 import numpy as np
-from msgspec import Struct
 from numpy.typing import NDArray
 
 from oddspan.mesh.radio import SAMPLE, SCAN, TELL, Firmware
-from oddspan.sim.border import NEVER, Border, Neighbour, Slot
+from oddspan.net.hostlink import Outage
+from oddspan.net.port import NEVER
+from oddspan.sim.border import Border, Neighbour
 from oddspan.sim.links import Links
 from oddspan.sim.meter import Airtime, Meters
 from oddspan.sim.node import WAKES, Node
@@ -29,14 +30,6 @@ from oddspan.sim.trace import Trace
 from oddspan.site.model import Event
 
 _DEPTH: Final = attrgetter("depth")
-
-
-class Outage(Struct, frozen=True, tag="outage"):
-    """A gateway lost power in this slot, or had none when this slot opened a round."""
-
-    gateway: int
-    """Its row in the site's list of gateways."""
-    slot: Slot
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,8 @@ from heapq import heappop, heappush
 from typing import Any, Final
 
 from oddspan.mesh.radio import Firmware
-from oddspan.sim.border import NEVER, Neighbour
+from oddspan.net.port import NEVER
+from oddspan.sim.border import Neighbour
 
 INBOX_MESSAGES: Final = 256
 

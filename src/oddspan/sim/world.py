@@ -6,33 +6,14 @@ from collections.abc import Callable, Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.detect.plan import blind
-from oddspan.detect.query import ChannelQuery, Query
-from oddspan.mesh.baselines import raw
 from oddspan.mesh.radio import Firmware
-from oddspan.mesh.settings import Protocol, Settings
+from oddspan.mesh.settings import Settings
 from oddspan.sim.links import Links
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Meters
 from oddspan.site.model import Event, Site
 
 Boot = Callable[[int, bytes], Firmware]
-
-
-def queries_of(site: Site) -> list[ChannelQuery]:
-    return [ChannelQuery(each.k, each.threshold_steps, each.top) for each in site.channels]
-
-
-def settings_for(site: Site, protocol: Protocol) -> Settings:
-    """Only `raw` changes the round: it gets as many slots as it needs, and so has no deadline."""
-    round_slots = site.round_slots
-    if protocol == "raw":
-        round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
-    first_plan = Query(tuple(blind(query.within(site.sensors)) for query in queries_of(site))).encode()
-    burst_slots, capacity_uc = site.burst_slots or 0, site.battery.capacity_uc
-    return Settings(
-        protocol, round_slots, len(site.channels), site.sensors, burst_slots, first_plan, capacity_uc
-    )
 
 
 def build_world(

@@ -14,15 +14,18 @@ TABLES: Final = ("sensors.csv", "gateways.csv", "links.csv", "readings.csv", "re
 FILES: Final = ("site.toml", "events.csv", *TABLES)
 
 
-def load_site(folder: str | os.PathLike[str], need_readings: bool = True) -> Site:
+def load_site(folder: str | os.PathLike[str], need_readings: bool = True, live: bool = False) -> Site:
     """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`.
 
-    A site that lacks readings can be checked, and has no rounds.
+    A site that lacks readings can be checked, and has no rounds. So has a `live` one, whose readings come
+    from real gateways: any readings file is left out.
     """
     folder = Path(folder)
     files = find_files(folder)
     if "site.toml" not in files:
         raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
+    if live:
+        files = {name: path for name, path in files.items() if not name.startswith("readings.")}
     settings = read_settings(files["site.toml"])
     if settings.bridge is not None:
         from oddspan.site.bridge.site import BridgeSite

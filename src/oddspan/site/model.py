@@ -122,6 +122,11 @@ class Site(ABC):
     @abstractmethod
     def channel_of(self) -> NDArray[np.int32]: ...
 
+    @property
+    def zero(self) -> NDArray[np.float64]:
+        """What is subtracted from each sensor's values."""
+        return np.zeros(self.sensors)
+
     @cached_property
     @abstractmethod
     def home(self) -> NDArray[np.int32]:

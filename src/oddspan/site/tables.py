@@ -96,6 +96,10 @@ class TableSite(Site):
     def channel_of(self) -> NDArray[np.int32]:
         return self._roster.channel_of
 
+    @property
+    def zero(self) -> NDArray[np.float64]:
+        return self._roster.zero
+
     @cached_property
     def home(self) -> NDArray[np.int32]:
         return self._paths[0]

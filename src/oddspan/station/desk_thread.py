@@ -1,4 +1,4 @@
-"""A station's desk on its own thread, between the hosts' sockets and the replica node."""
+"""A station's desk on its own thread, between the gateway port and the replica node."""
 
 import time
 from collections import deque
@@ -9,13 +9,13 @@ from typing import Final
 
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting
-from oddspan.net.config import Cluster, host_index, host_name
-from oddspan.net.hostlink import HostToStation, StationToHost, stage
+from oddspan.net.config import Cluster, peer_index
+from oddspan.net.port import GatewayToStation, StationToGateway, stage
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.sim.world import settings_for
 from oddspan.site.model import Site
-from oddspan.station.desk import gateway_desk
+from oddspan.station.pacing import gateway_desk
 from oddspan.station.replica_thread import ReplicaThread
+from oddspan.station.setup import settings_for
 from oddspan.station.worker import Worker
 
 TICK_S: Final = 0.25
@@ -25,26 +25,26 @@ class DeskThread(Worker):
     def __init__(self, cluster: Cluster, site: Site, pair: ReplicaThread) -> None:
         super().__init__("desk", TICK_S)
         self.desk = gateway_desk(cluster, site)
-        self.handler = Handler(HostToStation, self._receive, down=partial(self._receive, report=None))
-        self._pair = pair
+        self.handler = Handler(self.desk.report_type, self._receive, down=partial(self._receive, report=None))
+        self._pair, self._names = pair, cluster.peer_names
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (-1, False)
         self._term: int | None = None
-        self._reports: deque[tuple[int, HostToStation | None, float]] = deque()
-        """Each with its host and the time of its arrival. None stands for a lost connection."""
+        self._reports: deque[tuple[int, GatewayToStation | None, float]] = deque()
+        """Each with its peer and the time of its arrival. None stands for a lost connection."""
         pair.subscribers.append(self.wake)
 
-    def _receive(self, peer: str, report: HostToStation | None) -> None:
+    def _receive(self, peer: str, report: GatewayToStation | None) -> None:
         if report and report.began:
             self._sight(stage(report.slot, self._round_slots), *report.began)
-        self._reports.append((host_index(peer), report, time.monotonic()))
+        self._reports.append((peer_index(peer), report, time.monotonic()))
         self.wake()
 
-    def _sight(self, reached: tuple[int, bool], age_ms: int, hosts_ms: int) -> None:
-        """The first host to tell of a round speaks for all."""
+    def _sight(self, reached: tuple[int, bool], age_ms: int, peers_ms: int) -> None:
+        """The first peer to tell of a round speaks for all."""
         if reached > self._stage:
             self._stage, own_ms = reached, round(1000 * wall_s()) - age_ms
-            self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], hosts_ms)
+            self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], peers_ms)
             self._pair.wake()
 
     def _step(self) -> Callable[[Endpoint], None] | None:
@@ -55,26 +55,25 @@ class DeskThread(Worker):
             desk.lead(term, duty.next_round if duty else 0)
         faults = []
         for _ in range(len(self._reports)):
-            host, report, arrived_s = self._reports.popleft()
+            peer, report, arrived_s = self._reports.popleft()
             try:
                 if report is None:
-                    desk.host_down(host)
+                    desk.peer_down(peer)
                 else:
-                    desk.receive(host, report, arrived_s)
+                    desk.receive(peer, report, arrived_s)
             except DecodeError as error:
-                faults.append((host, f"sent a bad message: {error}"))
+                faults.append((peer, f"sent a bad message: {error}"))
         replies, decisions = desk.drain(time.monotonic())
         replica_node.gateways = desk.gateways_up
         for decision in decisions:
             replica_node.decide(decision)
             self._pair.wake()
-        return partial(_answer, replies, faults) if replies or faults else None
+        return partial(self._answer, replies, faults) if replies or faults else None
 
-
-def _answer(
-    replies: list[tuple[int, StationToHost]], faults: list[tuple[int, str]], endpoint: Endpoint
-) -> None:
-    for host, reply in replies:
-        endpoint.send(host_name(host), reply)
-    for host, fault in faults:
-        endpoint.refuse(host_name(host), fault)
+    def _answer(
+        self, replies: list[tuple[int, StationToGateway]], faults: list[tuple[int, str]], endpoint: Endpoint
+    ) -> None:
+        for peer, reply in replies:
+            endpoint.send(self._names[peer], reply)
+        for peer, fault in faults:
+            endpoint.refuse(self._names[peer], fault)

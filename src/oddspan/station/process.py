@@ -1,8 +1,8 @@
 """The station process: sockets, clocks and threads around the pair's replica, the desk and the web.
 
-    event loop     every socket: hosts, the other stations, HTTP. It never touches the disk or a histogram.
+    event loop     every socket: gateways, the other stations, HTTP. It never touches the disk or a histogram.
     replica thread the replicated log. It waits for each sync before it speaks to the other stations.
-    desk thread    the hosts' reports, and the pruning and refining that turn them into decisions.
+    desk thread    the gateways' reports, and the pruning and refining that turn them into decisions.
 
 So a slow disk delays no query, a hard round delays no heartbeat, and neither delays an operator. The threads
 share only queues and frozen snapshots.
@@ -37,7 +37,10 @@ def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | Non
 
 
 async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
-    site, names = load_site(cluster.site), cluster.station_names
+    site, names = (
+        load_site(cluster.site, need_readings=False, live=bool(cluster.gateways)),
+        cluster.station_names,
+    )
     require_same_zeros(site, folder)
     pair = ReplicaThread(cluster, name, folder, site)
     handlers: dict[Role, Handler] = {"station": pair.handler}
@@ -49,7 +52,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         from oddspan.web.server import serve
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
-        handlers["host"] = desk.handler
+        handlers[cluster.peer_role] = desk.handler
         parts += [desk.run, lambda _: serve(StationBackend(site, pair, desk), options)]
 
     gc.freeze()

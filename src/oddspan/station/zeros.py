@@ -15,7 +15,6 @@ import numpy as np
 from oddspan.errors import UserError
 from oddspan.net.files import write_whole
 from oddspan.site.model import Site
-from oddspan.site.tables import TableSite
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +62,7 @@ def record_zeros(site: Site, folder: Path) -> None:
 
 def _zeros(site: Site) -> dict[str, float]:
     """Those that are not 0. A generated site has none."""
-    zero = site._roster.zero if isinstance(site, TableSite) else np.zeros(0)
+    zero = site.zero
     return {site.names[sensor]: float(zero[sensor]) for sensor in np.flatnonzero(zero).tolist()}
 
 

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from oddspan.sim.local import play
-from oddspan.sim.world import settings_for
+from oddspan.station.setup import settings_for
 from tests.sites import random_site, write_site
 
 

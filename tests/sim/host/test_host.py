@@ -10,7 +10,7 @@ import pytest
 from msgspec import structs
 
 from oddspan.launch.ports import Ports
-from oddspan.mesh.wire import Answer, Finish
+from oddspan.mesh.wire import Finish
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.keys import make_keys
@@ -20,7 +20,7 @@ from oddspan.sim.host.host import LockstepHost
 from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
 from oddspan.sim.outputs import Part, merge
-from oddspan.station.desk import gateway_desk
+from oddspan.station.pacing import gateway_desk
 from tests.sites import random_site
 
 
@@ -43,12 +43,12 @@ class Desk:
         self.desk, self.decisions, self.answers = gateway_desk(cluster, site), [], []
         self.desk.lead(term, 0)
         handler = Handler(
-            HostToStation, self.receive, down=lambda peer: self.desk.host_down(host_index(peer))
+            HostToStation, self.receive, down=lambda peer: self.desk.peer_down(host_index(peer))
         )
         self.endpoint = Endpoint(cluster, name, site.fingerprint, {"host": handler})
 
     def receive(self, peer, report):
-        self.answers += [told for told in report.told if isinstance(told, Answer)]
+        self.answers += report.told
         self.desk.receive(host_index(peer), report, time.monotonic())
         replies, decisions = self.desk.drain(time.monotonic())
         self.decisions += decisions

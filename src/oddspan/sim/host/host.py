@@ -14,16 +14,18 @@ from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Address, Cluster, Role, host_index, host_name
 from oddspan.net.health import Gauge, HostHealth, single_parents
-from oddspan.net.hostlink import Heard, HostToStation, StationToHost
+from oddspan.net.hostlink import Heard, HostToStation, Outage, StationToHost
+from oddspan.net.port import NEVER
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.sim.border import NEVER, Border, Crossing
+from oddspan.sim.border import Border, Crossing
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import rare_collections
-from oddspan.sim.medium import Medium, Outage
+from oddspan.sim.medium import Medium
 from oddspan.sim.meter import Airtime
 from oddspan.sim.outputs import Part, start_part
-from oddspan.sim.world import build_world, hosts_around, settings_for
+from oddspan.sim.world import build_world, hosts_around
 from oddspan.site.model import Site
+from oddspan.station.setup import settings_for
 from oddspan.station.zeros import fingerprint_with_zeros
 
 log = logging.getLogger(__name__)
@@ -161,7 +163,10 @@ class Host(ABC):
         if not (told or closed or moved or (waiting and not last.waiting)):
             return None, closed
         health = [self._health(airtime) for airtime in closed]
-        return HostToStation(medium.now, True, told, waiting, health=health[-1] if health else None), closed
+        report = HostToStation(medium.now, health=health[-1] if health else None, waiting=waiting)
+        report.told = [each for each in told if isinstance(each, Answer)]
+        report.outages = [each for each in told if isinstance(each, Outage)]
+        return report, closed
 
     def _health(self, airtime: Airtime) -> HostHealth:
         raw_bytes = float(self._raw_bytes[self._medium.powered()].sum())

@@ -22,7 +22,8 @@ from typing import Final
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
-from oddspan.net.hostlink import REPORT_S, Heard, HostToStation, StationToHost, stage
+from oddspan.net.hostlink import Heard, HostToStation, StationToHost
+from oddspan.net.port import REPORT_S, stage
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
@@ -154,7 +155,7 @@ class PacedHost(Host):
         call = self._replies[voice].call if (voice := self._voice()) else 0
         if report or now_s >= self._report_due_s or self._reported.slot < call <= medium.now:
             report = self._dress(report or HostToStation(medium.now, waiting=self._reported.waiting))
-            self._answers.update((told.gateway, told) for told in report.told if isinstance(told, Answer))
+            self._answers.update((told.gateway, told) for told in report.told)
             self._report_due_s = now_s + next_turn_s(self._cluster, self._index, now_s - self._started_s)
             self._report(report)
         if closed:

@@ -11,25 +11,13 @@ gateways may run up to it, which lets their hosts' neighbours move the awaited c
 
 from collections import deque
 from collections.abc import Iterable
-from functools import cache
 
 from oddspan.log.decision import Decision
 from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.settings import Settings
-from oddspan.mesh.wire import Answer, Ask, Finish
-from oddspan.sim.medium import Outage
-from oddspan.sim.world import queries_of
-from oddspan.site.model import Site
+from oddspan.mesh.wire import Answer
+from oddspan.net.hostlink import Outage
+from oddspan.net.port import Words
 from oddspan.station.conductor import Conductor
-
-Words = list[tuple[int, int, Ask | Finish]]
-"""Each with its gateway's row and its absolute slot."""
-
-
-def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
-    channels = queries_of(site)
-    neighbours = cache(site.neighbour_gateways)
-    return Conductor(channels, site.channel_of, site.home, site.gateways, settings, lockstep, neighbours)
 
 
 class Turns:
@@ -44,11 +32,14 @@ class Turns:
         conductor.lead(1, 0)
         self._open(0)
 
-    def put(self, message: Answer | Outage) -> None:
-        slot = message.slot
-        if isinstance(message, Answer):
-            slot = message.round * self._round_slots + min(slot, self._round_slots - 1)
-        self._queues[message.gateway].append((slot, message))
+    def put(self, *messages: Answer | Outage) -> None:
+        for message in sorted(messages, key=self._slot_of):
+            self._queues[message.gateway].append((self._slot_of(message), message))
+
+    def _slot_of(self, message: Answer | Outage) -> int:
+        if isinstance(message, Outage):
+            return message.slot
+        return message.round * self._round_slots + min(message.slot, self._round_slots - 1)
 
     def reach(self, gateways: Iterable[int], slot: int) -> None:
         """These gateways will say nothing before this slot, beyond what has been `put`."""

@@ -1,0 +1,51 @@
+"""A gateway for wired loggers: `logger | python gateway.py cluster.toml [ROW]`. See docs/gateway-port.md.
+
+Each line of standard input is `sensor,value`. A round takes each sensor's last line since the round before.
+An empty value means that the sensor has no reading, and a sensor without a line is unreached.
+"""
+
+import asyncio
+import csv
+import math
+import sys
+import threading
+from collections import deque
+from contextlib import suppress
+
+from oddspan import UserError
+from oddspan.gateway import Ask, Port
+
+
+def read_input(port: Port, arrived: deque[tuple[str, float]]) -> None:
+    # Not sys.stdin, which Python cannot close at exit while this thread is reading it.
+    with open(0, encoding="utf-8-sig", errors="replace", closefd=False) as lines:
+        for line in filter(str.strip, lines):
+            try:
+                name, value = (cell.strip() for cell in next(csv.reader([line])))
+                if name not in port.sensors:
+                    raise ValueError("no such sensor in sensors.csv")
+                arrived.append((name, float(value) if value else math.nan))
+            except (ValueError, csv.Error) as error:
+                print(f"left out {line.strip()!r}, as it is not `sensor,value`: {error}", file=sys.stderr)
+
+
+async def serve(port: Port) -> None:
+    arrived: deque[tuple[str, float]] = deque()
+    threading.Thread(target=read_input, args=(port, arrived), daemon=True).start()
+    await asyncio.sleep(port.site.round_seconds)  # so that the first round has its readings too
+    async with port:
+        async for round in port.rounds():
+            readings = dict(arrived.popleft() for _ in range(len(arrived)))
+            port.tell(port.answer(round, readings))
+            while isinstance(word := await port.hear(round), Ask):
+                port.tell(port.answer(round, readings, word))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) not in (2, 3):
+        sys.exit(__doc__)
+    try:
+        with suppress(KeyboardInterrupt):
+            asyncio.run(serve(Port(sys.argv[1], *map(int, sys.argv[2:]))))
+    except UserError as error:
+        sys.exit(str(error))

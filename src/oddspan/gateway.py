@@ -1,0 +1,148 @@
+"""A gateway's end of the gateway port, for programs that have real readings. See docs/gateway-port.md."""
+
+import asyncio
+import os
+import time
+from collections.abc import AsyncIterator, Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import numpy as np
+
+from oddspan.detect.query import Query
+from oddspan.detect.summary import encode_summary, summarize
+from oddspan.errors import UserError
+from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.net.config import load_cluster
+from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.net.transport import Endpoint, Handler, stretch
+from oddspan.site.load import load_site
+from oddspan.site.model import to_steps
+from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.station.zeros import fingerprint_with_zeros
+
+__all__ = ["Answer", "Ask", "Finish", "Port"]
+
+
+class Port:
+    """Keeps the connections and the slot clock of the gateway in this `row` of gateways.csv."""
+
+    def __init__(self, cluster_file: str | os.PathLike[str], row: int = 0) -> None:
+        self._cluster = cluster = load_cluster(Path(cluster_file))
+        if not 0 <= row < cluster.gateways:
+            raise UserError(f"{cluster_file} has gateways = {cluster.gateways}, so no gateway in row {row}")
+        self.row = row
+        self.site = site = load_site(cluster.site, need_readings=False, live=True)
+        self.sensors = {site.names[sensor]: sensor for sensor in range(site.sensors)}
+        """Each sensor's number, by name."""
+        self._own = set(site.members(row).tolist())
+        self._zero_s: float | None = None
+        """The monotonic time of slot 0, once a station has told the clock."""
+        self._next_round = 0
+        self._told: list[Answer] = []
+        self._terms: dict[str, int] = {}
+        self._words: dict[str, Ask | Finish] = {}
+        """The last of each station, until it is heard."""
+        self._news = asyncio.Event()
+
+    async def __aenter__(self) -> Self:
+        handler = Handler(StationToGateway, self._receive, lambda _: self._report(self._told), self._forget)
+        name, fingerprint = self._cluster.peer_names[self.row], fingerprint_with_zeros(self.site)
+        self._endpoint = Endpoint(self._cluster, name, fingerprint, {"station": handler})
+        for station in self._cluster.station_names:
+            self._endpoint.dial(station)
+        self._reporting = asyncio.create_task(self._keep_reporting())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._reporting.cancel()
+        await self._endpoint.close()
+
+    @property
+    def slot(self) -> int:
+        """The slot clock, counted from the start of round 0."""
+        return 0 if self._zero_s is None else int((time.monotonic() - self._zero_s) * SLOTS_PER_SECOND)
+
+    async def rounds(self) -> AsyncIterator[int]:
+        """Yields each round's number as it begins. One that has passed meanwhile is left out."""
+        while True:
+            while self._zero_s is None or self.slot < self._next_round * self.site.round_slots:
+                await self._wait(self._next_round)
+            round = self.slot // self.site.round_slots
+            self._next_round = round + 1
+            yield round
+
+    def answer(self, round: int, readings: Mapping[str, float], ask: Ask | None = None) -> Answer:
+        """From the round's readings, by sensor name and in their channels' units. NaN is no reading."""
+        site, queries = self.site, ask.queries if ask else []
+        values = {self.sensors[name]: value for name, value in readings.items()}
+        heard = np.array(sorted(values.keys() - set(ask.exclude if ask else ())), np.int64)
+        channel, resolution = site.channels_of(heard), np.array([each.resolution for each in site.channels])
+        steps = to_steps(np.array([values[each] for each in heard]), site.zero[heard], resolution[channel])
+        known = ~np.isnan(steps)
+        triples = np.column_stack([heard, channel, steps])[known].astype(np.int64).tolist()
+        decoded = map(Query.decode, queries)
+        return Answer(
+            gateway=self.row,
+            round=round,
+            slot=min(self.slot - round * site.round_slots, site.round_slots),
+            queries=queries,
+            summaries=[encode_summary(query, summarize(query, triples), wired=True) for query in decoded],
+            missing=sorted(self._own.difference(heard.tolist())),
+            guests=sorted(set(heard.tolist()) - self._own),
+            no_reading=heard[~known].tolist(),
+            branches=0,
+            pass_slots=0,
+        )
+
+    def tell(self, answer: Answer) -> None:
+        """Send it to every station, and to any that connects before the next."""
+        self._told = [answer]
+        self._report(self._told)
+
+    async def hear(self, round: int) -> Ask | Finish | None:
+        """The next word on this round from the station with the highest term. None once the round is over."""
+        while self.slot < (round + 1) * self.site.round_slots:
+            station = max(self._terms, key=self._terms.__getitem__, default="")
+            if (word := self._words.pop(station, None)) and word.round == round:
+                return word
+            await self._wait(round + 1)
+        return None
+
+    async def _wait(self, round: int) -> None:
+        """For news from a station, or for this round to begin."""
+        left_s = (round * self.site.round_slots - self.slot) / SLOTS_PER_SECOND
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None if self._zero_s is None else left_s):
+                await self._news.wait()
+        self._news.clear()
+
+    async def _keep_reporting(self) -> None:
+        while True:
+            await asyncio.sleep(REPORT_S * stretch(self._cluster))
+            self._report([])
+
+    def _report(self, told: list[Answer]) -> None:
+        report = GatewayToStation(self.slot, self._zero_s is not None, told)
+        if report.running:
+            age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
+            report.began = age_ms, round(1000 * time.time()) - age_ms
+        self._endpoint.send_all(self._cluster.station_names, report)
+
+    def _receive(self, station: str, reply: StationToGateway) -> None:
+        if reply.clock is not None and (self._zero_s is None or reply.clock > self.slot):
+            if self._zero_s is None:
+                self._next_round = -(-reply.clock // self.site.round_slots)
+            self._zero_s = time.monotonic() - reply.clock / SLOTS_PER_SECOND
+        if reply.term is None:
+            self._forget(station)
+        else:
+            self._terms[station] = reply.term
+            self._words.update((station, word) for _, _, word in reply.words)
+        self._news.set()
+
+    def _forget(self, station: str) -> None:
+        self._terms.pop(station, None)
+        self._words.pop(station, None)
+        self._news.set()

@@ -1,0 +1,54 @@
+"""The gateway port: what a station and its gateways say to each other. docs/gateway-port.md has the rules.
+
+A gateway sends every station the same reports: its Answers, and how far its slot clock has come. A station
+replies with its words for the gateway, and with the cluster's clock. Simulated hosts add pacing in
+`hostlink`.
+"""
+
+from typing import Annotated, Final
+
+from msgspec import Meta, Struct
+
+from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.net.health import HostHealth
+
+REPORT_S: Final = 1.0
+"""A peer reports at least this often, times `transport.stretch`, and each station replies."""
+NEVER: Final = 1 << 62
+
+Slot = Annotated[int, Meta(ge=0, le=NEVER)]
+"""Counted from the start of round 0."""
+Milliseconds = Annotated[int, Meta(ge=-(2**45), le=2**47)]
+"""In a message. The limits keep it within the years that a date can have."""
+Words = list[tuple[int, Slot, Ask | Finish]]
+"""Each with its gateway's row, and the slot in which it was sent."""
+
+
+def stage(slot: Slot, round_slots: int) -> tuple[int, bool]:
+    """The round, and whether its readings are taken. Until then a standstill can still put them off."""
+    return slot // round_slots, slot % round_slots > 0
+
+
+class GatewayToStation(Struct, tag="report", omit_defaults=True):
+    slot: Slot
+    """Its gateways will say nothing more before this slot. Until it runs: how far it had come before."""
+    running: bool = True
+    """False until a station has told it the clock."""
+    told: list[Answer] = []
+    dark: list[int] = []
+    """Its gateways that cannot answer now, though the clock goes on."""
+    health: HostHealth | None = None
+    began: tuple[Milliseconds, Milliseconds] | None = None
+    """In real time, when the round of `slot` began: how long ago, and at what Unix time by its clock."""
+
+    def gateways(self) -> set[int]:
+        """Those that it speaks for."""
+        return {*self.dark, *(answer.gateway for answer in self.told)}
+
+
+class StationToGateway(Struct, tag="reply", omit_defaults=True):
+    term: int | None = None
+    """Under which the station conducts, if it does. Gateways obey the highest among those connected."""
+    words: Words = []
+    clock: Slot | None = None
+    """The slot in which a gateway should start. None while time stands still."""

@@ -1,0 +1,105 @@
+"""The desks for simulated hosts, whose time waits for the station: `desk`, and grants. No I/O."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import structs
+
+from oddspan.log.decision import Decision
+from oddspan.mesh.radio import EXCHANGE_SLOTS
+from oddspan.mesh.wire import Answer
+from oddspan.net.config import Cluster
+from oddspan.net.hostlink import HostToStation, StationToHost
+from oddspan.net.port import REPORT_S, Words
+from oddspan.site.model import Site
+from oddspan.station.desk import ClockDesk, Desk, PortDesk
+from oddspan.station.turns import Turns
+
+
+def gateway_desk(cluster: Cluster, site: Site) -> Desk[Any, Any]:
+    kind = PortDesk if cluster.gateways else LockstepDesk if cluster.lockstep else PacedDesk
+    return kind(cluster, site)
+
+
+class _GrantingDesk(Desk[HostToStation, StationToHost]):
+    """Tells each host that waits of every new grant."""
+
+    report_type = HostToStation
+
+    def __init__(self, cluster: Cluster, site: Site) -> None:
+        super().__init__(cluster, site)
+        self._granted: dict[int, int] = {}
+        self._waiting: set[int] = set()
+
+    def receive(self, peer: int, report: HostToStation, now_s: float) -> None:
+        super().receive(peer, report, now_s)
+        (self._waiting.add if report.waiting else self._waiting.discard)(peer)
+
+    def peer_down(self, peer: int) -> None:
+        super().peer_down(peer)
+        self._waiting.discard(peer)
+        self._granted.pop(peer, None)
+
+    def _replies(self, words: Words, common: StationToHost) -> list[tuple[int, StationToHost]]:
+        self._due.update(host for host in self._waiting if self._granted.get(host, -1) < common.grant)
+        replies = super()._replies(words, common)
+        self._granted.update((host, common.grant) for host, _ in replies)
+        return replies
+
+
+class LockstepDesk(_GrantingDesk):
+    """Hosts talk to the first station alone, which conducts throughout, so no election changes a run."""
+
+    def __init__(self, cluster: Cluster, site: Site) -> None:
+        super().__init__(cluster, site)
+        self._turns = Turns(self._conductor, site.gateways, self._round_slots)
+
+    def lead(self, term: int | None, next_round: int) -> None:
+        pass
+
+    def _receive(self, peer: int, report: HostToStation, now_s: float) -> None:
+        self._turns.put(*report.told, *report.outages)
+        self._turns.reach(self._gateways_of[peer], report.slot)
+
+    def drain(self, now_s: float) -> tuple[list[tuple[int, StationToHost]], list[Decision]]:
+        words, decisions = self._turns.drain()
+        return self._replies(words, StationToHost(grant=self._turns.grant)), decisions
+
+
+class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
+    """Hosts follow the wall clock, at any speed, but do not run ahead of a station that is still judging."""
+
+    def __init__(self, cluster: Cluster, site: Site) -> None:
+        super().__init__(cluster, site)
+        self._slots_per_s = cluster.speed * self._round_slots / site.round_seconds
+        self._hurried = cluster.speed > 1
+        self._pace = (0, 0.0)
+        self._grant = (0, 0.0)
+        self._heard = 0
+
+    def _receive(self, peer: int, report: HostToStation, now_s: float) -> None:
+        super()._receive(peer, report, now_s)
+        if report.running and (report.pace > self._pace_at(now_s) or now_s - self._pace[1] > 2 * REPORT_S):
+            self._pace = (report.pace, now_s)
+
+    def _hear(self, answers: Sequence[Answer]) -> None:
+        super()._hear(answers)
+        self._heard = max([self._heard, *(each.round * self._round_slots + each.slot for each in answers)])
+
+    def _pace_at(self, now_s: float) -> int:
+        slot, heard_s = self._pace
+        return slot + int(min(now_s - heard_s, 2 * REPORT_S) * self._slots_per_s)
+
+    def _reply(self, decided: bool, now_s: float) -> StationToHost:
+        # Working the grant out takes a step for each gateway, and at real time nobody is held up by it.
+        if self._hurried or decided or now_s - self._grant[1] > REPORT_S / 4:
+            awaited = [self._running.get(self._peer_of[gateway]) for gateway in self._conductor.awaited()]
+            slots = [report.slot for report in awaited if report] or [self._clock]
+            floor = self._next_round * self._round_slots
+            self._grant = (max(*slots, floor, self._heard) + EXCHANGE_SLOTS, now_s)
+        reply = StationToHost(**structs.asdict(self._port_reply(now_s)))
+        if self._running:
+            reply.grant = 0 if self._term is None else self._grant[0]
+            reply.pace = max(self._latest, self._pace_at(now_s))
+            reply.call = 0 if self._up else self._conductor.refusal_call
+        return reply

@@ -1,0 +1,49 @@
+"""What a station works out from its site and its cluster file before the first round."""
+
+from functools import cache
+
+import numpy as np
+
+from oddspan.detect.plan import blind
+from oddspan.detect.query import ChannelQuery, Query
+from oddspan.errors import UserError
+from oddspan.mesh.baselines import raw
+from oddspan.mesh.settings import Protocol, Settings
+from oddspan.net.config import Cluster
+from oddspan.site.model import Site
+from oddspan.station.conductor import Conductor
+
+
+def queries_of(site: Site) -> list[ChannelQuery]:
+    return [ChannelQuery(each.k, each.threshold_steps, each.top) for each in site.channels]
+
+
+def settings_for(site: Site, protocol: Protocol) -> Settings:
+    """Only `raw` changes the round: it gets as many slots as it needs, and so has no deadline."""
+    round_slots = site.round_slots
+    if protocol == "raw":
+        round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
+    first_plan = Query(tuple(blind(query.within(site.sensors)) for query in queries_of(site))).encode()
+    burst_slots, capacity_uc = site.burst_slots or 0, site.battery.capacity_uc
+    return Settings(
+        protocol, round_slots, len(site.channels), site.sensors, burst_slots, first_plan, capacity_uc
+    )
+
+
+def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
+    channels = queries_of(site)
+    neighbours = cache(site.neighbour_gateways)
+    return Conductor(channels, site.channel_of, site.home, site.gateways, settings, lockstep, neighbours)
+
+
+def peer_of(cluster: Cluster, site: Site) -> list[int]:
+    """For each gateway, the index of the process that speaks for it."""
+    rows = np.arange(site.gateways)
+    if not cluster.gateways:
+        rows = site.owner(len(cluster.host_addresses), site.sensors + rows, cluster.hosts.cut_across)
+    elif cluster.gateways != site.gateways:
+        raise UserError(
+            f"the cluster file says gateways = {cluster.gateways}, but the site has {site.gateways}"
+        )
+    peers: list[int] = rows.tolist()
+    return peers

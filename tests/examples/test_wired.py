@@ -1,0 +1,122 @@
+"""The example gateway and real stations, with no simulator and no readings in the site."""
+
+import shutil
+import subprocess
+import sys
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from oddspan import UserError
+from oddspan.gateway import Port
+from oddspan.launch.ports import Ports
+from oddspan.net.config import load_cluster
+from tests.launch.processes import assert_refused, oddspan, until
+
+EXAMPLE = Path(__file__).parents[2] / "examples" / "wired"
+LINES = (EXAMPLE / "lines.csv").read_bytes()
+
+
+@pytest.fixture
+def cluster(tmp_path, processes):
+    """The example's cluster file, on free ports."""
+    shutil.copytree(EXAMPLE / "site", tmp_path / "site")
+    ports, text = processes.enter_context(Ports()), (EXAMPLE / "cluster.toml").read_text()
+    usual = (f'"127.0.0.1:{port}"' for port in (7400, 7401, 8400, 8401))
+    for address in usual:
+        text = text.replace(address, f"'{ports.prefer('127.0.0.1')}'")
+    (tmp_path / "cluster.toml").write_text(text)
+    return tmp_path / "cluster.toml"
+
+
+def edit(path, old, new):
+    path.write_text(path.read_text().replace(old, new))
+
+
+def start_stations(processes, cluster):
+    """Returns the first one's URL. Each logs what it imports."""
+    assert oddspan("keys", "--cluster", cluster).returncode == 0
+    assert oddspan("init", "--cluster", cluster, "--name", "a").returncode == 0
+    for name in "ab":
+        python = sys.executable, "-X", "importtime", "-m", "oddspan"
+        processes.spawn([*python, "station", "--cluster", cluster, "--name", name])
+    return load_cluster(cluster).stations[0].local_url
+
+
+def start_gateway(processes, cluster, lines, row=0):
+    """Its logger repeats `lines` for as long as it lives."""
+    argv = [sys.executable, EXAMPLE / "gateway.py", cluster, row]
+    gateway = processes.spawn(argv, stdin=subprocess.PIPE, bufsize=0)
+
+    def log():
+        with suppress(BrokenPipeError), gateway.stdin:
+            while gateway.stdin.write(lines):
+                with suppress(subprocess.TimeoutExpired):
+                    gateway.wait(0.1)
+
+    threading.Thread(target=log, daemon=True).start()
+    return gateway
+
+
+def await_round(processes, url, covered, after=-1):
+    def found():
+        rounds = processes.rounds(url)[after + 1 :]
+        return next((r for r in rounds if r["status"] == "partial" and r["covered"] == covered), None)
+
+    return until(found)
+
+
+def assert_names_the_slack_hanger(round):
+    assert (round["unreached"], round["no_reading"]) == (["H7"], ["H6"])
+    slack = {"sensor": "H4", "value": 402.6, "distance": 197.3}
+    assert round["channels"]["strain"]["top"] == [slack]
+    assert round["channels"]["strain"]["threshold"] == [slack | {"certain": True}]
+
+
+def test_lines_on_standard_input_become_saved_verdicts_also_after_the_gateway_restarts(processes, cluster):
+    url = start_stations(processes, cluster)
+    gateway = start_gateway(processes, cluster, b"H9,1\nH1,strong\n\xff\n" + LINES)
+    assert_names_the_slack_hanger(await_round(processes, url, covered=6))
+    gateway.kill()
+    until(lambda: "no running gateway" in (processes.status(url).get("reason") or ""))
+
+    before = processes.rounds(url)
+    start_gateway(processes, cluster, LINES.replace(b"402.6", b"600").replace(b"H1,601.2\n", b""))
+    mended = await_round(processes, url, covered=5, after=before[-1]["round"])
+    assert (mended["unreached"], mended["channels"]["strain"]["threshold"]) == (["H1", "H7"], [])
+    assert mended["time"] > before[-1]["time"]
+
+    output = processes.log.read_text()
+    assert "left out 'H9,1'" in output and "left out 'H1,strong'" in output
+    assert "oddspan.station.desk" in output and "oddspan.sim" not in output
+
+
+def test_a_sensor_that_two_gateways_hear_counts_once_and_old_readings_in_the_site_are_ignored(
+    processes, cluster
+):
+    site = cluster.with_name("site")
+    edit(cluster, "gateways = 1", "gateways = 2")
+    edit(site / "gateways.csv", "Logger,0,0,10", "Logger,0,0,10\nSecond,50,0,10")
+    edit(site / "links.csv", "H8,Logger", "H8,Second")
+    (site / "readings.csv").write_text("time,sensor,value\n2001-01-01T00:00:00Z,H1,1\n")
+    url = start_stations(processes, cluster)
+    start_gateway(processes, cluster, LINES.replace(b"H8,700.4\n", b""))
+    start_gateway(processes, cluster, b"H4,402.6\nH8,700.4\n", row=1)
+    round = await_round(processes, url, covered=6, after=0)
+    assert_names_the_slack_hanger(round)
+    assert not round["time"].startswith("2001")
+
+
+def test_a_cluster_file_that_does_not_fit_the_gateways_is_refused(cluster):
+    with pytest.raises(UserError, match="no gateway in row 1"):
+        Port(cluster, 1)
+    assert_refused(oddspan("host", "--cluster", cluster, "--index", 0), "no hosts")
+    edit(cluster, "gateways = 1", "gateways = 2")
+    assert oddspan("keys", "--cluster", cluster).returncode == 0
+    assert_refused(oddspan("station", "--cluster", cluster, "--name", "a"), "but the site has 1")
+    edit(cluster, "gateways = 2", "gateways = 1\nspeed = 2")
+    assert_refused(oddspan("keys", "--cluster", cluster), "real gateways keep real time")
+    edit(cluster, "gateways = 1", "")
+    assert_refused(oddspan("keys", "--cluster", cluster), "either [hosts]")
