@@ -11,10 +11,10 @@ from pathlib import Path
 
 import numpy as np
 
+from harness.web.browser import chromium
+from harness.web.fake import served
 from oddspan.log.decision import members, ranges
 from oddspan.site.load import load_site
-from tests.web.browser import chromium
-from tests.web.fake import served
 
 ROUNDS = 20
 SWEEP = """() => {

@@ -17,8 +17,8 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.alternatives.detection_rivals import RIVALS
-from benchmarks.paper_mesh import PaperMesh
-from benchmarks.workloads import WORKLOADS
+from harness.paper_mesh import PaperMesh
+from harness.workloads import WORKLOADS
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.site.load import load_site
 from oddspan.station.evidence import Evaluator

@@ -13,10 +13,10 @@ from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.tables import print_table
+from harness.scenes import played, power, unreached
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import played, power, unreached
 
 START, AFTER = 4, 20
 CASES = {

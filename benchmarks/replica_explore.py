@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
 
-from tests.harness.explorer import Bounds, Explorer
+from harness.log.explorer import Bounds, Explorer
 
 CASES = [
     (Bounds(wipes=1, held=1), True),

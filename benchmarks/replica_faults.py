@@ -8,11 +8,11 @@ import logging
 from collections import Counter
 from unittest.mock import patch
 
+from harness.log import planted
+from harness.log.faults import simulate
+from harness.log.stations import BrokenPromise
 from oddspan.log import node
 from oddspan.log.replica import Replica
-from tests.harness import planted
-from tests.harness.faults import simulate
-from tests.harness.stations import BrokenPromise
 
 
 def sound(seeds):

@@ -24,7 +24,7 @@ import httpx
 import numpy as np
 
 from benchmarks import scale
-from benchmarks.paper_mesh import FIRST_SLOT, PASS_SLOTS
+from harness.paper_mesh import FIRST_SLOT, PASS_SLOTS
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.mesh.wire import Answer, Ask

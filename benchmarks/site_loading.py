@@ -1,6 +1,6 @@
 """What it costs one process to load its part of a site.
 
-    python benchmarks/site_loading.py [--rivals]
+    python -m benchmarks.site_loading [--rivals]
 
 Each figure comes from a fresh process, imports included. The first process checks the whole site and fills
 the cache, as `oddspan run` does before it starts the others. With --rivals, two other ways to get a host's

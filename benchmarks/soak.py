@@ -18,13 +18,12 @@ from itertools import count
 from multiprocessing import get_context
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 for threads in "POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS":
     os.environ.setdefault(threads, "1")
 
-from tests.soak.planted import BUGS  # noqa: E402
-from tests.soak.scenario import Scenario  # noqa: E402
-from tests.soak.simulation import simulate  # noqa: E402
+from harness.soak.planted import BUGS  # noqa: E402
+from harness.soak.scenario import Scenario  # noqa: E402
+from harness.soak.simulation import simulate  # noqa: E402
 
 
 def attempt(seed):

@@ -22,6 +22,8 @@ from statistics import median
 import msgspec
 from msgspec import structs
 
+from harness.processes import Processes, until
+from harness.sites import random_site
 from oddspan.launch.children import argv
 from oddspan.launch.cluster import place
 from oddspan.launch.ports import Ports
@@ -32,8 +34,6 @@ from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.keys import make_keys
 from oddspan.net.process import raise_open_file_limit
 from oddspan.net.transport import Endpoint, Handler
-from tests.launch.processes import Processes, until
-from tests.sites import random_site
 
 WATCH_S = 30
 LEADER = """

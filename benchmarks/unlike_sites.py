@@ -22,9 +22,9 @@ import numpy as np
 
 from benchmarks.outcome import measure
 from benchmarks.tables import print_table
-from benchmarks.workloads import WORKLOADS
+from harness.sites import random_mesh, write_site
+from harness.workloads import WORKLOADS
 from oddspan.site.load import load_site
-from tests.sites import random_mesh, write_site
 
 
 class Case(NamedTuple):

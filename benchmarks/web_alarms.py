@@ -14,12 +14,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.alternatives.web_array_timers import ArrayTimers
+from harness.web.fake import decide, decide_exactly
+from harness.web.helpers import bridge
 from oddspan.alarms import rules, severity
 from oddspan.alarms.rules import Tracker
 from oddspan.site.load import load_site
 from oddspan.site.settings import AlarmSettings
-from tests.web.fake import decide, decide_exactly
-from tests.web.helpers import bridge
 
 
 def delays(site, rounds):

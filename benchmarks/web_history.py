@@ -21,6 +21,8 @@ from statistics import median
 import httpx
 from msgspec.structs import replace
 
+from harness.web.fake import START, FakeBackend, Log
+from harness.web.helpers import bridge
 from oddspan.alarms.index import AlarmIndex
 from oddspan.api.backend import WebOptions
 from oddspan.log.decision import ChannelVerdict, Outlier, ranges, refused, time_of
@@ -30,8 +32,6 @@ from oddspan.log.store import Reader, Store, Write
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.web.server import serve
-from tests.web.fake import START, FakeBackend, Log
-from tests.web.helpers import bridge
 
 PLAYED = 60
 BATCH = 20_000

@@ -19,9 +19,9 @@ from pathlib import Path
 import httpx
 import numpy as np
 
+from harness.web.fake import served
+from harness.web.helpers import bridge
 from oddspan.web.feed import Feed
-from tests.web.fake import served
-from tests.web.helpers import bridge
 
 HISTORY = 30_000
 ROUNDS = 20

@@ -125,7 +125,7 @@ detector would reach only with thousands.
 
 ## The first protocol's long runs
 These seeds drew other faults than they do now.
-`python benchmarks/soak.py --rounds 100000 --first-seed N --jobs 11` takes about 750 s on a shared Intel Xeon.
+`python -m benchmarks.soak --rounds 100000 --first-seed N --jobs 11` takes about 750 s on a shared Intel Xeon.
 `--seed N` replays one seed. Rounds are those of the seeds that passed; the failed ones played more.
 
 | commit | seeds | saved rounds | complete / partial / incomplete / refused | wrong, or crashed | not recovered | rounds to recover: median / p99 / most |

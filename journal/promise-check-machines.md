@@ -95,7 +95,7 @@ The cause was not traced.
 
 ## Not checked
 
-- What [the checker does not judge](../benchmarks/promises/README.md#what-it-does-not-judge), but for the drop-outs above.
+- What [the checker does not judge](../harness/promises/README.md#what-it-does-not-judge), but for the drop-outs above.
 - Paused or killed stations, paused hosts, and old, empty or corrupt disks, on separate machines.
 - Long losses of a host of cut `drift`. The third series killed processes, and cut no power.
 - Deadlines above real time. At speed 6 a round lasts 5 s, and one was served 6.4 s after its readings.

@@ -4,7 +4,7 @@
 
 The mesh's protocol was written anew, and the stations gained keyed actions, `/api/events`, true times and the mending of
 zeroed sectors. [The earlier checks](promise-check.md) say nothing of these. A model that wrote none of the product extended
-`benchmarks/promises` and made two passes. Neither found a wrong verdict, or a round or action that was changed, repeated or
+`harness/promises` and made two passes. Neither found a wrong verdict, or a round or action that was changed, repeated or
 lost. Both found losses of coverage around a lost host, and the last pass has one breach.
 
 ## What the check gained
@@ -19,7 +19,7 @@ lost. Both found losses of coverage around a lost host, and the last pass has on
 
 ## The runs
 
-Each was made once, with `python -m benchmarks.promises.drive SITE SCENARIOS --speed X --seed S`, three hosts and 10 or 20
+Each was made once, with `python -m harness.promises.drive SITE SCENARIOS --speed X --seed S`, three hosts and 10 or 20
 followers. They ran up to five at a time on 8 cores of a shared 32-core machine, at a load of 12 to 50. The sites are
 [reference sites](../docs/measurements.md#reference-sites) of 6,000 sensors. With three gateways each host has a whole mesh; with one,
 the mesh is cut across hosts. `field` has a wrong survey and bad frequencies.

@@ -3,7 +3,7 @@
 ## The problem
 
 The product's tests use its own arithmetic, its own client and mostly fake disks and networks. A mistake that
-code and test share would pass. So `benchmarks/promises` was written from the documents, by an author who wrote
+code and test share would pass. So `harness/promises` was written from the documents, by an author who wrote
 none of the product, and sees only HTTP. [The last runs](#the-repeat-on-6e5a005), on one machine, broke no rule.
 [The state of every finding](#the-state-of-every-finding) follows them.
 
@@ -437,7 +437,7 @@ A host of the bridge that restarted in round 0 took 7 rounds to rejoin, at about
 
 Not checked:
 
-- What [the checker does not judge](../benchmarks/promises/README.md#what-it-does-not-judge). It cannot see whether a slot
+- What [the checker does not judge](../harness/promises/README.md#what-it-does-not-judge). It cannot see whether a slot
   was lived twice, a wide query was used or a tree was replanted, only that the verdicts were right. Nothing was done to
   force a replanting.
 - Processes of different versions in one cluster.

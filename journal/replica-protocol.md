@@ -34,7 +34,7 @@ acknowledged an alarm.
 
 ## Shortcuts that are wrong
 
-Each is in `tests/harness/planted.py`. The simulation's column is from seeds 20000 to 20199
+Each is in `harness/log/planted.py`. The simulation's column is from seeds 20000 to 20199
 (`benchmarks/replica_faults.py --planted`).
 
 | planted bug | explorer | simulation, of 200 seeds |

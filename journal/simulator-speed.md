@@ -15,7 +15,7 @@ Both sites have the same 6,000 sensors (seed 73). The dense one links every pair
 
 | design | 16 links a node | 512 links a node |
 |---|---|---|
-| every node in every slot (`alternatives/every_slot_medium.py`) | 11.0 | 11.9 |
+| every node in every slot (`harness/every_slot_medium.py`) | 11.0 | 11.9 |
 | each sender asks all its neighbours (`alternatives/neighbour_scan_radios.py`) | 0.230 | 1.017 |
 | **an index from cell to listeners** | **0.168** | **0.221** |
 

@@ -19,7 +19,7 @@ Only the third was built. At 6,000,000 sensors a station loads in 0.4 s and 92 M
 
 Its price is a mesh more orderly than a real one: a path never gains by crossing a span's border, and every
 sensor beyond the first ring draws four links inward. It has 15.8 links a sensor, a median link of 82 m, and a
-mean of 7.7 hops. Uneven links have to come from elsewhere, such as `benchmarks/k7_site.py`.
+mean of 7.7 hops. Uneven links have to come from elsewhere, such as `harness/k7_site.py`.
 
 ## Five cracks in all, not five a span
 

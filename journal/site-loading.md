@@ -8,7 +8,7 @@ either of two layouts, and ten hosts of 60,000 sensors each have about 120 MB to
 ## Options
 
 CPU seconds and peak MB for one host to load its part and go through every round, imports included. The
-machine had 32 cores and a load of about 17. `python benchmarks/site_loading.py --rivals` repeats the rows
+machine had 32 cores and a load of about 17. `python -m benchmarks.site_loading --rivals` repeats the rows
 marked R and the last one; the private copy is commit 8622139.
 
 | how a host gets its readings | 6,000 × 2,880, 1 host | 60,000 × 120, each of 10 hosts |

@@ -12,12 +12,12 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.tables import print_table
+from harness.scenes import event, played
 from oddspan.net.health import ONE_OFF_ROUNDS, RecurringCharge
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import event, played
 
 SENSORS, REBOOTS, ROUNDS = 1500, 40, 160
 

@@ -5,7 +5,7 @@ Each is timed until the frame after the one that shows it, so rasterising counts
 
 from statistics import median
 
-from tests.web.browser import chromium
+from harness.web.browser import chromium
 
 TRIAL = """async (way) => {
   const [count, width, height] = [60000, 1400, 230];

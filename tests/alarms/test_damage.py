@@ -8,13 +8,13 @@ from itertools import count
 import apsw
 import pytest
 
+from harness.web.fake import Log, served
+from harness.web.helpers import answered, eventually, http, small_site
 from oddspan.alarms import indexer, vault
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, Delivered, encode_note
 from oddspan.alarms.vault import PAGE_BYTES, Untrusted
 from tests.alarms.test_index import busy_log
-from tests.web.fake import Log, served
-from tests.web.helpers import answered, eventually, http, small_site
 from tests.web.receiver import changes, handled, receiving
 
 PATHS = [

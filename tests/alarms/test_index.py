@@ -10,14 +10,14 @@ from typing import get_args
 import apsw
 import pytest
 
+from harness.web.fake import Log, served
+from harness.web.helpers import answered, get, http, small_site
 from oddspan.alarms import indexer
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.api.models import ChangeKind
 from oddspan.log.decision import ranges
 from oddspan.web import routes_alarms, service
-from tests.web.fake import Log, served
-from tests.web.helpers import answered, get, http, small_site
 
 ALARM = "outlier-4-2"
 

@@ -4,12 +4,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from harness.web.fake import decide
+from harness.web.helpers import bridge, small_site
 from oddspan.alarms.notes import decode_note
 from oddspan.alarms.rules import AlarmId, Tracker
 from oddspan.errors import DecodeError
 from oddspan.log.decision import members, ranges
-from tests.web.fake import decide
-from tests.web.helpers import bridge, small_site
 
 FLAGGED = {"outliers": [4]}
 MISSING = [

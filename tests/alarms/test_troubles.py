@@ -9,6 +9,8 @@ from contextlib import suppress
 import apsw
 import pytest
 
+from harness.web.fake import FakeBackend, Log, served
+from harness.web.helpers import eventually, http, small_site
 from oddspan.alarms import indexer
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.vault import Untrusted
@@ -16,8 +18,6 @@ from oddspan.api.watch import StatusWatch
 from oddspan.log import trouble
 from oddspan.log.store import DamagedRecordError
 from oddspan.web.feed import Feed
-from tests.web.fake import FakeBackend, Log, served
-from tests.web.helpers import eventually, http, small_site
 
 
 @pytest.fixture

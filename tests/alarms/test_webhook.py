@@ -2,11 +2,11 @@ import random
 
 import pytest
 
+from harness.web.fake import decide, served
+from harness.web.helpers import eventually, get, small_site
 from oddspan.alarms import indexer, webhook
 from oddspan.api.watch import StatusWatch
 from tests.alarms.test_index import ALARM, busy_log, post
-from tests.web.fake import decide, served
-from tests.web.helpers import eventually, get, small_site
 from tests.web.receiver import changes, handled, receiving
 
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.paper_mesh import PASS_SLOTS, ROUND_SLOTS, PaperMesh
-from benchmarks.workloads import USUAL, WORKLOADS
+from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS, PaperMesh
+from harness.workloads import USUAL, WORKLOADS
 from oddspan.detect.cost import FRAME_BYTES
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.paper_mesh import FIRST_SLOT, PaperMesh
+from harness.paper_mesh import FIRST_SLOT, PaperMesh
 from oddspan.detect import exact
 from oddspan.detect.query import HIGHEST, LOWEST, ChannelQuery
 from oddspan.log.decision import Decision, members

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from harness.processes import assert_refused, oddspan, until
 from oddspan import UserError
 from oddspan.gateway import Port
 from oddspan.launch.ports import Ports
 from oddspan.net.config import load_cluster
-from tests.launch.processes import assert_refused, oddspan, until
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "wired"
 LINES = (EXAMPLE / "lines.csv").read_bytes()

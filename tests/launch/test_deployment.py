@@ -2,9 +2,9 @@
 
 import shutil
 
+from harness.processes import assert_exact, assert_refused, oddspan, until
+from harness.sites import random_site
 from oddspan.launch.ports import Ports
-from tests.launch.processes import assert_exact, assert_refused, oddspan, until
-from tests.sites import random_site
 
 
 def test_processes_with_only_their_own_keys_wait_for_init_and_then_serve_behind_the_token(

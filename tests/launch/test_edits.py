@@ -7,6 +7,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from harness.processes import assert_exact, assert_refused, oddspan
+from harness.sites import random_readings, random_site, write_site
 from oddspan.errors import UserError
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.sim import installer
@@ -14,8 +16,6 @@ from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.load import load_site
 from oddspan.station.zeros import FILE, fingerprint_with_zeros, record_zeros, require_same_zeros
-from tests.launch.processes import assert_exact, assert_refused, oddspan
-from tests.sites import random_readings, random_site, write_site
 
 
 def with_zeros(site, **zeros):

@@ -4,8 +4,8 @@ import json
 
 import polars as pl
 
-from tests.launch.processes import oddspan
-from tests.sites import random_site
+from harness.processes import oddspan
+from harness.sites import random_site
 
 
 def succeeds(*args):

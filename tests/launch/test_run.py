@@ -6,8 +6,8 @@ import signal
 import polars as pl
 import pytest
 
-from tests.launch.processes import assert_exact, assert_refused, children_of, gone, oddspan, until
-from tests.sites import random_site
+from harness.processes import assert_exact, assert_refused, children_of, gone, oddspan, until
+from harness.sites import random_site
 
 FILES = ["alarms.jsonl", "events.jsonl", "meters.csv", "radio.csv", "rounds.jsonl"]
 

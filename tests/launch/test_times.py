@@ -8,9 +8,9 @@ from datetime import datetime
 
 import pytest
 
+from harness.processes import oddspan, until
+from harness.sites import random_site
 from oddspan.site.load import load_site
-from tests.launch.processes import oddspan, until
-from tests.sites import random_site
 
 SLACK_S = 3
 """Rounds stay evenly spaced while the clocks agree within 2 s, and times are whole seconds."""

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.launch.processes import kill, until
-from tests.sites import random_site
+from harness.processes import kill, until
+from harness.sites import random_site
 from tests.web.receiver import changes, handled, receiving
 
 

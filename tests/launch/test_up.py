@@ -9,10 +9,10 @@ from pathlib import Path
 import httpx
 import pytest
 
+from harness.processes import assert_exact, assert_refused, gone, kill, oddspan, until
+from harness.sites import random_site
 from oddspan.net.config import Address
 from oddspan.net.keys import make_keys, tls_context
-from tests.launch.processes import assert_exact, assert_refused, gone, kill, oddspan, until
-from tests.sites import random_site
 
 FAST = ("--speed", 60)
 

@@ -3,11 +3,11 @@
 import pytest
 from msgspec import structs
 
+from harness.log.stations import START_TIME, Stations
+from harness.log.workload import exact
 from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
 from oddspan.log.node import ReplicaNode
-from tests.harness.stations import START_TIME, Stations
-from tests.harness.workload import exact
 
 START_S = int(START_TIME.timestamp())
 YEAR_S = 365 * 86_400

@@ -2,11 +2,11 @@
 
 import pytest
 
+from harness.log import planted
+from harness.log.explorer import Bounds, Explorer, Violation
+from harness.log.faults import simulate
+from harness.log.stations import BrokenPromise
 from oddspan.log import node
-from tests.harness import planted
-from tests.harness.explorer import Bounds, Explorer, Violation
-from tests.harness.faults import simulate
-from tests.harness.stations import BrokenPromise
 
 
 @pytest.mark.parametrize(

@@ -6,15 +6,15 @@ from itertools import permutations
 import msgspec
 import pytest
 
+from harness.log.disk import Image
+from harness.log.stations import Stations
+from harness.log.workload import SENSORS, Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused
 from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
 from oddspan.log.node import NOBODY_DECIDED, ReplicaNode
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, Tip
 from oddspan.log.store import StoreError
-from tests.harness.disk import Image
-from tests.harness.stations import Stations
-from tests.harness.workload import SENSORS, Rounds, exact
 
 
 def saving(names="abc", round_s=1.0):

@@ -12,15 +12,15 @@ from contextlib import closing, contextmanager
 import msgspec
 import pytest
 
+from harness.log.disk import RealDisk
+from harness.log.stations import Stations
+from harness.log.workload import Rounds
 from oddspan.errors import UserError
 from oddspan.log import tools
 from oddspan.log.messages import Draft
 from oddspan.log.record import Identity, Tip, digest_of
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, DamagedRecordError, Reader, Store, StoreError, Write, initialise
-from tests.harness.disk import RealDisk
-from tests.harness.stations import Stations
-from tests.harness.workload import Rounds
 
 IDENTITY = Identity("log", 1_800_000_000, "site", ("a", "b", "c"))
 

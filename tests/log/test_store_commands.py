@@ -8,6 +8,7 @@ import msgspec
 import pytest
 import typer
 
+from harness.sites import random_site
 from oddspan.cli import store as commands
 from oddspan.errors import UserError
 from oddspan.launch.ports import Ports
@@ -20,7 +21,6 @@ from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
 from tests.log.test_store import IDENTITY, all_sound, execute, fill, real_stations
-from tests.sites import random_site
 
 
 @pytest.fixture

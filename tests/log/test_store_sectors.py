@@ -6,12 +6,12 @@ from contextlib import suppress
 
 import pytest
 
+from harness.log.disk import RealDisk
+from harness.log.stations import Stations
+from harness.log.workload import exact
 from oddspan.log import tools, transfer
 from oddspan.log.decision import refused
 from oddspan.log.store import FILE, Store, StoreError
-from tests.harness.disk import RealDisk
-from tests.harness.stations import Stations
-from tests.harness.workload import exact
 
 SECTOR = 4096
 SAVED, NOTES, PENDING = 100, 250, 45

@@ -6,6 +6,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.scenes import event, played, routes_of
+from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.log.decision import Decision
 from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter
@@ -14,8 +16,6 @@ from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.settings import Settings
 from oddspan.sim.meter import PER_UC, Meters
 from tests.mesh.patches import booted, watched
-from tests.mesh.scenes import event, played, routes_of
-from tests.sites import random_site
 
 
 def reports(node, spent_uc, sensors=6000, rebooted=False):

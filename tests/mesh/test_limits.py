@@ -5,6 +5,8 @@ import random
 import numpy as np
 import pytest
 
+from harness.scenes import event, played, routes_of, unreached
+from harness.sites import random_site
 from oddspan.mesh.install import Kit
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SEND
 from oddspan.mesh.timeline import SHIFT_ROUNDS
@@ -13,8 +15,6 @@ from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from tests.mesh.patches import booted
-from tests.mesh.scenes import event, played, routes_of, unreached
-from tests.sites import random_site
 
 THREE_YEARS_UC = 2283
 """A round's charge at which a battery lasts that long."""

@@ -4,13 +4,13 @@ from unittest.mock import patch
 
 import numpy as np
 
+from harness.scenes import event, played, power, routes_of, unreached
+from harness.sites import random_site, write_site
 from oddspan.mesh.mac.link import Route
 from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.routing.offers import Request, adopt
 from oddspan.mesh.timeline import Timeline
 from oddspan.station.setup import settings_for
-from tests.mesh.scenes import event, played, power, routes_of, unreached
-from tests.sites import random_site, write_site
 
 
 def test_sensors_that_three_gateways_hear_are_woken_although_all_three_call_them(tmp_path):

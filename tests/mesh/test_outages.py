@@ -5,8 +5,8 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from tests.mesh.scenes import event, played, power, routes_of, subtree, unreached
-from tests.sites import random_site
+from harness.scenes import event, played, power, routes_of, subtree, unreached
+from harness.sites import random_site
 
 SENSORS, START = 1500, 3
 

@@ -7,6 +7,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.scenes import event, played, power, routes_of, subtree, unreached
+from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh import duty, timeline
 from oddspan.mesh.collect.messages import FIRST_PLAN, Contributors, Report
 from oddspan.mesh.collect.relay import MOST_FORWARDED, Relay
@@ -23,8 +25,6 @@ from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.sensor import Sensor
 from oddspan.sim.local import play
 from tests.mesh.patches import booted, rewritten, watched
-from tests.mesh.scenes import event, played, power, routes_of, subtree, unreached
-from tests.sites import random_readings, random_site, write_site
 
 SENSORS = 400
 

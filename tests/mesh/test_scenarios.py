@@ -5,9 +5,9 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from harness.scenes import event, played, power, routes_of, subtree, unreached
+from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.radio import SCAN_UC
-from tests.mesh.scenes import event, played, power, routes_of, subtree, unreached
-from tests.sites import random_readings, random_site, write_site
 
 SENSORS = 700
 

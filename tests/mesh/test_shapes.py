@@ -2,10 +2,10 @@
 
 import pytest
 
+from harness.scenes import played, power, routes_of, subtree, unreached
+from harness.sites import random_site
 from oddspan.mesh.install import Kit
 from oddspan.station.setup import settings_for
-from tests.mesh.scenes import played, power, routes_of, subtree, unreached
-from tests.sites import random_site
 
 
 def timeline_of(site):

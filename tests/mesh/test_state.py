@@ -5,6 +5,7 @@ from types import FunctionType, GeneratorType, MethodType
 
 import numpy as np
 
+from harness.scenes import event, played, routes_of, subtree
 from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import messages, values
 from oddspan.mesh.radio import SEND
@@ -14,7 +15,6 @@ from oddspan.site.model import Event
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from tests.mesh.patches import booted
-from tests.mesh.scenes import event, played, routes_of, subtree
 
 LIMIT_BYTES = 16 * 1024
 _FEW_VALUES = 50

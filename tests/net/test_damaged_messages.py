@@ -4,10 +4,10 @@ import asyncio
 import random
 from collections import defaultdict
 
+from harness.processes import gone, kill
+from harness.sites import random_site
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Endpoint, Handler
-from tests.launch.processes import gone, kill
-from tests.sites import random_site
 
 MESSAGES = 300
 

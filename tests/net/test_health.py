@@ -2,8 +2,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from harness.sites import write_site
 from oddspan.net.health import Gauge, HostHealth, median_radio_uc, single_parents
-from tests.sites import write_site
 
 
 def test_a_sensor_with_one_way_towards_the_gateway_is_named(tmp_path):

@@ -5,14 +5,14 @@ from itertools import pairwise
 
 import pytest
 
+from harness.scenes import event, played, power, routes_of, subtree, unreached
+from harness.sites import random_site
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from oddspan.station.turns import Turns
-from tests.mesh.scenes import event, played, power, routes_of, subtree, unreached
-from tests.sites import random_site
 
 AWAY_FROM = 3
 

@@ -11,13 +11,13 @@ from functools import partial
 import numpy as np
 import pytest
 
-from benchmarks.promises.alarms import episodes
-from benchmarks.promises.check import PROMISES, judge
-from benchmarks.promises.history import History
-from benchmarks.promises.truth import Truth, kth_gaps
-from tests.sites import write_site
-from tests.web.fake import decide_exactly, served
-from tests.web.helpers import answered, get
+from harness.promises.alarms import episodes
+from harness.promises.check import PROMISES, judge
+from harness.promises.history import History
+from harness.promises.truth import Truth, kth_gaps
+from harness.sites import write_site
+from harness.web.fake import decide_exactly, served
+from harness.web.helpers import answered, get
 
 READINGS = [100, 101, 103, 106, 110, 115, 500, 900, 905, np.nan, 102, 104]
 ROUNDS = 40
@@ -507,7 +507,5 @@ def test_the_checkers_distances_are_those_of_the_whole_table_of_gaps(k):
 
 
 def test_the_recorder_and_the_checker_import_nothing_of_the_product(pytestconfig):
-    code = (
-        "import sys, benchmarks.promises.check, benchmarks.promises.record; print('oddspan' in sys.modules)"
-    )
+    code = "import sys, harness.promises.check, harness.promises.record; print('oddspan' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", code], cwd=pytestconfig.rootpath) == b"False\n"

@@ -2,11 +2,11 @@
 
 import pytest
 
+from harness.scenes import event, played, routes_of, subtree, unreached
+from harness.sites import random_site
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import event, played, routes_of, subtree, unreached
-from tests.sites import random_site
 
 ROUND = 3
 

@@ -3,11 +3,11 @@
 import json
 from argparse import Namespace
 
-from benchmarks.promises import drive
-from benchmarks.promises.check import judge
-from benchmarks.promises.history import History
-from benchmarks.promises.truth import Truth
-from tests.sites import random_site
+from harness.promises import drive
+from harness.promises.check import judge
+from harness.promises.history import History
+from harness.promises.truth import Truth
+from harness.sites import random_site
 
 
 def lose_the_leader_and_its_disk(driver):

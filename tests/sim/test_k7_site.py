@@ -1,9 +1,9 @@
-"""Measured traces, through benchmarks/k7_site.py, to what the medium's links lose."""
+"""Measured traces, through harness/k7_site.py, to what the medium's links lose."""
 
 import numpy as np
 import pytest
 
-from benchmarks import k7_site
+from harness import k7_site
 from oddspan.sim.links import Links
 from oddspan.site.load import load_site
 

@@ -9,12 +9,12 @@ import numpy as np
 import polars as pl
 import pytest
 
-from benchmarks.alternatives.every_slot_medium import simulate
+from harness.every_slot_medium import simulate
+from harness.sites import random_site
 from oddspan.sim.outputs import Part, RadioRow, start_part, write_outputs
 from oddspan.sim.world import build_world
 from oddspan.station.setup import settings_for
 from tests.sim.rigs import ROUND_SLOTS, Chatter, Gossip, rows_of, run, run_hosts, split
-from tests.sites import random_site
 
 SENSORS, ROUNDS = 36, 20
 

@@ -5,10 +5,10 @@ import random
 import numpy as np
 import pytest
 
+from harness.sites import SHAPES, random_site, write_site
 from oddspan.mesh.mac.frames import purpose
 from oddspan.sim.local import play
 from oddspan.site.model import Event
-from tests.sites import SHAPES, random_site, write_site
 
 EVENTS = [
     (1, 0.4, "sensor_off", 30),

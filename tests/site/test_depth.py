@@ -1,6 +1,6 @@
 import pytest
 
-from tests.sites import random_site
+from harness.sites import random_site
 
 
 @pytest.mark.parametrize(("round_seconds", "noticed"), [(30, True), (60, False)])

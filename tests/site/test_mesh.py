@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from harness.sites import SHAPES, random_mesh, random_site, write_site
 from oddspan.site import model
-from tests.sites import SHAPES, random_mesh, random_site, write_site
 
 
 def crossing(site, hosts, cut_across):

@@ -3,11 +3,11 @@ import re
 import numpy as np
 import pytest
 
+from harness.sites import random_site
 from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.cli import sites
 from oddspan.site.load import load_site
 from oddspan.site.tune import least_rise, sample_rounds, tune
-from tests.sites import random_site
 
 
 def tuned(folder, readings, **query):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.soak.simulation import simulate
+from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
 STORM |= {"round_seconds": 30, "speed": 10, "stormy_rounds": 30, "mesh_faults": 1, "process_faults": 0.3}

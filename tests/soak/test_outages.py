@@ -4,12 +4,12 @@ import math
 
 import pytest
 
-from benchmarks.promises.outages import REJOIN_ROUNDS
+from harness.promises.outages import REJOIN_ROUNDS
+from harness.soak.processes import simulated_time
+from harness.soak.scenario import Scenario
+from harness.soak.simulation import World
 from oddspan.log.decision import members
 from oddspan.net.config import host_name
-from tests.soak.processes import simulated_time
-from tests.soak.scenario import Scenario
-from tests.soak.simulation import World
 
 ROUND_S = 30
 CALM = {"protocol": "detector", "shape": "strip", "sensors": 60, "degree": 8, "loss": 0, "burst_slots": None}

@@ -4,9 +4,9 @@ from collections import Counter
 
 import pytest
 
-from tests.harness.stations import BrokenPromise
-from tests.soak import planted
-from tests.soak.simulation import simulate
+from harness.log.stations import BrokenPromise
+from harness.soak import planted
+from harness.soak.simulation import simulate
 
 QUICK = {"stormy_rounds": 16, "speed": 10, "round_seconds": 30}
 MESH_ONLY = {"protocol": "detector", "shape": "strip", "sensors": 50, "scale": 20, "loss": 0.05}

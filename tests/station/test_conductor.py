@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.paper_mesh import FIRST_SLOT, ROUND_SLOTS, PaperMesh
+from harness.paper_mesh import FIRST_SLOT, ROUND_SLOTS, PaperMesh
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.errors import DecodeError

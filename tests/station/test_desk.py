@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
@@ -12,7 +13,6 @@ from oddspan.sim.host.paced import next_turn_s
 from oddspan.station.conductor import REFUSAL_CALL
 from oddspan.station.desk import GATHER_S, REGATHER_S
 from oddspan.station.pacing import gateway_desk
-from tests.sites import random_site
 
 ROUND = 3000
 

@@ -2,10 +2,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from harness.processes import kill, until
+from harness.sites import random_site
 from oddspan.log.status import Status
 from oddspan.station.backend import StationBackend
-from tests.launch.processes import kill, until
-from tests.sites import random_site
 
 
 def test_the_status_says_when_time_stands_still_for_want_of_a_host(tmp_path, processes):

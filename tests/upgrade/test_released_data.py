@@ -16,11 +16,11 @@ import msgspec
 import pytest
 
 import oddspan
+from harness.processes import Processes, assert_exact, until
+from harness.web.helpers import answered, small_site
 from oddspan.errors import UserError
 from oddspan.log.tools import backup
 from oddspan.site.load import load_site
-from tests.launch.processes import Processes, assert_exact, until
-from tests.web.helpers import answered, small_site
 from tests.web.receiver import changes, handled, receiving
 
 

@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from harness.sites import write_site
+from harness.web import fake
+from harness.web.browser import CHROMIUM, chromium
+from harness.web.helpers import eventually
 from oddspan.net.health import Gauge
 from oddspan.site.load import load_site
-from tests.sites import write_site
-from tests.web import fake
-from tests.web.browser import CHROMIUM, chromium
-from tests.web.helpers import eventually
 
 SENSORS = 40
 ALARM_ROUNDS = 3

@@ -15,14 +15,14 @@ from sklearn.neighbors import NearestNeighbors
 from typer.testing import CliRunner
 
 import oddspan
+from harness.sites import random_site
+from harness.web.fake import Log, served
+from harness.web.helpers import get, small_site
 from oddspan import client
 from oddspan.cli.main import app
 from oddspan.errors import UserError
 from oddspan.web import export
 from tests.alarms.test_index import post
-from tests.sites import random_site
-from tests.web.fake import Log, served
-from tests.web.helpers import get, small_site
 
 NAMES = ["=1+1", "\x1b[2J[bold]x", 'a;=2,"b"\u2028é', " @SUM(A1)"]
 

@@ -5,9 +5,9 @@ from contextlib import suppress
 
 import pytest
 
+from harness.web.fake import served
+from harness.web.helpers import bridge, eventually, http, small_site, stream
 from oddspan.web import server
-from tests.web.fake import served
-from tests.web.helpers import bridge, eventually, http, small_site, stream
 
 HEAD = b" HTTP/1.1\r\nHost: localhost\r\n"
 

@@ -5,10 +5,10 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.web.fake import decide
+from harness.web.helpers import get, http
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, figure, send_note, served
-from tests.web.fake import decide
-from tests.web.helpers import get, http
 
 CLEAR_ROUNDS = 10
 MILD, BAD = {3: (1000, 50)}, {3: (5000, 900)}

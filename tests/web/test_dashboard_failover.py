@@ -6,11 +6,11 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import expect
 
+from harness.web.fake import decide
+from harness.web.helpers import self_signed
 from oddspan.log.record import Tip
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, expect_station, figure, send_note, served
-from tests.web.fake import decide
-from tests.web.helpers import self_signed
 
 TOKEN = "a+long/enough=token"
 

@@ -5,6 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.web.helpers import http
 from tests.web import dashboard
 from tests.web.dashboard import (
     ALARM_ROUNDS,
@@ -17,7 +18,6 @@ from tests.web.dashboard import (
     painted,
     served,
 )
-from tests.web.helpers import http
 
 cluster = pytest.fixture(dashboard.one_station)
 

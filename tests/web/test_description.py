@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from harness.web.fake import decide, served
+from harness.web.helpers import get, http, small_site
 from oddspan.net.health import Gauge
-from tests.web.fake import decide, served
-from tests.web.helpers import get, http, small_site
 
 ROOT = Path(__file__).parents[2]
 TYPES = {"string": str, "integer": int, "number": (int, float), "boolean": bool, "null": type(None)}

@@ -8,13 +8,13 @@ import msgspec
 import numpy as np
 import pytest
 
+from harness.web.fake import decide, served
+from harness.web.helpers import bridge, eventually, get, http, small_site, stream
 from oddspan.api import models
 from oddspan.log.decision import Band, Explanation, Pass
 from oddspan.log.store import StoreError
 from oddspan.net.health import Gauge
 from oddspan.web import feed
-from tests.web.fake import decide, served
-from tests.web.helpers import bridge, eventually, get, http, small_site, stream
 
 
 @pytest.fixture

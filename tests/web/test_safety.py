@@ -5,11 +5,11 @@ import ssl
 import httpx
 import pytest
 
+from harness.web.fake import FakeBackend, Log, served
+from harness.web.helpers import get, http, self_signed, small_site, stream
 from oddspan.api.backend import WebOptions
 from oddspan.errors import UserError
 from oddspan.web.server import check_options, serve
-from tests.web.fake import FakeBackend, Log, served
-from tests.web.helpers import get, http, self_signed, small_site, stream
 
 TOKEN = "a-token-for-these-tests"
 ACK = {"alarms": ["outlier-4-2"]}

@@ -6,14 +6,14 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from harness.web.fake import FakeBackend, Log
+from harness.web.helpers import eventually, small_site
 from oddspan.alarms import indexer, webhook
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.vault import Untrusted
 from oddspan.api.backend import WebOptions
 from oddspan.log.store import DamagedRecordError
 from oddspan.web.service import Service
-from tests.web.fake import FakeBackend, Log
-from tests.web.helpers import eventually, small_site
 
 
 @pytest.fixture

@@ -1,12 +1,12 @@
 """A part of a station that is stuck shows in its status and metrics, and makes it unfit to lead."""
 
+from harness.web.fake import FakeBackend, served
+from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alarms import indexer, webhook
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import DamagedRecordError
 from oddspan.web import stalls
 from tests.alarms.test_webhook import hook  # noqa: F401
-from tests.web.fake import FakeBackend, served
-from tests.web.helpers import eventually, get, http, small_site
 
 
 def shown(cluster):

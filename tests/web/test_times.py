@@ -2,8 +2,8 @@
 
 from msgspec import structs
 
-from tests.web.fake import START, decide, served
-from tests.web.helpers import get, small_site
+from harness.web.fake import START, decide, served
+from harness.web.helpers import get, small_site
 
 
 def test_a_gap_in_time_moves_only_the_rounds_after_it_in_every_answer(tmp_path):

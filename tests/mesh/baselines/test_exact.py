@@ -2,12 +2,12 @@
 
 import pytest
 
+from harness.scenes import played, routes_of
+from harness.sites import random_site
 from oddspan.mesh.mac.frames import purpose
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import played, routes_of
-from tests.sites import random_site
 
 BASELINES = ["packed", "classic", "raw"]
 

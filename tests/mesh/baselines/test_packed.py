@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
+from harness.scenes import played, power, routes_of, unreached
+from harness.sites import random_readings, random_site
 from oddspan.detect.bits import Writer, zigzag
 from oddspan.mesh.baselines import rotation
 from oddspan.mesh.baselines.packed import firmware
@@ -20,8 +22,6 @@ from oddspan.mesh.timeline import Timeline
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.scenes import played, power, routes_of, unreached
-from tests.sites import random_readings, random_site
 
 
 @pytest.fixture

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
+from harness.sites import random_site, write_site
 from oddspan.sim.local import play
 from oddspan.station.setup import settings_for
-from tests.sites import random_site, write_site
 
 
 @pytest.mark.parametrize(("gateways", "loss"), [(1, 0), (1, 0.05), (2, 0.05), (1, 0.3)])

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from harness.sites import random_site
 from oddspan.launch.ports import Ports
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
@@ -21,7 +22,6 @@ from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
 from oddspan.sim.outputs import Part, merge
 from oddspan.station.pacing import gateway_desk
-from tests.sites import random_site
 
 
 @pytest.fixture

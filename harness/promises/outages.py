@@ -15,7 +15,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from benchmarks.promises.truth import EXACT
+from harness.promises.truth import EXACT
 
 FAILOVER_S = 5.0
 REJOIN_ROUNDS = 30

@@ -22,9 +22,9 @@ from pathlib import Path
 import httpx
 import numpy as np
 
-from benchmarks.promises import check
-from benchmarks.promises.history import History
-from benchmarks.promises.outages import REJOIN_ROUNDS
+from harness.promises import check
+from harness.promises.history import History
+from harness.promises.outages import REJOIN_ROUNDS
 from oddspan.launch.ports import Ports
 from oddspan.site.load import load_site
 
@@ -372,7 +372,7 @@ def play(options, scenarios):
         driver = Driver(options, log, stack.enter_context((options.out / "faults.jsonl").open("w")))
         stack.callback(driver.stop_restarted)
         record = ["--out", options.out / "record.jsonl.gz", "--clients", options.clients, "--seconds", 86400]
-        spawn(sys.executable, "-m", "benchmarks.promises.record", *driver.urls, *record, "--webhook", webhook)
+        spawn(sys.executable, "-m", "harness.promises.record", *driver.urls, *record, "--webhook", webhook)
         # The recorder times saving by acknowledging alarms, and the first ones rise in the third round.
         driver.settle(3)
         for scenario in scenarios:

@@ -6,10 +6,10 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from harness.soak.checks import require
 from oddspan.net.config import host_index, host_name
 from oddspan.sim.host import host, paced
 from oddspan.station import desk_thread
-from tests.soak.checks import require
 
 
 class Shelf:

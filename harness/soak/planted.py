@@ -6,6 +6,9 @@ Most need a fault to show, and none breaks a rule of the medium.
 from functools import partial
 from unittest.mock import patch
 
+from harness.log.planted import SkipsASync, VotesBeforeCatchingUp
+from harness.log.stations import Stations
+from harness.soak import simulation
 from oddspan.log import node as log_node
 from oddspan.mesh.collect.messages import Contributors, Report
 from oddspan.mesh.collect.relay import Relay
@@ -15,9 +18,6 @@ from oddspan.net.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluation
-from tests.harness.planted import SkipsASync, VotesBeforeCatchingUp
-from tests.harness.stations import Stations
-from tests.soak import simulation
 
 
 def double_count():

@@ -20,7 +20,7 @@ from pathlib import Path
 
 import httpx
 
-from benchmarks.promises.receiver import Receiver
+from harness.promises.receiver import Receiver
 
 SILENCE_S = 5.0
 """docs/interface.md: a stream that is silent for this long is dead."""

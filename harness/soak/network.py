@@ -8,9 +8,9 @@ from collections import deque
 
 import msgspec
 
+from harness.log.stations import BrokenPromise
 from oddspan.net.config import role_of
 from oddspan.net.transport import BEAT_S, REDIAL_S, SILENT_BEATS
-from tests.harness.stations import BrokenPromise
 
 
 class End:

@@ -9,7 +9,7 @@ from itertools import count, takewhile
 
 import numpy as np
 
-from benchmarks.promises.truth import EXACT
+from harness.promises.truth import EXACT
 
 
 @dataclass

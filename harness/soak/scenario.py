@@ -6,13 +6,13 @@ from unittest.mock import patch
 
 import numpy as np
 
+from harness.sites import random_mesh, write_site
+from harness.soak.mesh_faults import MeshFaults
 from oddspan.detect import cost, plan, refine
 from oddspan.mesh import timeline
 from oddspan.mesh.collect import relay
 from oddspan.mesh.gateway import absence
 from oddspan.mesh.routing import commission
-from tests.sites import random_mesh, write_site
-from tests.soak.mesh_faults import MeshFaults
 
 RECOVERY_ROUNDS = 150
 """After the last fault, rounds must be complete again within this many."""

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.harness.stations import BrokenPromise
+from harness.log.stations import BrokenPromise
 
 
 def require(condition, complaint):

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from benchmarks.promises.webhook import handled
+from harness.promises.webhook import handled
 
 SHARED = ("change", "alarm", "round")
 

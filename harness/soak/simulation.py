@@ -16,19 +16,19 @@ from unittest.mock import patch
 
 import msgspec
 
+from harness.log.faults import RECOVERY_S, Faults
+from harness.log.stations import BrokenPromise, Stations
+from harness.soak.checks import check_round, require
+from harness.soak.faults import HostFaults
+from harness.soak.network import Network
+from harness.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulated_time
+from harness.soak.scenario import RECOVERY_ROUNDS, Scenario
 from oddspan.log.decision import Decision
 from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.station.evidence import Evaluator, ParsedAnswer
 from oddspan.station.setup import settings_for
-from tests.harness.faults import RECOVERY_S, Faults
-from tests.harness.stations import BrokenPromise, Stations
-from tests.soak.checks import check_round, require
-from tests.soak.faults import HostFaults
-from tests.soak.network import Network
-from tests.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulated_time
-from tests.soak.scenario import RECOVERY_ROUNDS, Scenario
 
 TICK_S = 0.1
 COMPLETE_ROUNDS = 5

@@ -1,6 +1,6 @@
 """Turn a k7 connectivity trace into a site with its measured, uneven links.
 
-    python benchmarks/k7_site.py TRACE.k7.gz OUT [--gateway NODE] [--rounds R] [--changing]
+    python -m harness.k7_site TRACE.k7.gz OUT [--gateway NODE] [--rounds R] [--changing]
 
 A k7 file is one line of JSON, then CSV rows of `datetime,src,dst,channel,mean_rssi,pdr,tx_count`. There are
 two kinds. In a testbed's trace each row is one burst of frames from `src` on one frequency, and a node that

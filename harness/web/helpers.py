@@ -10,8 +10,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from harness.sites import write_site
 from oddspan.site.load import load_site
-from tests.sites import write_site
 
 CHANNELS = {
     "strain": {"resolution": 0.1, "k": 3, "threshold": 4.0, "top": 5},

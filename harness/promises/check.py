@@ -8,11 +8,11 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.promises import alarms, events, webhook
-from benchmarks.promises import history as rules
-from benchmarks.promises.history import History
-from benchmarks.promises.outages import MOST_OF_RAW, outages, steady_shares
-from benchmarks.promises.truth import EXACT, Truth
+from harness.promises import alarms, events, webhook
+from harness.promises import history as rules
+from harness.promises.history import History
+from harness.promises.outages import MOST_OF_RAW, outages, steady_shares
+from harness.promises.truth import EXACT, Truth
 
 PROMISES = {
     "coverage": "every sensor is covered, unreached or without a reading, and truly so",

@@ -3,9 +3,9 @@
 from collections import Counter
 from itertools import permutations
 
+from harness.log.stations import BrokenPromise, Stations, Weather
+from harness.log.workload import Rounds
 from oddspan.log.node import ReplicaNode
-from tests.harness.stations import BrokenPromise, Stations, Weather
-from tests.harness.workload import Rounds
 
 RECOVERY_S = 15.0
 

@@ -13,12 +13,12 @@ from itertools import count, permutations
 
 import msgspec
 
+from harness.log.disk import FakeDisk, Image, PowerCut
 from oddspan.log.decision import Decision
 from oddspan.log.messages import Message
 from oddspan.log.node import NOBODY_DECIDED, TICK_S, ReplicaNode
 from oddspan.log.record import Identity
 from oddspan.log.store import StoreError
-from tests.harness.disk import FakeDisk, Image, PowerCut
 
 START_TIME = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
 _DECODER = msgspec.msgpack.Decoder(Message)

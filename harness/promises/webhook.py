@@ -3,8 +3,8 @@
 from collections import Counter
 from itertools import chain, pairwise
 
-from benchmarks.promises.alarms import tag
-from benchmarks.promises.history import Peak
+from harness.promises.alarms import tag
+from harness.promises.history import Peak
 
 MOST_REPEATS = 20
 UNSAVED = ("not_saving", "unsaved_raised", "saving_again")
