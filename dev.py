@@ -11,6 +11,7 @@ python3 dev.py lock              rewrite requirements-dev.txt from pyproject.tom
 import hashlib
 import importlib.util
 import os
+import runpy
 import subprocess
 import sys
 import tempfile
@@ -31,8 +32,12 @@ def call(*command):
 
 
 def install(target):
-    """Install `target` at the locked versions, unless that was done since the lock last changed."""
+    """Install `target` at the locked versions, unless that was done since the lock last changed.
+
+    An install also compiles the simulator, so a change to those sources calls for one too.
+    """
     wanted = hashlib.sha256((ROOT / LOCK).read_bytes() + (ROOT / "pyproject.toml").read_bytes()).hexdigest()
+    wanted += runpy.run_path(str(ROOT / "src/oddspan/sim/compiled.py"))["folder"]().name
     done = f"{ROOT} {wanted} {target}\n"
     record = VENV / "installed.txt"
     if PYTHON.exists() and record.exists() and record.read_text() in (done, f"{ROOT} {wanted} .[dev]\n"):

@@ -1,4 +1,4 @@
-"""CPU a round for the medium alone, against its rivals and the whole mesh: medium_speed.py SITE.
+"""CPU a round for the medium alone, against its rival and the whole mesh: medium_speed.py SITE.
 
 The real firmware's steps are recorded once and then replayed, so that only the medium is timed.
 """
@@ -10,10 +10,9 @@ import time
 from collections import defaultdict
 from contextlib import nullcontext
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
-from alternatives import every_slot_medium, neighbour_scan_radios
+from alternatives import every_slot_medium
 
 from oddspan.mesh.radio import SAMPLE, TELL, WAIT
 from oddspan.net.port import NEVER
@@ -81,8 +80,8 @@ def main():
             site, settings, nodes, lambda node, _: Replay(steps[node]), {}, seed=args.seed, rounds=rounds
         )
 
-    def replay(label, patch, collections=rare_collections):
-        with patch, collections(site.sensors):
+    def replay(label, collections=rare_collections):
+        with collections(site.sensors):
             medium, stamps = Medium(world(args.rounds)), []
             for round in range(args.rounds):
                 medium.advance((round + 1) * settings.round_slots)
@@ -90,11 +89,8 @@ def main():
         print(f"{label}: {np.median(np.diff(stamps)):.3f} CPU-s a round")
 
     gc.freeze()
-    replay("medium alone", nullcontext())
-    replay("with Python's usual garbage collection", nullcontext(), nullcontext)
-    replay(
-        "senders ask each neighbour", mock.patch("oddspan.sim.medium.Radios", neighbour_scan_radios.Radios)
-    )
+    replay("medium alone")
+    replay("with Python's usual garbage collection", nullcontext)
     first_round, started = world(1), time.process_time()
     every_slot_medium.simulate(first_round)
     print(f"every node in every slot: {time.process_time() - started:.3f} CPU-s for round 0")

@@ -69,10 +69,10 @@ def test_bursts_have_the_stated_length_and_the_same_mean_loss(loss, burst_slots)
     assert np.mean(spells) == pytest.approx(burst_slots or 1 / (1 - loss), rel=0.1)
 
 
-def test_a_node_with_hundreds_of_links_finds_just_its_own_among_a_few_radios():
-    links = Links(np.zeros(300, int), np.arange(2, 602, 2), np.zeros(300))
-    assert sorted(links.among(0, {1, 2, 7, 300, 600, 601})) == [2, 300, 600]
-    assert list(links.among(999, {1})) == []
+def test_a_node_with_hundreds_of_links_is_heard_over_just_those():
+    nodes = [Script(send(5)), *(Script(listen(5)) for _ in range(601))]
+    run(world_of(nodes, [(0, peer, 0) for peer in range(2, 602, 2)]))
+    assert [number for number, node in enumerate(nodes) if node.results[0]] == list(range(2, 602, 2))
 
 
 @pytest.mark.parametrize(

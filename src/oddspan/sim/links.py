@@ -11,8 +11,7 @@ frequency loses beyond its direction's loss is drawn for each frame.
 
 from array import array
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Sequence
-from math import ceil
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -24,6 +23,7 @@ from oddspan.site.model import Event
 _MASK: Final = (1 << 64) - 1
 _SPAN: Final = float(1 << 64)
 _GOLDEN: Final = 0x9E3779B97F4A7C15
+_SPREAD: Final = 0xD1342543DE82EF95
 
 
 def _mix(word: int) -> int:
@@ -50,36 +50,28 @@ class Links:
         self._seed = _mix(seed + _GOLDEN & _MASK)
         self._burst_slots = burst_slots
         self.peers: dict[int, Sequence[int]] = {}
-        self._first_way: dict[int, int] = {}
+        self.first_way: dict[int, int] = {}
         senders, listeners = np.concatenate([a, b]), np.concatenate([b, a])
         order = np.lexsort((listeners, senders))
         nodes, starts = np.unique(senders[order], return_index=True)
-        peers = array("i", listeners[order].astype(np.int32).tobytes())
-        losses = np.tile(np.asarray(loss, np.float32), 2)[order]
-        self._loss = array("f", losses.tobytes())
+        self.listeners = peers = array("i", listeners[order].astype(np.int32).tobytes())
+        """By way."""
+        self._loss = array("f", np.tile(np.asarray(loss, np.float32), 2)[order].tobytes())
         self._floors = array("f")
         """The least loss by way and frequency. Empty until a frequency turns bad."""
-        self._common_limit = self._limit() if (losses == losses[:1]).all() else None
-        """While all links are alike, a draw below this loses a frame. That saves looking the link up."""
         bounds = [*starts.tolist(), len(order)]
         for node, start, stop in zip(nodes.tolist(), bounds, bounds[1:], strict=False):
             self.peers[node] = peers[start:stop]
-            self._first_way[node] = start
-
-    def among(self, sender: int, radios: Collection[int]) -> Iterable[int]:
-        """Those of `radios` that have a link to `sender`."""
-        peers = self.peers.get(sender, ())
-        if 10 * len(radios) >= len(peers):
-            return filter(radios.__contains__, peers)
-        return [radio for radio in radios if peers[bisect_left(peers, radio, 0, len(peers) - 1)] == radio]
+            self.first_way[node] = start
 
     def spares(self, sender: int, listener: int, slot: int, frequency: int) -> bool:
-        link = (sender << 32 | listener) * 0xD1342543DE82EF95 + self._seed
-        if self._common_limit is not None:
-            return _mix(link + slot * _GOLDEN & _MASK) >= self._common_limit
-        way = self._first_way[sender] + bisect_left(self.peers[sender], listener)
+        way = self.first_way[sender] + bisect_left(self.peers[sender], listener)
+        return self.spares_way(way, sender, slot, frequency)
+
+    def spares_way(self, way: int, sender: int, slot: int, frequency: int) -> bool:
+        link = (sender << 32 | self.listeners[way]) * _SPREAD + self._seed
         loss = self._loss[way]
-        floor = self._floors[way * FREQUENCIES + frequency] if self._floors else 0.0
+        floor = self._floors[way * FREQUENCIES + frequency] if len(self._floors) else 0.0
         if not self._burst_slots:
             return _mix(link + slot * _GOLDEN & _MASK) >= (loss if loss > floor else floor) * _SPAN
         block = int(slot / max(1.0, self._burst_slots * (1 - loss)) + _mix(link & _MASK) / _SPAN)
@@ -99,19 +91,16 @@ class Links:
             peers = self.peers.get(a, ()) if b < 0 else (b,)
             ways = [way for peer in peers for way in self._ways(a, peer) + self._ways(peer, a)]
         if event.action == "frequency_loss":
-            self._floors = self._floors or array("f", [0]) * (len(self._loss) * FREQUENCIES)
+            if not len(self._floors):
+                self._floors = array("f", [0]) * (len(self._loss) * FREQUENCIES)
             floors = np.frombuffer(self._floors, np.float32)
             for frequency in event.frequencies:
                 floors[frequency::FREQUENCIES][ways] = event.value
         else:
             np.frombuffer(self._loss, np.float32)[ways] = event.value
-        self._common_limit = self._limit() if a < 0 else None
-
-    def _limit(self) -> int | None:
-        return ceil(self._loss[0] * _SPAN) if self._loss and not (self._floors or self._burst_slots) else None
 
     def _ways(self, sender: int, listener: int) -> list[int]:
         """The one way between them, or none if they have no link."""
         peers = self.peers.get(sender, ())
         index = bisect_left(peers, listener)
-        return [self._first_way[sender] + index] if listener in peers[index : index + 1] else []
+        return [self.first_way[sender] + index] if listener in peers[index : index + 1] else []

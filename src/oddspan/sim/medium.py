@@ -24,7 +24,7 @@ from oddspan.net.port import NEVER
 from oddspan.sim.border import Border, Neighbour
 from oddspan.sim.links import Links
 from oddspan.sim.meter import Airtime, Meters
-from oddspan.sim.node import WAKES, Node
+from oddspan.sim.node import NO_STEP, WAKES, Node
 from oddspan.sim.radios import Radios
 from oddspan.sim.trace import Trace
 from oddspan.site.model import Event
@@ -171,8 +171,8 @@ class Medium:
         assert node.firmware is not None
         self._radios.cancel(node, slot)
         self._stop_waiting(node)
-        node.flash, node.firmware, node.step = node.firmware.flash(), None, (None,)
-        del node.resume
+        node.flash, node.firmware, node.resume = node.firmware.flash(), None, None
+        node.step, node.kind = (NO_STEP,), NO_STEP
 
     def _run(self) -> Iterator[None]:
         agenda, radios, border = self._radios.agenda, self._radios, self.border
@@ -192,7 +192,7 @@ class Medium:
             wakes, senders, ends = agenda[slot]
             if slot % round_slots == 0:
                 self._turn_round(slot)
-            elif self._events:
+            elif slot >= radios.steady_until:
                 self._apply_events(slot)
             while wakes or self._waiting:
                 if wakes:
@@ -273,13 +273,7 @@ class Medium:
         if slot <= self._started:
             return
         radios, meters = self._radios, self.world.meters
-        charges = []
-        for node in self._nodes.values():
-            if node.step[0] != SAMPLE:
-                radios.settle(node, slot)
-            charges.append(node.charge)
-            node.charge = 0
-        meters.close_round(np.array(charges[: len(self._sensors)], np.int64))
+        meters.close_round(np.array(radios.take_charges(slot)[: len(self._sensors)], np.int64))
         self._empty = meters.empty()
         for row in np.flatnonzero(self._empty):
             if self._sensors[row].firmware:
@@ -296,6 +290,8 @@ class Medium:
                 if event.action == "battery_change":
                     self._change_battery(node, slot)
                 self._switch(node, self._has_supply(node), slot)
+        round_end = slot - slot % self.world.round_slots + self.world.round_slots
+        self._radios.steady_until = min(round_end, self._events[0].slot if self._events else NEVER)
 
     def _note(self, event: Event) -> Node | None:
         """Set a link's loss or a node's switch. Returns the node, if it is here and its power may change."""

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Sequence
-from heapq import heappop, heappush
+from heapq import heappush
 from typing import Any, Final
 
 from oddspan.mesh.radio import Firmware
@@ -10,6 +10,8 @@ from oddspan.net.port import NEVER
 from oddspan.sim.border import Neighbour
 
 INBOX_MESSAGES: Final = 256
+NO_STEP: Final = -1
+"""The kind of step of a node that has no power, or whose firmware has ended."""
 
 
 class FirmwareError(Exception):
@@ -17,30 +19,6 @@ class FirmwareError(Exception):
 
 
 class Node:
-    __slots__ = (
-        "booted",
-        "charge",
-        "charged",
-        "clock_offset",
-        "depth",
-        "drift",
-        "firmware",
-        "flash",
-        "has_clock",
-        "inbox",
-        "number",
-        "own_now",
-        "queue",
-        "resume",
-        "row",
-        "scan_end",
-        "sides",
-        "step",
-        "tuned",
-    )
-
-    resume: Callable[[Any], tuple[Any, ...]]
-
     def __init__(self, number: int, row: int, flash: bytes, gateway: bool, drift: float) -> None:
         self.number = number
         self.row = row
@@ -59,7 +37,14 @@ class Node:
         self.sides: Sequence[Neighbour] = ()
         self.depth = NEVER
         """Hops to the nearest node that borders on another host."""
-        self.step: tuple[Any, ...] = (None,)
+        self.resume: Callable[[Any], tuple[Any, ...]] | None = None
+        self.step: tuple[Any, ...] = (NO_STEP,)
+        self.kind = NO_STEP
+        """Of its step."""
+        self.following: tuple[Any, ...] | None = None
+        """The step after a SEND, if its firmware has been asked for that ahead of time."""
+        self.base = self.passed = 0
+        """Of its LISTEN: the slot that the cells count from, and how many of them are known to be over."""
         self.queue: dict[Node, None] = {}
         """The list in the agenda on which it stands."""
         self.charge = 0
@@ -68,6 +53,13 @@ class Node:
         """The cells of its LISTEN that are paid for, or the slot up to which its SCAN is."""
         self.tuned = 0
         """How many cells of its LISTEN senders can find it in, or the slot after its SCAN's last."""
+
+    def take_step(self, result: object) -> tuple[Any, ...]:
+        assert self.resume is not None
+        try:
+            return self.resume(result)
+        except StopIteration:
+            return (NO_STEP,)
 
     def refuse(self, fault: str) -> FirmwareError:
         return FirmwareError(f"node {self.number} {fault}: {self.step!r:.300}")
@@ -90,21 +82,3 @@ class Agenda(dict[int, Visit]):
         heappush(self.slots, slot)
         visit = self[slot] = ({}, {}, {})
         return visit
-
-
-class Listeners(dict[int, dict[int, int]]):
-    """By slot, the number and frequency of each node that has meant to listen in it."""
-
-    def __init__(self) -> None:
-        self._slots: list[int] = []
-
-    def __missing__(self, slot: int) -> dict[int, int]:
-        heappush(self._slots, slot)
-        return self.setdefault(slot, {})
-
-    def take(self, slot: int) -> dict[int, int]:
-        """Returns this slot's, and forgets them and all earlier ones."""
-        found = self.get(slot, {})
-        while self._slots and self._slots[0] <= slot:
-            del self[heappop(self._slots)]
-        return found

@@ -1,17 +1,19 @@
 """Radios: taking each step that firmware asks for, within the rules, and charging for it.
 
-Work follows frames, not slots. A listener leaves its number and frequency in each slot that it will listen
-in, and a scanner its number on its frequency. A sender looks for its neighbours there. A LISTEN that ends
-early leaves its later entries behind, so those who are found are asked whether they still listen. Cells in
-which nothing was heard are charged in one sum, when the step ends or the round does.
+Work follows frames, not slots. A sender looks at the next cell of each of its neighbours, in one table. A
+listener's entry moves on only when a sender finds it out of date. Cells in which nothing was heard are
+charged in one sum, when the step ends or the round does.
 
 A SEND or LISTEN takes place in the slot that it names, whatever the clock's error, which only decides who
 hears whom. A SCAN really moves, so after one the firmware's count of slots may differ from the medium's.
 """
 
+from array import array
 from bisect import bisect_left
 from collections.abc import Callable
 from typing import Any, Final
+
+import numpy as np
 
 from oddspan.mesh.radio import (
     ACK_BYTES,
@@ -30,12 +32,18 @@ from oddspan.mesh.radio import (
     WAIT,
 )
 from oddspan.sim import meter, trace
-from oddspan.sim.border import Border, Neighbour, Transmission
+from oddspan.sim.border import NEVER, Border, Neighbour, Transmission
 from oddspan.sim.links import Links
-from oddspan.sim.node import ENDS, SENDS, WAKES, Agenda, Listeners, Node
+from oddspan.sim.node import ENDS, NO_STEP, SENDS, WAKES, Agenda, Node
 
 TUNED_CELLS: Final = 16
 """A long LISTEN is entered this many cells at a time, as most end early."""
+_ANY_CELL: Final = -1
+_SEND_CHARGE: Final = meter.SEND
+_SEND_BYTE_CHARGE: Final = meter.SEND_BYTE
+_RECEIVE_CHARGE: Final = meter.RECEIVE
+_RECEIVE_BYTE_CHARGE: Final = meter.RECEIVE_BYTE
+_IDLE_CHARGE: Final = meter.IDLE_LISTEN
 
 
 class Radios:
@@ -56,43 +64,40 @@ class Radios:
         self._meters = meters
         self._trace = tracer
         self._purpose = purpose
-        self._listeners = Listeners()
-        self._scanners: list[set[int]] = [set() for _ in range(FREQUENCIES)]
+        self.steady_until = 0
+        """No node loses power before this slot."""
+        self._by_row = list(nodes.values())
+        self._next_cells = array("q", [NEVER]) * (len(nodes) + 1)
+        """By row: no earlier cell of a node's LISTEN is still to come. Cells here count from slot 0."""
+        numbers, listeners = np.array([*nodes, NEVER]), np.asarray(links.listeners)
+        rows = np.searchsorted(numbers, listeners).astype(np.int32)
+        rows[numbers[rows] != listeners] = len(nodes)
+        self._listener_rows = array("i", rows.tobytes())
+        """By way. The nodes of other hosts share a last row, which never listens."""
 
     def resume(self, node: Node, result: object, earliest: int, heard_error: float | None = None) -> None:
         """Give the firmware its step's result, and put its next step on the agenda.
 
         `heard_error` is that of the clock from which it may take the time, in the slot before `earliest`.
         """
-        try:
-            node.step = step = node.resume(result)
-            while (kind := step[0]) > WAIT:
-                node.step = step = node.resume(self._at_once(node, kind, earliest, heard_error))
-            if earliest == node.scan_end:
-                step = self._skip_overrun(node, earliest)
-                kind = step[0]
-        except StopIteration:
-            node.step = (None,)
+        self._next_cells[node.row] = NEVER
+        self._step(node, result, earliest, heard_error)
+        if earliest == node.scan_end:
+            self._skip_overrun(node, earliest)
+        step, kind = node.step, node.kind
+        if kind == NO_STEP:
             return
         if kind <= LISTEN and not node.has_clock:
             raise node.refuse("samples, sends or listens without the clock")
         if kind == LISTEN:
-            _, base, cells = step
-            if not cells:
+            if not step[2]:
                 raise node.refuse("listens in no cell")
-            last = base + (cells[0] >> 4)
-            if last < earliest:
+            node.base, cell = step[1], step[2][0]
+            if node.base + (cell >> 4) < earliest:
                 raise node.refuse(f"listens before slot {earliest}")
-            if len(cells) == 1:
-                node.charged, node.tuned = 0, 1
-                self._listeners[last][node.number] = cells[0] & 15
-            else:
-                node.charged = node.tuned = 0
-                last = self._tune(node)
-            node.queue = queue = self.agenda[last][ENDS]
-            queue[node] = None
-            if node.sides:
-                self._watch_cells(node, 0)
+            self._next_cells[node.row] = node.base * FREQUENCIES + cell
+            node.charged = node.tuned = node.passed = 0
+            self._tune(node)
             return
         slot = step[1]
         if kind == SEND:
@@ -107,10 +112,25 @@ class Radios:
             self._check_wire(node, kind, step)
         if slot < earliest:
             raise node.refuse(f"takes a step before slot {earliest}")
-        node.queue = queue = self.agenda[slot][SENDS if kind == SEND else WAKES]
-        queue[node] = None
+        self._enter(node, slot, SENDS if kind == SEND else WAKES)
         if node.sides:
             Border.watch(node.sides, 2 * slot)
+        # Its result is certain, and the firmware's state is in the processor's cache now, but not then.
+        if kind == SEND and not step[5] and slot < self.steady_until:
+            node.following = node.take_step(False)
+
+    def _step(self, node: Node, result: object, earliest: int, heard_error: float | None) -> None:
+        """Run the firmware up to its next step that needs a slot."""
+        while True:
+            node.step = node.following or node.take_step(result)
+            node.kind, node.following = node.step[0], None
+            if node.kind <= WAIT:
+                return
+            result = self._at_once(node, node.kind, earliest, heard_error)
+
+    def _enter(self, node: Node, slot: int, queue: int) -> None:
+        node.queue = self.agenda[slot][queue]
+        node.queue[node] = None
 
     def _at_once(self, node: Node, kind: int, earliest: int, heard_error: float | None) -> int | None:
         """Take a step that needs no slot."""
@@ -126,8 +146,8 @@ class Radios:
         node.has_clock, node.scan_end = True, -1
         return None
 
-    def _skip_overrun(self, node: Node, earliest: int) -> tuple[Any, ...]:
-        """Drop the sends and cells that a late scan has overrun. Returns the first step that is left."""
+    def _skip_overrun(self, node: Node, earliest: int) -> None:
+        """Drop the sends and cells that a late scan has overrun."""
         while True:
             step, result = node.step, None
             if step[0] == SEND and node.own_now <= step[1] < earliest:
@@ -136,13 +156,11 @@ class Radios:
                 _, base, cells = step
                 if left := cells[bisect_left(cells, earliest - base << 4) :]:
                     node.step = LISTEN, base, left
-                    return node.step
+                    return
                 node.own_now = base + (cells[-1] >> 4) + 1
             else:
-                return step
-            node.step = node.resume(result)
-            while node.step[0] > WAIT:
-                node.step = node.resume(self._at_once(node, node.step[0], earliest, None))
+                return
+            self._step(node, result, earliest, None)
 
     @staticmethod
     def _place_scan(node: Node, earliest: int) -> int:
@@ -172,34 +190,28 @@ class Radios:
         if kind == WAIT and step[2] < step[1]:
             raise node.refuse("waits until a slot that is past")
 
-    def _tune(self, node: Node) -> int:
-        """Enter the next cells of a LISTEN. Returns the slot of the last."""
-        _, base, cells = node.step
-        listeners, number, tuned = self._listeners, node.number, node.tuned
-        last: int = base + (cells[tuned - 1] >> 4) if tuned else -1
-        cells = cells[tuned : tuned + TUNED_CELLS]
-        for cell in cells:
-            if (slot := base + (cell >> 4)) <= last:
+    def _tune(self, node: Node) -> None:
+        """Enter the next cells of a LISTEN."""
+        cells, first = node.step[2], node.tuned
+        node.tuned = min(first + TUNED_CELLS, len(cells))
+        last = node.base + (cells[first - 1] >> 4) if first else -1
+        for index in range(first, node.tuned):
+            cell = cells[index]
+            if (slot := node.base + (cell >> 4)) <= last:
                 raise node.refuse("listens twice in one slot, or out of order")
-            listeners[slot][number], last = cell & 15, slot
-        node.tuned = tuned + len(cells)
-        return last
-
-    def _watch_cells(self, node: Node, first: int) -> None:
-        _, base, cells = node.step
-        for cell in cells[first : node.tuned]:
-            self.watch(node, 2 * (base + (cell >> 4)) + 1)
+            if node.sides:
+                self.watch(node, 2 * slot + 1)
+            last = slot
+        self._enter(node, last, ENDS)
 
     def watch(self, node: Node, half: int) -> None:
         self.agenda[half >> 1]
         Border.watch(node.sides, half)
 
     def start_scan(self, node: Node, slot: int) -> None:
-        _, _, slots, frequency = node.step
-        node.charged, node.tuned = slot, slot + slots
-        self._scanners[frequency].add(node.number)
-        node.queue = queue = self.agenda[slot + slots - 1][ENDS]
-        queue[node] = None
+        node.charged, node.tuned = slot, slot + node.step[2]
+        self._next_cells[node.row] = _ANY_CELL
+        self._enter(node, node.tuned - 1, ENDS)
         if node.sides:
             self.watch(node, 2 * slot + 1)
             self._border.restless.update(node.sides)
@@ -217,7 +229,7 @@ class Radios:
 
     def _charge_cells(self, node: Node, count: int) -> None:
         if count > node.charged:
-            node.charge += meter.IDLE_LISTEN * (count - node.charged)
+            node.charge += _IDLE_CHARGE * (count - node.charged)
             if self._trace:
                 self._trace.idle_listen(node.number, node.step[1], node.step[2][node.charged : count])
             node.charged = count
@@ -226,11 +238,9 @@ class Radios:
         """End the pending step at the start of this slot."""
         node.queue.pop(node, None)
         self.settle(node, slot)
-        step = node.step
-        if step[0] == SCAN and node.tuned:
-            self._scanners[step[3]].remove(node.number)
-            if node.sides:
-                self._border.restless.subtract(node.sides)
+        self._next_cells[node.row] = NEVER
+        if node.kind == SCAN and node.tuned and node.sides:
+            self._border.restless.subtract(node.sides)
 
     def transmit(self, slot: int, senders: dict[Node, None]) -> tuple[list[Transmission], list[Neighbour]]:
         """The first half of a slot. Returns its frames, and the hosts that may acknowledge one."""
@@ -244,7 +254,7 @@ class Radios:
             frames.append(frame)
             size = len(payload)
             payload_bytes += size
-            node.charge += meter.SEND + meter.SEND_BYTE * size + (meter.AWAIT_ACK if ask_ack else 0)
+            node.charge += _SEND_CHARGE + _SEND_BYTE_CHARGE * size + (meter.AWAIT_ACK if ask_ack else 0)
             if self._purpose:
                 self._count(self._purpose(payload), FRAME_BYTES + size)
             for neighbour in node.sides:
@@ -263,49 +273,53 @@ class Radios:
 
     def hear(self, slot: int, frames: list[Transmission]) -> dict[int, float]:
         """The second half of a slot. Returns each acknowledging clock's error, by sender on this host."""
-        links, nodes, scanners = self._links, self._nodes, self._scanners
-        listeners = self._listeners.take(slot)
-        offered: dict[Node, Transmission | None] = {}
+        links, next_cells, rows = self._links, self._next_cells, self._listener_rows
+        offered: dict[Node, tuple[Transmission, int] | None] = {}
         for frame in frames:
-            frequency = frame[1]
-            for number in links.among(frame[2], listeners):
-                if listeners[number] == frequency:
-                    node = nodes[number]
-                    step = node.step
-                    if step[0] == LISTEN and (slot - step[1] << 4) + frequency in step[2]:
-                        offered[node] = None if node in offered else frame
-            if scanning := scanners[frequency]:
-                for number in links.among(frame[2], scanning):
-                    node = nodes[number]
-                    offered[node] = None if node in offered else frame
+            cell, first = slot * FREQUENCIES + frame[1], links.first_way.get(frame[2], 0)
+            for way in range(first, first + len(links.peers.get(frame[2], ()))):
+                if next_cells[rows[way]] <= cell and self._is_tuned(node := self._by_row[rows[way]], cell):
+                    offered[node] = None if node in offered else (frame, way)
         acknowledged = {}
         for node, alone in offered.items():
             if alone is None:
                 continue
-            _, frequency, sender, _, _, _, sender_error = alone
+            frame, way = alone
+            _, frequency, sender, _, _, _, sender_error = frame
             error = node.clock_offset + node.drift * slot
-            if not links.spares(sender, node.number, slot, frequency):
+            if not links.spares_way(way, sender, slot, frequency):
                 continue
-            if node.step[0] == SCAN:
-                self._scan_hears(node, alone)
+            if node.kind == SCAN:
+                self._scan_hears(node, frame)
             elif (
-                -GUARD_SLOTS <= error - sender_error <= GUARD_SLOTS
-                and self._receive(node, alone)
+                abs(error - sender_error) <= GUARD_SLOTS
+                and self._receive(node, frame)
                 and links.spares(node.number, sender, slot, frequency)
             ):
-                if sender in nodes:
+                if sender in self._nodes:
                     acknowledged[sender] = error
                 else:
                     self._border.across[sender].acks.append((slot, sender, error))
         return acknowledged
 
+    def _is_tuned(self, node: Node, cell: int) -> bool:
+        """Whether it listens or scans in this cell, which is in the present slot."""
+        if node.kind == SCAN:
+            return bool(node.step[3] == cell & 15)
+        cells, start = node.step[2], node.base * FREQUENCIES
+        own: int = cells[node.passed]
+        while start + own < cell & ~15:
+            node.passed += 1
+            own = cells[node.passed]
+        self._next_cells[node.row] = start + own
+        return start + own == cell
+
     def _receive(self, node: Node, frame: Transmission) -> bool:
         """A LISTEN hears. Returns whether it sent an acknowledgement."""
         slot, frequency, sender, to, payload, ask_ack, error = frame
         del node.queue[node]
-        if node.tuned > 1:
-            self._charge_cells(node, node.step[2].index((slot - node.step[1] << 4) + frequency))
-        node.charge += meter.RECEIVE + meter.RECEIVE_BYTE * len(payload)
+        self._charge_cells(node, node.passed)
+        node.charge += _RECEIVE_CHARGE + _RECEIVE_BYTE_CHARGE * len(payload)
         if acknowledges := ask_ack and to == node.number:
             node.charge += meter.SEND_ACK
             self.airtime.acks += 1
@@ -329,17 +343,12 @@ class Radios:
         )
 
     def end_listens(self, slot: int, ends: dict[Node, None]) -> None:
-        self._listeners.take(slot)
         for node in tuple(ends):
-            if node.step[0] == SCAN:
+            if node.kind == SCAN:
                 self.cancel(node, slot + 1)
                 self._end_scan(node, slot)
             elif node.tuned < len(node.step[2]):
-                first = node.tuned
-                node.queue = self.agenda[self._tune(node)][ENDS]
-                node.queue[node] = None
-                if node.sides:
-                    self._watch_cells(node, first)
+                self._tune(node)
                 continue
             else:
                 self._charge_cells(node, node.tuned)
@@ -350,14 +359,22 @@ class Radios:
         for node in senders:
             _, _, frequency, to, payload, ask_ack = node.step
             number = node.number
-            error = acknowledged.get(number)
-            if error is None and ask_ack and from_afar:
-                error = from_afar.get((slot, number))
+            error = acknowledged.get(number, from_afar.get((slot, number))) if ask_ack else None
             got = error is not None
             if self._trace:
                 ack = trace.ACK_GOT if got else trace.ACK_MISSED if ask_ack else trace.NONE
                 self._trace.frame(slot, number, trace.SEND, frequency, to, len(payload), ack)
             self.resume(node, got, slot + 1, error)
+
+    def take_charges(self, slot: int) -> list[int]:
+        """By row, what each radio has spent since the last call, up to this slot."""
+        charges = []
+        for node in self._by_row:
+            if node.kind != SAMPLE:
+                self.settle(node, slot)
+            charges.append(node.charge)
+            node.charge = 0
+        return charges
 
     def turn_round(self) -> meter.Airtime:
         """Returns the airtime of the round that is over."""

@@ -1,0 +1,22 @@
+"""Where the compiled forms of the simulator's hot modules lie.
+
+Each module that has a .pxd file beside it is plain Python, which an install also compiles with Cython, using
+the C types in that file. A build lies in a folder that is named for the sources it was made from. So after an
+edit, or without a C compiler, no build is found and the source runs: more slowly, with the same results.
+"""
+
+import hashlib
+import sysconfig
+from pathlib import Path
+
+
+def sources() -> list[Path]:
+    return [types.with_suffix(".py") for types in sorted(Path(__file__).parent.glob("*.pxd"))]
+
+
+def folder() -> Path:
+    """Of the build that matches the present sources, whether or not it has been made."""
+    digest = hashlib.sha256(sysconfig.get_config_var("EXT_SUFFIX").encode())
+    for source in sources():
+        digest.update(source.read_bytes() + source.with_suffix(".pxd").read_bytes())
+    return Path(__file__).parent / "_compiled" / digest.hexdigest()[:16]

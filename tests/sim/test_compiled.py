@@ -1,0 +1,41 @@
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import oddspan
+from oddspan.sim import compiled
+from tests.sites import random_site
+
+PLAY = """
+import hashlib, pathlib, sys
+from oddspan.sim import radios
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
+from oddspan.site.model import Event
+
+events = [Event(3100, "sensor_off", 5, -1, 0), Event(3200, "sensor_on", 5, -1, 0)]
+events += [Event(6000, "frequency_loss", -1, -1, 0.6, (3, 4))]
+played = play(load_site(pathlib.Path(sys.argv[1])), seed=2**63 + 5, trace=True, hosts=2, events=events)
+rows = b"".join(played.meters.trace(round).tobytes() for round in range(len(played.decisions)))
+print(pathlib.Path(radios.__file__).suffix)
+print(hashlib.sha256(repr(played.decisions).encode() + rows).hexdigest())
+"""
+
+
+@pytest.mark.skipif(not compiled.folder().exists(), reason="the present sources have not been compiled")
+def test_an_edited_source_runs_in_place_of_its_build_and_gives_the_same_run(tmp_path):
+    site = random_site(tmp_path, "strip", 80, rounds=6, loss=0.1)
+    copy = shutil.copytree(Path(oddspan.__file__).parent, tmp_path / "src" / "oddspan")
+
+    def play():
+        environment = os.environ | {"PYTHONPATH": str(copy.parent)}
+        return subprocess.check_output([sys.executable, "-c", PLAY, site.folder], env=environment).split()
+
+    built = play()
+    with (copy / "sim" / "links.py").open("a") as source:
+        source.write("# edited\n")
+    assert [built[0], play()] == [b".so", [b".py", built[1]]]
