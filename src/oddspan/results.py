@@ -35,6 +35,8 @@ class Results:
     Where a method takes `rounds`, that is a range of round numbers, such as `select` gives.
     """
 
+    folder: Path
+
     def __init__(self, source: Where, *, token: str | None = None, site: Where | None = None) -> None:
         self.folder = Path(source)
         self._source = _open(source, token, site)
