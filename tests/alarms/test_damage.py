@@ -10,10 +10,10 @@ import pytest
 
 from harness.web.fake import Log, served
 from harness.web.helpers import answered, eventually, http, small_site
-from oddspan.alarms import indexer, vault
+from oddspan.alarms import checked_file, indexer
+from oddspan.alarms.checked_file import PAGE_BYTES, Untrusted
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, Delivered, encode_note
-from oddspan.alarms.vault import PAGE_BYTES, Untrusted
 from tests.alarms.test_index import busy_log
 from tests.web.receiver import changes, handled, receiving
 
@@ -116,7 +116,7 @@ def test_every_zeroed_sector_is_noticed_at_the_start(made, tmp_path, sector_byte
 
 
 def test_a_commit_that_finds_no_room_leaves_the_file_as_it_was(made, tmp_path, monkeypatch):
-    (log, older, _, _), path, write = made, tmp_path / "derived.sqlite", vault._CheckedFile.xWrite
+    (log, older, _, _), path, write = made, tmp_path / "derived.sqlite", checked_file._CheckedFile.xWrite
 
     def cramped(file, data, offset):
         if offset >= len(older):
@@ -124,7 +124,7 @@ def test_a_commit_that_finds_no_room_leaves_the_file_as_it_was(made, tmp_path, m
         write(file, data, offset)
 
     path.write_bytes(older)
-    monkeypatch.setattr(vault._CheckedFile, "xWrite", cramped)
+    monkeypatch.setattr(checked_file._CheckedFile, "xWrite", cramped)
     with pytest.raises(apsw.FullError):
         catch_up(path, log)
     assert path.read_bytes() == older

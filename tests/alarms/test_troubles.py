@@ -12,8 +12,8 @@ import pytest
 from harness.web.fake import FakeBackend, Log, served
 from harness.web.helpers import eventually, http, small_site
 from oddspan.alarms import indexer
+from oddspan.alarms.checked_file import Untrusted
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.vault import Untrusted
 from oddspan.api.watch import StatusWatch
 from oddspan.log import trouble
 from oddspan.log.store import DamagedRecordError

@@ -15,7 +15,7 @@ from oddspan.detect.method import assess
 from oddspan.detect.picture import Picture
 from oddspan.detect.plan import blind
 from oddspan.detect.query import COUNT, HIGHEST, KINDS, LOWEST, NAMES, ChannelQuery, Lane, Query, Zone
-from oddspan.detect.summary import decode_summary, encode_summary, may_hold, merge, summarize
+from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
 from oddspan.errors import DecodeError
 
 
@@ -112,17 +112,6 @@ def test_merging_leaves_its_parts_unchanged():
     before = repr(parts)
     encode_summary(query, merge(query, parts))
     assert repr(parts) == before
-
-
-def test_a_subtree_is_spared_only_if_it_holds_nothing_that_is_asked():
-    rng, spared = np.random.default_rng(3), 0
-    for _ in range(600):
-        readings = random_readings(rng)[: rng.integers(1, 6)]
-        earlier, query = (Query((random_lane(rng, whole),)) for whole in (rng.random() < 0.9, False))
-        if not may_hold(query, earlier, over_the_air(earlier, readings)):
-            spared += 1
-            assert summarize(query, readings) == summarize(query, [])
-    assert spared > 50
 
 
 def test_a_stale_plan_that_names_everything_cannot_flood_a_relay():

@@ -5,10 +5,10 @@ import sys
 from pathlib import Path
 
 import pytest
+from tests.sites import random_site
 
 import oddspan
 from oddspan.sim import compiled
-from tests.sites import random_site
 
 PLAY = """
 import hashlib, pathlib, sys

@@ -16,12 +16,12 @@ from typing import Final, Protocol, TypeVar
 import apsw
 import msgspec
 
-from oddspan.alarms import vault
+from oddspan.alarms import checked_file
+from oddspan.alarms.checked_file import Untrusted
 from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, Episodes, Progress
 from oddspan.alarms.notes import Act, Delivered, Numbering, change_of, decode_note
 from oddspan.alarms.rules import Rise, has_first_rules
 from oddspan.alarms.runs import blocks_tiling
-from oddspan.alarms.vault import Untrusted
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import ChangeKind
 from oddspan.errors import DecodeError
@@ -52,7 +52,10 @@ class AlarmIndex(Episodes):
     """Use it from one thread. After an exception, close it and open it again."""
 
     def __init__(self, path: Path, site: Site) -> None:
-        db, progress = vault.connect(path), Progress(f"{_VERSION} {site.fingerprint!r} {site.alarms!r}")
+        db, progress = (
+            checked_file.connect(path),
+            Progress(f"{_VERSION} {site.fingerprint!r} {site.alarms!r}"),
+        )
         try:
             db.execute("BEGIN")
             if not db.table_exists("main", "progress"):

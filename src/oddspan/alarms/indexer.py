@@ -14,8 +14,8 @@ from typing import Final, TypeVar
 
 import apsw
 
+from oddspan.alarms.checked_file import Untrusted
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.vault import Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.store import StoreError

@@ -8,7 +8,6 @@ or above its cap means "at least".
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
 from itertools import accumulate, chain, repeat
 from operator import itemgetter, sub
 from typing import Final, NamedTuple
@@ -131,42 +130,6 @@ def _widen(lane: Lane, kind: int, counts: dict[int, int], shift: int, wider: int
         cell = bases[zone] + (place >> wider - shift)
         total[cell] = total.get(cell, 0) + count
     return total
-
-
-def may_hold(query: Query, earlier_query: Query, earlier_summary: Summary) -> bool:
-    """False only if the readings behind `earlier_summary` are sure to give `query` an empty summary."""
-    if len(query.lanes) != len(earlier_query.lanes):
-        return True
-    for lane, earlier, (tallies, _) in zip(query.lanes, earlier_query.lanes, earlier_summary, strict=True):
-        if not lane.zones and not lane.among:
-            continue
-        if not earlier.whole:
-            return True
-        for kind, tally in tallies.items():
-            edges = _cell_edges(lane, earlier, kind, tally.shift)
-            if any(bisect_right(edges, cell) & 1 for cell in tally.counts):
-                return True
-    return False
-
-
-@lru_cache(maxsize=64)
-def _cell_edges(lane: Lane, earlier: Lane, kind: int, shift: int) -> list[int]:
-    """The starts and stops, alternately, of the runs of an earlier scale's cells that `lane` asks about."""
-    scale = earlier.scale(kind, shift)
-    highs = [zone.high for zone in scale.zones]
-    edges: list[int] = []
-    for low, high in sorted([*((zone.low, zone.high) for zone in lane.zones), *lane.among]):
-        for row in range(bisect_left(highs, low), len(highs)):
-            zone, base, width = scale.zones[row], scale.bases[row], scale.widths[row]
-            if zone.low > high:
-                break
-            start = base + (max(low, zone.low) - zone.low) // width
-            stop = base + (min(high, zone.high) - zone.low) // width + 1
-            if edges and start <= edges[-1]:
-                edges[-1] = max(edges[-1], stop)
-            else:
-                edges += start, stop
-    return edges
 
 
 def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> bytes:
