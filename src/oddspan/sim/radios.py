@@ -31,8 +31,9 @@ from oddspan.mesh.radio import (
     TELL,
     WAIT,
 )
+from oddspan.net.port import NEVER
 from oddspan.sim import meter, trace
-from oddspan.sim.border import NEVER, Border, Neighbour, Transmission
+from oddspan.sim.border import Border, Neighbour, Transmission
 from oddspan.sim.links import Links
 from oddspan.sim.node import ENDS, NO_STEP, SENDS, WAKES, Agenda, Node
 
