@@ -5,9 +5,9 @@ import sys
 from pathlib import Path
 
 import pytest
-from tests.sites import random_site
 
 import oddspan
+from harness.sites import random_site
 from oddspan.sim import compiled
 
 PLAY = """
