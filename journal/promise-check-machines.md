@@ -133,3 +133,21 @@ bridge's host 0: 107), and once on the bridge in the round after host 0 had rest
 The product's author then compared the 472 with the first tree. They are S0002986 and nearly its whole subtree: 445 of
 that subtree's 450, and 27 more. So the site's own event cost them, in a round that still had passes to make at 15.3 s.
 Why it had, when the 11 replays were over at 11 s, was not traced.
+
+## Beside the runs on one machine
+Each run was made once, with the mesh's first protocol.
+
+| | one machine | seven machines |
+|---|---|---|
+| hardware | A 32-core EPYC VM, at a load of 27 to 106 when sampled, with other work | EPYC VMs with 2 cores for each station and host, and 4 for the recorder. Their speeds may differ |
+| runs | 15, side by side | 8, four to each seven machines |
+| meshes | Whole on each host, and cut across hosts | The same |
+| faults | Kills, pauses, failing writes; old, empty and corrupt disks; everything killed at once | Partitions, one-way too; power loss, everywhere too; hosts restarted within a second; full disks; clocks 400 days out |
+| speeds | Real time, 5 and 6 times | Real time, 3 and 6 times |
+| faults met | 130 | 83 |
+| rounds | 1,243 | 853 |
+| of those, `refused` and `incomplete` | 71 and 3 | 45 and 1 |
+| acknowledgements confirmed | 65,424 | 84,363 |
+| webhook deliveries | 68,497 | 87,046 |
+| wrong, changed, repeated or lost rounds | 0 | 0 |
+| runs that failed the checker | 0 | 0 |

@@ -123,3 +123,9 @@ the code. In particular every host started this time, so the repeat does not tes
   not known.
 - **The cold round on 32 machines is still slow.** The answers to its second query came at 20.6 s (median), against
   16.6 s on 200 machines. The cause is still not found.
+
+## The faults on 200 machines, step by step
+- **The kills** were SIGKILLs in round 2: the hosts 2 s into it, and the leader at 5.4 s, as the gateways' answers
+  arrived. The other stations paired 1.5 s later, and saved that round at 7.2 s, exact for the live hosts.
+- **The host that came back** was started 10 s into round 3, and all of its sensors were covered in round 4. That
+  round took 19.4 s: the host's mesh had to be sent the plan, and then every gateway was asked a second query.
