@@ -153,3 +153,30 @@ def random_site(
     positions, links = random_mesh(shape, sensors, gateways, seed, degree)
     readings = random_readings(sensors, rounds, seed) if readings is None else readings
     return write_site(folder, readings, links, gateways=gateways, loss=loss, positions=positions, **more)
+
+
+def edit_site(source, folder, *, toml=None, sensors=None, gateways=None, links=None):
+    """Copy a site's files that a revision holds to `folder`, which may be `source`, and edit them there.
+
+    `toml` maps old text to new. The others take and return a table's rows, each a dictionary of text.
+    """
+    source, folder = Path(source), Path(folder)
+    folder.mkdir(parents=True, exist_ok=True)
+    text = (source / "site.toml").read_text()
+    for old, new in (toml or {}).items():
+        assert old in text
+        text = text.replace(old, new)
+    (folder / "site.toml").write_text(text)
+    for name, edit in {"sensors.csv": sensors, "gateways.csv": gateways, "links.csv": links}.items():
+        if (source / name).exists():
+            rows = (edit or list)(list(csv.DictReader((source / name).read_text().splitlines())))
+            with (folder / name).open("w", newline="") as out:
+                writer = csv.DictWriter(out, list({key: None for row in rows for key in row}))
+                writer.writeheader()
+                writer.writerows(rows)
+    return folder
+
+
+def with_cells(column, **cells):
+    """An edit of sensors.csv: these sensors get these cells in that column."""
+    return lambda rows: [row | {column: cells.get(row["sensor"], row.get(column, ""))} for row in rows]

@@ -156,6 +156,10 @@ class FakeStore:
     def pending_end(self):
         return max(self.disk.cached.pending, default=-1) + 1
 
+    def note(self, note_id):
+        found = [note.number for note in self.disk.cached.chains["note"] if note.id == note_id]
+        return next(self.records("note", found[0], 1), None) if found else None
+
     def has_note(self, note_id):
         return any(note.id == note_id for note in self.disk.cached.chains["note"])
 

@@ -57,6 +57,7 @@ class Stations:
         seed=0,
         names="abc",
         *,
+        site="site",
         sensors=10,
         channels=1,
         replica_node=ReplicaNode,
@@ -65,7 +66,7 @@ class Stations:
     ):
         self.random = random.Random(seed)
         self.names = tuple(names)
-        self.identity = Identity("log", int(START_TIME.timestamp()), "site", self.names)
+        self.identity = Identity("log", int(START_TIME.timestamp()), site, self.names)
         self.machines = {name: Machine(disks[name] if disks else FakeDisk()) for name in self.names}
         self.now_s = 0.0
         self.tick_s = tick_s
@@ -77,7 +78,7 @@ class Stations:
         self.rounds = []
         self.notes = []
         self.sent_bytes = 0
-        self._site = {"site": "site", "sensors": sensors, "channels": channels}
+        self._site = {"site": site, "sensors": sensors, "channels": channels}
         self._replica_node = replica_node
         self._decided = set()
         self._in_flight = []

@@ -10,6 +10,7 @@ from harness.soak.checks import require
 from oddspan.net.config import host_index, host_name
 from oddspan.sim.host import host, paced
 from oddspan.station import desk_thread
+from oddspan.station.revisions import Revisions
 
 
 class Shelf:
@@ -125,9 +126,11 @@ class SimulatedDesk(desk_thread.DeskThread):
     def __init__(self, cluster, site, replica_node, decide, network):
         self.replica_node = replica_node
         self._front = SimpleNamespace(status=replica_node.status, gateways=0, decide=decide)
-        super().__init__(
-            cluster, site, SimpleNamespace(replica_node=self._front, subscribers=[], wake=lambda: None)
+        self.revisions = Revisions(replica_node, site)
+        pair = SimpleNamespace(
+            replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None
         )
+        super().__init__(cluster, site, pair)
         self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})
         self._due_s = 0.0
 

@@ -58,6 +58,7 @@ class World:
         self.stations = Stations(
             scenario.seed,
             scenario.stations,
+            site=site.fingerprint,
             sensors=site.sensors,
             channels=len(site.channels),
             tick_s=TICK_S,

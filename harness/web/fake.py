@@ -15,11 +15,13 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
-from oddspan.api.backend import WebOptions
+from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.models import Status
 from oddspan.detect import exact
 from oddspan.detect.query import ChannelQuery
+from oddspan.errors import UserError
 from oddspan.log.decision import (
     ChannelVerdict,
     Decision,
@@ -31,6 +33,8 @@ from oddspan.log.decision import (
     time_of,
 )
 from oddspan.log.record import Tip
+from oddspan.log.revisions import notes_of
+from oddspan.site.history import History
 from oddspan.web.server import serve
 
 START = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
@@ -92,18 +96,33 @@ class Log:
     """What the stations share. After changing `saving`, `leader` or `pending`, call `wake`."""
 
     def __init__(self, site):
-        self.site = site
+        self.history = History.begin(site)
         self.entries, self.notes, self.pending, self.health = [], [], [], []
         self.id, self.tip = secrets.token_hex(8), Tip()
         self.saving, self.leader = True, "a"
         self.listeners = []
         self._lock = threading.RLock()
 
+    @property
+    def site(self):
+        return self.history.site
+
+    def revise(self, files, comment=""):
+        """Rounds that `save` makes from now on are judged under the revision."""
+        with self._lock:
+            self.history = self.history.then(revision := self.history.draft(files, comment))
+            for _, body in notes_of(revision):
+                self.save_note(body)
+            return revision
+
     def save(self, decision=None, *, times=1, **made_up):
         """Saves a decision, or `times` rounds made by `decide`."""
         for _ in range(times):
             with self._lock:
-                body = (decision or decide(self.site, self.tip.rounds, **made_up)).encode()
+                made = decision or replace(
+                    decide(self.site, self.tip.rounds, **made_up), revision=self.site.revision
+                )
+                body = made.encode()
                 self._append(self.entries, self.tip.next_round(body))
 
     def save_note(self, body):
@@ -125,10 +144,26 @@ class FakeBackend:
     """One station. With `frozen` set to a Tip, it is cut off from the others at that point."""
 
     def __init__(self, log, name="a"):
-        self.log, self.name, self.site = log, name, log.site
+        self.log, self.name = log, name
         self.serving = self.fit = True
         self.frozen = self.warning = None
         self.rounds_read = 0
+
+    @property
+    def site(self):
+        return self.log.site
+
+    def history(self):
+        return self.log.history
+
+    async def revise(self, files, base, comment):
+        while not self.status().saving:
+            await asyncio.sleep(0.01)
+        if base != self.site.revision:
+            raise Conflict(f"someone else has saved revision {base + 1}")
+        if not self.log.history.draft(files).changes:
+            raise UserError(f"nothing differs from revision {base}")
+        return self.log.revise(files, comment)
 
     def status(self):
         log = self.log

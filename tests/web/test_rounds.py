@@ -41,6 +41,7 @@ def test_a_round_has_the_published_shape(cluster):
                 "strain": {"too_few": False, "threshold": [{**flag, "certain": True}], "top": [flag]},
                 "vibration": {"too_few": False, "threshold": [], "top": []},
             },
+            "revision": 0,
             "previous": cluster.entries[40].digest.hex(),
             "digest": cluster.entries[41].digest.hex(),
         }

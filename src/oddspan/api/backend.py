@@ -10,6 +10,8 @@ from oddspan.api.models import Status
 from oddspan.log.decision import Decision
 from oddspan.log.record import Entry, Note
 from oddspan.net.health import HostHealth
+from oddspan.site.files import SiteFiles
+from oddspan.site.history import History, Revision
 from oddspan.site.load import Site
 
 
@@ -17,15 +19,29 @@ class Unavailable(Exception):
     """The station cannot answer now. Another one may."""
 
 
+class Conflict(Exception):
+    """Another revision was saved first."""
+
+
 class Backend(Protocol):
     """A station as the web sees it.
 
-    `rounds`, `notes`, `time_ms` and `start_time` are called from several worker threads at once. The rest is
-    called on the event loop, and must not block. Reads may raise `StoreError`.
+    `rounds`, `notes`, `history`, `time_ms` and `start_time` are called from several worker threads at once.
+    The rest is called on the event loop, and must not block. Reads may raise `StoreError`.
     """
 
     @property
-    def site(self) -> Site: ...
+    def site(self) -> Site:
+        """Under the latest revision that the station has read. It may lag `history`."""
+
+    def history(self) -> History:
+        """The saved revisions, with that of every round that has been saved or is pending here."""
+
+    async def revise(self, files: SiteFiles, base: int, comment: str) -> Revision:
+        """Saves the files as the revision after `base`. The caller cancels this when it has waited enough.
+
+        Raises Conflict if there is one already, and UserError if the files are unfit or change nothing.
+        """
 
     def status(self) -> Status:
         """`last_saved` and `notes` must describe one and the same moment of the log."""

@@ -91,6 +91,7 @@ class PendingRound:
     reason: str | None
     decided_after_s: float | None
     covered: int
+    revision: int
     unreached: list[str]
     no_reading: list[str]
     channels: dict[str, Verdict]
@@ -214,6 +215,7 @@ class RoundView:
     reason: str | None
     decided_after_s: float | None
     covered: int
+    revision: int
     unreached: SensorSet
     no_reading: SensorSet
     passes: int

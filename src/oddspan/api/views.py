@@ -137,6 +137,7 @@ class Views:
             "reason": decision.reason,
             "decided_after_s": decision.decided_slot / SLOTS_PER_SECOND,
             "covered": decision.covered,
+            "revision": decision.revision,
         }
 
     def _record(self, decision: Decision) -> dict[str, Any]:
@@ -178,7 +179,7 @@ class Views:
         return msgspec.Raw(b"[%b]" % b",".join(pieces))
 
     def _unreached(self, decision: Decision) -> Ranges:
-        return [(0, self._site.sensors)] if decision.status == "refused" else decision.unreached
+        return self._site.roster if decision.status == "refused" else decision.unreached
 
     def _set(self, ranges: Ranges, most: int) -> models.SensorSet:
         names = [self._site.names[number] for number in islice(members(ranges), NAMED)]

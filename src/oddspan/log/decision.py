@@ -24,11 +24,16 @@ __all__ = [
     "members",
     "ranges",
     "refused",
+    "revision_of",
     "time_of",
 ]
 
 _VERSION: Final = 2
 _TIME_BYTES: Final = 8
+_REVISION_BYTES: Final = 4
+_DATED: Final = 1
+_REVISED: Final = 2
+"""These two are bits of the second byte. The time follows it, and then the revision, if they are set."""
 
 Status = Literal["complete", "partial", "incomplete", "refused"]
 Fate = Literal["pruned", "refined", "pulled"]
@@ -80,12 +85,16 @@ class Decision(Struct, frozen=True):
     """When its readings were taken, in Unix milliseconds, if `calendar.py` has dated it."""
     charges: list[tuple[int, int]] = []
     """The battery reports that came in this round, by rising sensor: what each has spent, in parts."""
+    revision: int = 0
+    """Of the site, under which it was judged. `channels` are that revision's."""
 
     def encode(self) -> bytes:
         out = Writer()
         out.fixed(self.version, 8)
         if self.version > 1:
-            out.fixed(0, 8)
+            out.fixed(_REVISED * (self.revision > 0), 8)
+            for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
+                out.fixed(byte, 8)
         out.number(self.round, 16)
         out.fixed(get_args(Status).index(self.status), 2)
         out.flag(self.reason is not None)
@@ -116,8 +125,10 @@ class Decision(Struct, frozen=True):
         source = Reader(data)
         if not 1 <= (version := source.fixed(8)) <= _VERSION:
             raise DecodeError(f"a decision of version {version}; this program reads up to version {_VERSION}")
-        if version > 1 and source.fixed(8):
-            source.fixed(8 * _TIME_BYTES)
+        flags = source.fixed(8) if version > 1 else 0
+        for flag, size in (_DATED, _TIME_BYTES), (_REVISED, _REVISION_BYTES):
+            if flags & flag:
+                source.fixed(8 * size)
         number, status = source.number(16), get_args(Status)[source.fixed(2)]
         try:
             reason = source.blob().decode() if source.flag() else None
@@ -137,21 +148,32 @@ class Decision(Struct, frozen=True):
             version,
             time_of(data),
             charges,
+            revision_of(data),
         )
 
 
 def dated(body: bytes, time_ms: int | None) -> bytes:
-    """Gives an encoded decision a time, unless it has one or is of version 1. Its second byte says which."""
-    if time_ms is None or body[:2] != bytes((_VERSION, 0)):
+    """Gives an encoded decision a time, unless it has one or is of version 1."""
+    if time_ms is None or body[0] != _VERSION or _flags(body) & _DATED:
         return body
-    return bytes((_VERSION, 1)) + time_ms.to_bytes(_TIME_BYTES, signed=True) + body[2:]
+    return bytes((_VERSION, body[1] | _DATED)) + time_ms.to_bytes(_TIME_BYTES, signed=True) + body[2:]
 
 
 def time_of(body: bytes) -> int | None:
     """An encoded decision's `time_ms`, without the cost of decoding it."""
-    if body[:1] > b"\1" and body[1:2] == b"\1":
+    if _flags(body) & _DATED:
         return int.from_bytes(body[2 : 2 + _TIME_BYTES], signed=True)
     return None
+
+
+def revision_of(body: bytes) -> int:
+    """The same for its `revision`."""
+    start = 2 + _TIME_BYTES * (_flags(body) & _DATED)
+    return int.from_bytes(body[start : start + _REVISION_BYTES]) if _flags(body) & _REVISED else 0
+
+
+def _flags(body: bytes) -> int:
+    return int.from_bytes(body[1:2]) if body[:1] > b"\1" else 0
 
 
 def refused(round: int, reason: str, sensors: int = 0, channels: int = 0, decided_slot: int = 0) -> Decision:

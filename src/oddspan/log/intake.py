@@ -2,8 +2,11 @@
 
 Every decision is first synced as a *draft* by the station that made it. A station offers its drafts to the
 leader, a window at a time. For each round the leader proposes the best draft that it and the stations linked
-to it hold, and a refusal if they have none but one of them has a later round. Notes wait in memory and spread
-from beat to beat, so they reach the leader by any path; nothing is promised of a note until it is saved.
+to it hold, and a refusal if they have none but one of them has a later round. Revisions never go back, so a
+draft that was judged under an earlier one than the round before it does not count.
+
+Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
+of a note until it is saved.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -11,7 +14,7 @@ from itertools import islice
 from typing import Final, TypeVar
 
 from oddspan.log.calendar import Calendar, Sighting
-from oddspan.log.decision import Decision, dated, time_of
+from oddspan.log.decision import Decision, dated, revision_of, time_of
 from oddspan.log.messages import BATCH_ROUNDS, MESSAGE_BYTES, Beat, Draft, Offer
 from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Note, Tip
 from oddspan.log.store import Reader
@@ -38,7 +41,10 @@ def draft_of(decision: Decision) -> Draft:
 
 
 class Intake:
-    def __init__(self, store: Reader, refusal: Callable[[int], bytes], calendar: Calendar) -> None:
+    def __init__(self, store: Reader, refusal: Callable[[int, int], bytes], calendar: Calendar) -> None:
+        """`refusal` takes a round and a revision."""
+        self.revision = 0
+        """That of the last saved round."""
         self._calendar = calendar
         self._store = store
         self._refusal = refusal
@@ -66,6 +72,7 @@ class Intake:
                 self._notes.pop(record.id, None)
             else:
                 self._calendar.saved = Sighting.of(record.round, time_of(record.body))
+                self.revision = revision_of(record.body)
 
     def drain(self) -> list[Draft]:
         drafts, self._unstored = list(self._unstored.values()), {}
@@ -112,6 +119,9 @@ class Intake:
                 offers.append(beat.offer)
                 horizon = max(horizon, beat.frontier)
         drafts = sorted((draft for offer in offers for draft in offer.drafts), key=lambda draft: draft.merit)
-        best = {draft.round: draft for draft in drafts}
+        revision = self.revision
         for number in range(first, min(horizon, *(offer.end for offer in offers))):
-            yield best.get(number) or Draft(number, (0, 0), self._refusal(number))
+            fit = [draft for draft in drafts if draft.round == number and revision_of(draft.body) >= revision]
+            best = fit[-1] if fit else Draft(number, (0, 0), self._refusal(number, revision))
+            revision = revision_of(best.body)
+            yield best

@@ -21,7 +21,7 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.log.calendar import Calendar, Sighting
-from oddspan.log.decision import Decision, refused, time_of
+from oddspan.log.decision import Decision, refused
 from oddspan.log.election import BEAT_S, Election
 from oddspan.log.intake import Intake, draft_of
 from oddspan.log.messages import Beat, Chunk, Fetch, Mend, Message, Patch
@@ -78,7 +78,7 @@ class ReplicaNode:
         self._site = site
         self._delays = delays
         self._calendar = calendar or Calendar()
-        self._refusal = lambda number: refused(number, NOBODY_DECIDED, sensors, channels).encode()
+        self._counts = sensors, channels
         self._new_start = new_start
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
         self._decisions: deque[Decision] = deque()
@@ -145,19 +145,25 @@ class ReplicaNode:
         self._election = Election(self._replica, now_s)
         self._intake = Intake(self._store, self._refusal, self._calendar)
         self._transfer = Transfer(self._store)
-        self._calendar.saved = self._last_time(state.saved.rounds)
+        self._calendar.saved = None
+        self._intake.saved(self._last_round(state.saved.rounds))
         self._strangers: dict[int, str] = {}
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[LogRecord] = []
         self._backed_s = now_s
         self._open = True
 
-    def _last_time(self, rounds: int) -> Sighting | None:
-        """That of the last saved round or, if that is damaged, of a sound one not far before."""
+    def _refusal(self, number: int, revision: int) -> bytes:
+        """The counts are those of revision 0."""
+        decision = refused(number, NOBODY_DECIDED, *(() if revision else self._counts))
+        return structs.replace(decision, revision=revision).encode()
+
+    def _last_round(self, rounds: int) -> list[LogRecord]:
+        """The last saved round or, if that is damaged, a sound one not far before."""
         for power in range(rounds.bit_length()):
             for entry in self._transfer.check(Span("round", rounds - 2**power, 1)):
-                return Sighting.of(entry.number, time_of(entry.body))
-        return None
+                return [entry]
+        return []
 
     def _give_up(self, error: StoreError, now_s: float) -> None:
         reason = f"its store cannot be used: {error}"

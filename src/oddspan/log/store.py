@@ -144,6 +144,11 @@ class Reader:
                     return msgspec.msgpack.decode(value, type=Draft).round + 1
         return 0
 
+    def note(self, note_id: str) -> Note | None:
+        with self._connection() as db:
+            found = db.execute("SELECT number FROM notes WHERE id = ?", (note_id,)).fetchone()
+        return self.notes(found[0], 1)[0] if found else None
+
     def has_note(self, note_id: str) -> bool:
         with self._connection() as db:
             return bool(db.execute("SELECT 1 FROM notes WHERE id = ?", (note_id,)).fetchall())

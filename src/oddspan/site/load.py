@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
+from oddspan.site.files import SiteFiles
 from oddspan.site.model import Channel, Event, Site
 from oddspan.site.settings import read_settings, suggest
 
@@ -14,38 +15,54 @@ TABLES: Final = ("sensors.csv", "gateways.csv", "links.csv", "readings.csv", "re
 FILES: Final = ("site.toml", "events.csv", *TABLES)
 
 
-def load_site(folder: str | os.PathLike[str], need_readings: bool = True, live: bool = False) -> Site:
+def load_site(
+    folder: str | os.PathLike[str], need_readings: bool = True, live: bool = False, lenient: bool = False
+) -> Site:
     """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`.
 
     A site that lacks readings can be checked, and has no rounds. So has a `live` one, whose readings come
-    from real gateways: any readings file is left out.
+    from real gateways: any readings file is left out. If `lenient`, readings and events may name unknown
+    nodes, as they do once a revision in the log has retired or added some.
     """
-    folder = Path(folder)
-    files = find_files(folder)
-    if "site.toml" not in files:
-        raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
+    files = find_files(Path(folder))
     if live:
         files = {name: path for name, path in files.items() if not name.startswith("readings.")}
-    settings = read_settings(files["site.toml"])
+    return _open(Path(folder), files, need_readings and not live, lenient)
+
+
+def open_files(files: SiteFiles) -> Site:
+    """A revision's files as a site by themselves, without readings."""
+    with files.unpacked() as paths:
+        site = _open(Path("the revision"), paths, need_readings=False, name=files.folder_name)
+    site.files, site.paths = files, {}
+    return site
+
+
+def _open(
+    folder: Path, files: dict[str, Path], need_readings: bool, lenient: bool = False, name: str | None = None
+) -> Site:
+    if "site.toml" not in files:
+        raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
+    settings = read_settings(files["site.toml"], name)
     if settings.bridge is not None:
         from oddspan.site.bridge.site import BridgeSite
 
-        for name in files.keys() & TABLES:
+        for table in files.keys() & TABLES:
             raise UserError(
-                f"{folder} has both {files[name].name} and a [bridge] table in site.toml; keep one"
+                f"{folder} has both {files[table].name} and a [bridge] table in site.toml; keep one"
             )
         return BridgeSite(folder, settings, files)
 
     from oddspan.site.tables import TableSite
 
-    for name in ("sensors.csv", "gateways.csv"):
-        if name not in files:
-            raise UserError(f"{folder} has no {name}")
+    for table in ("sensors.csv", "gateways.csv"):
+        if table not in files:
+            raise UserError(f"{folder} has no {table}")
     if "readings.csv" in files and "readings.parquet" in files:
         raise UserError(f"{folder} has both readings.csv and readings.parquet; keep one")
     if need_readings and "readings.csv" not in files and "readings.parquet" not in files:
         raise UserError(f"{folder} has no readings.csv or readings.parquet")
-    return TableSite(folder, settings, files)
+    return TableSite(folder, settings, files, lenient)
 
 
 def find_files(folder: Path) -> dict[str, Path]:

@@ -1,12 +1,14 @@
 """What every site offers, whether it is read from tables or generated.
 
-Nodes are numbered: sensors in roster order, then gateways. Everything beyond the settings and the roster is
-worked out when it is first asked for, so a process pays only for what it uses.
+Nodes are numbered: sensors in roster order, then gateways; revised.py says what becomes of that in later
+revisions. Everything beyond the settings and the roster is worked out when it is first asked for, so a
+process pays only for what it uses.
 """
 
 import hashlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import astuple
 from datetime import datetime, timedelta
 from functools import cached_property
@@ -16,6 +18,7 @@ from typing import Final, Literal, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from oddspan.site.files import SiteFiles, read_script
 from oddspan.site.settings import SLOTS_PER_SECOND, Channel, SiteSettings
 from oddspan.site.survey import Extent, Survey
 
@@ -84,9 +87,17 @@ class Site(ABC):
     gateways: int
     names: Sequence[str]
     """By node number."""
+    revision = 0
+    previous: "Site | None" = None
+    """Under the revision before."""
+    renumbered = False
+    """Some revision has changed the list of nodes, so their numbers may not be their places in it."""
 
-    def __init__(self, folder: Path, settings: SiteSettings) -> None:
-        self.folder = folder
+    def __init__(self, folder: Path, settings: SiteSettings, paths: dict[str, Path]) -> None:
+        self.folder, self.settings, self.paths = folder, settings, paths
+        self.lanes = list(range(len(settings.channels)))
+        """Each channel's place in a query, which no revision changes."""
+        self.lane_count = len(self.lanes)
         self.name = settings.name
         self.round_slots = settings.round_slots
         seconds = settings.round_slots / SLOTS_PER_SECOND
@@ -99,6 +110,43 @@ class Site(ABC):
         self.battery = settings.battery
         self.endless = False
         """The readings never end, and `rounds` is merely the limit on any site's rounds."""
+
+    @cached_property
+    def files(self) -> SiteFiles:
+        """Once these have been read, an edit of the folder no longer touches the roster or the links."""
+        return SiteFiles.read(self.folder.resolve().name, self.paths)
+
+    @cached_property
+    def script(self) -> dict[int, dict[str, Path]]:
+        """The files of each `revisions/ROUND/`, by rising round."""
+        return read_script(self.folder) if "site.toml" in self.paths else {}
+
+    @cached_property
+    def roster(self) -> list[tuple[int, int]]:
+        """The numbers of the sensors that are in use, as ranges without their stops."""
+        return [(0, self.sensors)]
+
+    @cached_property
+    def order(self) -> NDArray[np.int64] | None:
+        """Each sensor's place in the roster; None if that goes by their numbers."""
+        return None
+
+    def in_use(self, nodes: ArrayLike) -> NDArray[np.bool_]:
+        return np.ones(len(np.asarray(nodes)), bool)
+
+    def addresses(self, nodes: ArrayLike) -> NDArray[np.int64]:
+        """What the radios call these nodes. A sensor's address is its number."""
+        return np.asarray(nodes, np.int64)
+
+    def numbers_of(self, earlier: "Site") -> NDArray[np.int64]:
+        """Of each node of an earlier revision. Only the gateways' move, as they follow the sensors'."""
+        return np.append(np.arange(earlier.sensors), self.sensors + np.arange(earlier.gateways))
+
+    def has_nodes_of(self, other: "Site") -> bool:
+        """Whether both have the same names, under the same numbers."""
+        if self.settings.bridge and self.settings.bridge == other.settings.bridge and not other.renumbered:
+            return True
+        return self.sensors == other.sensors and list(self.names) == list(other.names)
 
     @property
     @abstractmethod
@@ -142,6 +190,10 @@ class Site(ABC):
         """The node that has this name. Raises KeyError if none has."""
 
     @abstractmethod
+    def find(self, name: str) -> int:
+        """As `number`, for a name that someone typed. -1 for one to pass over; else LookupError says why."""
+
+    @abstractmethod
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
         """A row of x, y and z in metres for each node."""
 
@@ -154,8 +206,28 @@ class Site(ABC):
         """What raw collection spends on one reading of each node; 0 for a gateway, or without a path."""
 
     @abstractmethod
+    def values(self, nodes: ArrayLike) -> Readings:
+        """Like `readings`, but in the channels' units, and before `zero` is subtracted."""
+
+    def values_by_name(self, names: Sequence[str], roster: Iterable[str] = ()) -> Readings:
+        """For sensors of another revision's `roster`. A name that the readings lack has none."""
+        nodes = np.full(len(names), self.sensors)
+        for row, name in enumerate(names):
+            with suppress(KeyError):
+                nodes[row] = self.number(name)
+        return self.values(nodes)
+
+    def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return np.zeros(len(np.asarray(sensors)))
+
+    def resolutions(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return np.array([channel.resolution for channel in self.channels])[self.channels_of(sensors)]
+
     def readings(self, nodes: ArrayLike) -> Readings:
         """A function from a round to these nodes' readings in steps. NaN is none, as for any gateway."""
+        values, sensors = self.values(nodes), np.minimum(np.asarray(nodes, np.int64), self.sensors - 1)
+        zeros, resolutions = self.zeros(sensors), self.resolutions(sensors)
+        return lambda number: to_steps(values(number), zeros, resolutions)
 
     @abstractmethod
     def members(self, gateway_row: int) -> NDArray[np.int64]:
@@ -203,13 +275,13 @@ class Site(ABC):
         rows = np.unique(self.home_of(np.concatenate([links.a, links.b])))
         return [row for row in rows.tolist() if row not in (gateway_row, -1)]
 
-    def _typical_nodes(self) -> NDArray[np.int64]:
+    def typical_nodes(self) -> NDArray[np.int64]:
         """Nodes among which every kind of mesh on this site is found."""
         return np.arange(self.sensors + self.gateways)
 
     @cached_property
     def extent(self) -> Extent:
-        nodes = self._typical_nodes()
+        nodes = self.typical_nodes()
         links = self.links(nodes)
         links = links.where(links.loss < 1)
         ends = np.sort(np.concatenate([links.a, links.b]))

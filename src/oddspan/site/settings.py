@@ -148,7 +148,8 @@ class _Section:
         return None if value is None else int(value)
 
 
-def read_settings(path: Path) -> SiteSettings:
+def read_settings(path: Path, name: str | None = None) -> SiteSettings:
+    """`name` is for a site that gives itself none, and by default that of its folder."""
     try:
         if path.stat().st_size > limits.MAX_SETTINGS_BYTES:
             raise UserError(f"{path} is larger than the limit of {limits.MAX_SETTINGS_BYTES:,} bytes")
@@ -157,10 +158,10 @@ def read_settings(path: Path) -> SiteSettings:
         raise UserError(f"{path} is not UTF-8 text; save it as UTF-8") from None
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None
-    return parse_settings(text, path)
+    return parse_settings(text, path, name)
 
 
-def parse_settings(text: str, path: Path) -> SiteSettings:
+def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettings:
     try:
         table = tomllib.loads(text, parse_float=Decimal)
     except (ValueError, ArithmeticError, RecursionError) as error:
@@ -177,7 +178,7 @@ def parse_settings(text: str, path: Path) -> SiteSettings:
     radio = _Section(f"{path}: [radio]", top.values.get("radio", {}), "range_m loss burst_slots drift_ppm")
     drift_ppm = radio.number("drift_ppm", 0, 1000)
     return SiteSettings(
-        name=top.text("name", path.resolve().parent.name),
+        name=top.text("name", name or path.resolve().parent.name),
         round_slots=int(seconds * SLOTS_PER_SECOND),
         channels=[_channel(path, name, table) for name, table in channels.items()],
         radio=Radio(

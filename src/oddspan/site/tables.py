@@ -1,47 +1,57 @@
 """A site whose roster, links and readings are tables in its folder."""
 
+from collections.abc import Iterable, Sequence
+from contextlib import nullcontext
 from datetime import datetime
 from functools import cached_property, partial
+from itertools import product
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, Final
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from oddspan.errors import UserError
 from oddspan.site import graph, limits
 from oddspan.site.formats.cache import cached
 from oddspan.site.formats.events import event_notices, read_events
-from oddspan.site.formats.roster import Index, read_roster, some
+from oddspan.site.formats.roster import Index, Roster, read_roster, some
 from oddspan.site.formats.sources import CsvSource, Source
 from oddspan.site.formats.spool import Contents, Spool, SpoolWriter
+from oddspan.site.formats.table import Table
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.settings import SiteSettings
 
+_LISTED_IN: Final = "sensors.csv or gateways.csv"
+
 
 class TableSite(Site):
-    def __init__(self, folder: Path, settings: SiteSettings, files: dict[str, Path]) -> None:
-        super().__init__(folder, settings)
-        self._settings, self._radio, self._files = settings, settings.radio, files
+    def __init__(self, folder: Path, settings: SiteSettings, files: dict[str, Path], lenient: bool) -> None:
+        super().__init__(folder, settings, files)
+        self._radio, self._lenient = settings.radio, lenient
+        self._raw: dict[tuple[str, ...], Spool] = {}
         self._roster = read_roster(files["sensors.csv"], files["gateways.csv"], self.channels)
         self.names = self._roster.names
         self.sensors = len(self._roster.channel_of)
         self.gateways = len(self.names) - self.sensors
-        self._nodes = Index(self.names, "node", "sensors.csv or gateways.csv")
+        self._nodes = Index(self.names, "node", _LISTED_IN, self._passes_over)
         self._owners: dict[tuple[int, bool], NDArray[np.int64]] = {}
         self._readings_path = files.get("readings.csv") or files.get("readings.parquet")
 
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
-        tables = [
-            self._files[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in self._files
-        ]
-        with cached(tables, self._radio, self._write_mesh) as file, np.load(file) as stored:
-            return [stored[name] for name in arrays]
+        with self.files.unpacked() if "files" in vars(self) else nullcontext(self.paths) as paths:
+            tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
+            with (
+                cached(tables, self._radio, partial(self._write_mesh, paths)) as file,
+                np.load(file) as stored,
+            ):
+                return [stored[name] for name in arrays]
 
-    def _write_mesh(self, file: IO[bytes]) -> None:
-        if "links.csv" in self._files:
-            links = graph.read_links(self._files["links.csv"], self._nodes.find)
+    def _write_mesh(self, paths: dict[str, Path], file: IO[bytes]) -> None:
+        if "links.csv" in paths:
+            links = graph.read_links(paths["links.csv"], Index(self.names, "node", _LISTED_IN).find)
         else:
-            links = graph.links_in_range(self._files["site.toml"], self._roster.positions, self._radio)
+            links = graph.links_in_range(paths["site.toml"], self._roster.positions, self._radio)
         home, raw_bytes = graph.cheapest_paths(links, self.sensors, self.gateways)
         np.savez(file, a=links.a, b=links.b, loss=links.loss, home=home, raw_bytes=raw_bytes)
 
@@ -54,31 +64,56 @@ class TableSite(Site):
         return self._mesh("home", "raw_bytes")
 
     @cached_property
+    def _scripted(self) -> dict[str, set[str]]:
+        """The names of the sensors, and of the gateways, that the folder's revisions list."""
+        names: dict[str, set[str]] = {"sensor": set(), "gateway": set()}
+        for paths, kind in product(self.script.values(), names):
+            if path := paths.get(f"{kind}s.csv"):
+                for rows in Table(path, [kind]).batches(limits.MAX_SENSORS):
+                    names[kind].update(rows.text(kind))
+        return names
+
+    def _passes_over(self, name: str) -> bool:
+        return self._lenient or any(name in names for names in self._scripted.values())
+
+    @cached_property
     def _spool(self) -> Spool:
+        # A strict one is most likely in the cache, from the check before the start.
+        try:
+            return self._spooled(self._roster, sorted(self._scripted["sensor"]), raw=False)
+        except UserError:
+            if not self._lenient:
+                raise
+        return self._spooled(self._roster, None, raw=False)
+
+    def _spooled(self, roster: Roster, passed_over: list[str] | None, raw: bool) -> Spool:
+        """With None, every unknown name is passed over."""
         assert self._readings_path is not None
-        tables = [self._files["sensors.csv"], self._readings_path]
+        names, others = roster.names[: len(roster.zero)], set(passed_over or ())
+        sensors = Index(names, "sensor", "sensors.csv", lambda name: passed_over is None or name in others)
         steps = [(channel.name, channel.resolution) for channel in self.channels]
-        settings = self.round_slots, self._settings.readings, steps
-        return Spool(cached(tables, settings, partial(self._write_spool, self._readings_path)), self.sensors)
+        gauges = names, roster.zero.tobytes(), roster.channel_of.tobytes()
+        settings = self.round_slots, self.settings.readings, steps, gauges, passed_over, raw
+        write = partial(self._write_spool, self._readings_path, roster, sensors, raw)
+        return Spool(cached([self._readings_path], settings, write), len(names), raw)
 
     @property
     def _contents(self) -> Contents:
         return self._spool.contents if self._readings_path else Contents(0, [])
 
-    def _write_spool(self, path: Path, file: IO[bytes]) -> None:
-        sensors = Index(self.names[: self.sensors], "sensor", "sensors.csv")
-        if "readings.csv" in self._files:
-            source: Source = CsvSource(path, sensors, self._settings.readings.decimal_mark)
+    def _write_spool(self, path: Path, roster: Roster, sensors: Index, raw: bool, file: IO[bytes]) -> None:
+        if "readings.csv" in self.paths:
+            source: Source = CsvSource(path, sensors, self.settings.readings.decimal_mark)
         else:
             from oddspan.site.formats.parquet import ParquetSource
 
             source = ParquetSource(path, sensors)
-        SpoolWriter(source, self._roster, self._settings, file).write()
+        SpoolWriter(source, roster, self.settings, file, raw).write()
 
     @cached_property
     def events(self) -> list[Event]:
-        path = self._files.get("events.csv")
-        return read_events(path, self, self._nodes.find) if path else []
+        path = self.paths.get("events.csv")
+        return read_events(path, self, self.find) if path else []
 
     @property
     def rounds(self) -> int:
@@ -106,6 +141,27 @@ class TableSite(Site):
 
     def number(self, name: str) -> int:
         return self._nodes.numbers[name]
+
+    def find(self, name: str) -> int:
+        return self._nodes.find(name)
+
+    def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return self._roster.zero[np.asarray(sensors, np.int64)]
+
+    def values(self, nodes: ArrayLike) -> Readings:
+        return self.values_by_name([self.names[node] for node in np.asarray(nodes).tolist()])
+
+    def values_by_name(self, names: Sequence[str], roster: Iterable[str] = ()) -> Readings:
+        if not self._readings_path:
+            return lambda number: np.full(len(names), np.nan)
+        own = self.names[: self.sensors]
+        others = tuple(sorted(self._scripted["sensor"].union(roster).difference(own)))
+        numbers = {name: number for number, name in enumerate((*own, *others))}
+        if others not in self._raw:
+            size = len(numbers)
+            every = Roster(list(numbers), np.zeros(size, np.int32), np.zeros(size), np.zeros((size, 3)), [])
+            self._raw = {others: self._spooled(every, None, raw=True)}
+        return self._raw[others].readings([numbers.get(name, len(numbers)) for name in names])
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
         return self._roster.positions[np.asarray(nodes, np.int64)]
@@ -147,7 +203,7 @@ class TableSite(Site):
         notices = self._roster.notices + self._mesh_notices()
         notices += [f"{self._readings_path}: {notice}" for notice in self._contents.notices]
         if self.events and self.rounds:
-            notices += event_notices(self._files["events.csv"], self)
+            notices += event_notices(self.paths["events.csv"], self)
         return notices
 
     def _mesh_notices(self) -> list[str]:

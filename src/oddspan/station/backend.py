@@ -14,6 +14,8 @@ from oddspan.log.record import Entry, Note
 from oddspan.net.config import Address, Cluster
 from oddspan.net.health import HostHealth
 from oddspan.net.keys import token_for
+from oddspan.site.files import SiteFiles
+from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
 from oddspan.station.desk_thread import DeskThread
 from oddspan.station.replica_thread import ReplicaThread
@@ -38,11 +40,22 @@ def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
 
 
 class StationBackend:
-    def __init__(self, site: Site, pair: ReplicaThread, desk: DeskThread) -> None:
-        self.site = site
+    def __init__(self, pair: ReplicaThread, desk: DeskThread) -> None:
         self._pair = pair
         self._replica_node = pair.replica_node
         self._desk = desk
+
+    @property
+    def site(self) -> Site:
+        return self._pair.revisions.known.site
+
+    def history(self) -> History:
+        return self._pair.revisions.history()
+
+    async def revise(self, files: SiteFiles, base: int, comment: str) -> Revision:
+        saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment)
+        self._pair.wake()
+        return await asyncio.wrap_future(saved)
 
     def status(self) -> Status:
         status = self._replica_node.status

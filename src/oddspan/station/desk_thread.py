@@ -49,6 +49,7 @@ class DeskThread(Worker):
 
     def _step(self) -> Callable[[Endpoint], None] | None:
         desk, replica_node = self.desk, self._pair.replica_node
+        self._pair.revisions.tend(0)
         duty = replica_node.status.duty
         if (term := duty.term if duty else None) != self._term:
             self._term = term

@@ -53,7 +53,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
         handlers[cluster.peer_role] = desk.handler
-        parts += [desk.run, lambda _: serve(StationBackend(site, pair, desk), options)]
+        parts += [desk.run, lambda _: serve(StationBackend(pair, desk), options)]
 
     gc.freeze()
     endpoint = Endpoint(cluster, name, fingerprint_with_zeros(site), handlers)

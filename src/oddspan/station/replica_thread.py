@@ -15,6 +15,7 @@ from oddspan.log.store import Store
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.model import Site
+from oddspan.station.revisions import Revisions
 from oddspan.station.worker import Worker
 from oddspan.station.zeros import record_zeros
 
@@ -34,6 +35,7 @@ class ReplicaThread(Worker):
             delays=", ".join(f"{key} = {rounds}" for key, rounds in structs.asdict(site.alarms).items()),
             calendar=Calendar.of(site),
         )
+        self.revisions = Revisions(self.replica_node, site)
         self.handler = Handler(Message, self._receive)
         self.subscribers: list[Callable[[], None]] = [self._log_standing]
         """Called on the event loop after the replica node's status has changed."""

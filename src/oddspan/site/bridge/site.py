@@ -19,7 +19,7 @@ from oddspan.site.bridge.loads import SpanLoads, draw_cracks
 from oddspan.site.bridge.span import LENGTH_M, LOSS, Span
 from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.graph import slice_ranks
-from oddspan.site.model import Event, Links, Readings, Site, hop_bytes, to_steps
+from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.settings import SiteSettings
 
 CHANNELS: Final = ("strain", "vibration")
@@ -62,7 +62,7 @@ class BridgeSite(Site):
     names: BridgeNames
 
     def __init__(self, folder: Path, settings: SiteSettings, files: dict[str, Path]) -> None:
-        super().__init__(folder, settings)
+        super().__init__(folder, settings, files)
         assert settings.bridge is not None
         where, listed = folder / "site.toml", [channel.name for channel in self.channels]
         if sorted(listed) != sorted(CHANNELS):
@@ -101,9 +101,9 @@ class BridgeSite(Site):
 
     @cached_property
     def events(self) -> list[Event]:
-        return read_events(self._events_path, self, self._find) if self._events_path else []
+        return read_events(self._events_path, self, self.find) if self._events_path else []
 
-    def _find(self, name: str) -> int:
+    def find(self, name: str) -> int:
         try:
             return self.number(name[:1].upper() + name[1:].lower())
         except KeyError:
@@ -131,7 +131,7 @@ class BridgeSite(Site):
     def members(self, gateway_row: int) -> NDArray[np.int64]:
         return np.arange(gateway_row * self._size, (gateway_row + 1) * self._size)
 
-    def _typical_nodes(self) -> NDArray[np.int64]:
+    def typical_nodes(self) -> NDArray[np.int64]:
         return np.append(self.members(0), self.sensors)
 
     def neighbour_gateways(self, gateway_row: int) -> list[int]:
@@ -177,7 +177,6 @@ class BridgeSite(Site):
         return Links(*map(np.concatenate, zip(*parts, strict=True)))
 
     def values(self, nodes: ArrayLike) -> Readings:
-        """Like `readings`, but in the channels' units."""
         count, seed = len(np.asarray(nodes)), self._bridge.seed
         parts = [
             (SpanLoads(self._layout, seed, span, self.round_seconds, self.cracks), indices, places)
@@ -191,11 +190,6 @@ class BridgeSite(Site):
             return values
 
         return in_round
-
-    def readings(self, nodes: ArrayLike) -> Readings:
-        values, by_channel = self.values(nodes), np.array([channel.resolution for channel in self.channels])
-        resolution = np.append(by_channel[self._channel], 1)[self._locate(nodes)[1]]
-        return lambda number: to_steps(values(number), 0, resolution)
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> NDArray[np.int64]:
         span, place = self._locate(nodes)

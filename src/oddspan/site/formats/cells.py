@@ -22,7 +22,10 @@ class Clash(ValueError):
 
 
 class Cells:
-    def __init__(self, file: IO[bytes], nearness: str, value: str) -> None:
+    """Of two records that clash, a table that is not `strict` keeps the first."""
+
+    def __init__(self, file: IO[bytes], nearness: str, value: str, strict: bool = True) -> None:
+        self._strict = strict
         self._file, self.dtype = file, np.dtype([("nearness", nearness), ("value", value)])
         self.passed_over = 0
 
@@ -59,7 +62,7 @@ class Cells:
 
     def _compare(self, old: NDArray[np.void], new: NDArray[np.void], indices: NDArray[np.int64]) -> None:
         same_time = old["nearness"] == new["nearness"]
-        if (clashing := same_time & (old["value"] != new["value"])).any():
+        if self._strict and (clashing := same_time & (old["value"] != new["value"])).any():
             raise Clash(int(indices[clashing].min()))
         self.passed_over += int(np.count_nonzero(~same_time))
 

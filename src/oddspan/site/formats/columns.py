@@ -112,7 +112,8 @@ class Columns:
     def _refuse_strangers(self, unread: list[int], sensors: Index) -> None:
         """While a sensor lacks a column, one that has no known use is more likely that one, misspelt."""
         for column in unread:
-            if self._roles[column] not in ("aside", "time", "date"):
+            known = self._roles[column] in ("aside", "time", "date")
+            if not (known or sensors.passes_over(_ANNOTATION.sub("", self._header[column]))):
                 raise UserError(
                     f"{self._path}, column {column + 1}: {sensors.why_not(self._header[column])} (the "
                     "columns must be round or time, and then sensor and value, or one for each sensor)"

@@ -21,6 +21,7 @@ _FREQUENCY_LIST: Final = f"numbers from 0 to {FREQUENCIES - 1}, with spaces betw
 
 
 def read_events(path: Path, site: Site, find: Callable[[str], int]) -> list[Event]:
+    """An event is left out if `find` gives -1 for one of its names."""
     table = Table(path, ["round", "second", "action"])
     table.unused(["round", "second", "action", "a", "b", "value", "frequencies"])
     actions = Index(ACTIONS, "action", f"the list {', '.join(ACTIONS)}")
@@ -33,22 +34,27 @@ def read_events(path: Path, site: Site, find: Callable[[str], int]) -> list[Even
         )
         action = rows.look_up("action", lambda cell: actions.find(re.sub(r"[ -]", "_", cell)))
         a, b = (rows.look_up(column, lambda cell: find(cell) if cell else -1) for column in "ab")
+        strange = [
+            np.array(rows.text(column), bool) & (nodes < 0)
+            for column, nodes in zip("ab", (a, b), strict=True)
+        ]
+        known = ~(strange[0] | strange[1])
         value = rows.shares("value")
         bands = rows.look_up("frequencies", _frequency_bits)
         of_link, one_way, by_frequency, of_sensor, of_gateway = (
-            np.array([re.search(kind, name) is not None for name in ACTIONS])[action]
+            np.array([re.search(kind, name) is not None for name in ACTIONS])[action] & known
             for kind in ("_loss", "one_way", "frequency", "sensor|battery", "gateway")
         )
         rows.require("a", ~of_sensor | ((a >= 0) & (a < site.sensors)), "a sensor for this action")
         rows.require("a", ~of_gateway | (a >= site.sensors), "a gateway for this action")
-        rows.require("b", of_link | (b < 0), "empty for this action")
+        rows.require("b", of_link | (b < 0) | ~known, "empty for this action")
         rows.require("a", ~one_way | (a >= 0), "the sender for this action")
         rows.require("b", ~one_way | (b >= 0), "the listener for this action")
         rows.require("frequencies", ~by_frequency | (bands > 0), _FREQUENCY_LIST)
-        rows.require("frequencies", by_frequency | (bands == 0), "empty for this action")
+        rows.require("frequencies", by_frequency | (bands == 0) | ~known, "empty for this action")
         rows.require("b", (b < 0) | (a != b), "another node than a")
         rows.require("value", ~of_link | ((value >= 0) & (value <= 1)), "a loss from 0 to 1")
-        for index, second in enumerate(seconds.tolist()):
+        for index, second in zip(np.flatnonzero(known).tolist(), seconds[known].tolist(), strict=True):
             # In binary, 0.07 * 100 is just above 7, and would round up to the wrong slot.
             moment = int(starts[index]) + Decimal(str(second)) * SLOTS_PER_SECOND
             slot = max(math.ceil(moment), int(starts[index]) + (second > 0))

@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -34,9 +34,19 @@ def some(names: Sequence[str], chosen: NDArray[np.bool_]) -> str:
 
 
 class Index:
-    """Names and their numbers. Other letter case or spacing finds a name too, if only one fits."""
+    """Names and their numbers. Other letter case or spacing finds a name too, if only one fits.
 
-    def __init__(self, names: Iterable[str], kind: str, listed_in: str) -> None:
+    `find` gives -1 for an unknown name that `passes_over` allows.
+    """
+
+    def __init__(
+        self,
+        names: Iterable[str],
+        kind: str,
+        listed_in: str,
+        passes_over: Callable[[str], bool] = lambda name: False,
+    ) -> None:
+        self.passes_over = passes_over
         self.numbers = {name: number for number, name in enumerate(names)}
         self._kind, self._listed_in = kind, listed_in
 
@@ -55,6 +65,8 @@ class Index:
 
     def find(self, name: str) -> int:
         if (number := self.numbers.get(name)) is None and (number := self.get(name)) is None:
+            if name and self.passes_over(name):
+                return -1
             raise LookupError(self.why_not(name))
         return number
 

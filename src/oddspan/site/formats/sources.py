@@ -26,14 +26,16 @@ class Batch(NamedTuple):
     stamps: NDArray[np.int64]
     """Indices into the source's `stamps`; empty if the file has only rounds."""
     sensors: NDArray[np.int64]
-    """Broadcasts to the shape of `values`."""
+    """Broadcasts to the shape of `values`. -1 for a name that is passed over."""
     values: NDArray[np.float64]
 
     def stated(
         self, among: NDArray[np.bool_] | None = None
     ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64]]:
         """The index of the row, the sensor and the value of each cell that is not empty."""
-        stated = ~np.isnan(self.values) if among is None else among & ~np.isnan(self.values)
+        stated = ~np.isnan(self.values) & (
+            self.sensors >= 0 if among is None else among & (self.sensors >= 0)
+        )
         return np.nonzero(stated)[0], np.broadcast_to(self.sensors, stated.shape)[stated], self.values[stated]
 
 

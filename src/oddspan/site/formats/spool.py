@@ -1,7 +1,8 @@
 """A readings file in any order and layout, copied to a file of steps with a row for each round.
 
 The site's file is read once, in batches, and a host then fetches its part of one row each round. A
-`Contents` and its length follow the last row.
+`Contents` and its length follow the last row. A *raw* spool holds the values as they are written instead, for
+sensors whose zero or resolution has been revised.
 """
 
 import os
@@ -35,18 +36,18 @@ class Contents(Struct):
     """None if the file has no times."""
 
 
-def _cells(file: IO[bytes], timed: bool) -> Cells:
-    return Cells(file, "<u4" if timed else "u1", "<i4")
+def _cells(file: IO[bytes], timed: bool, raw: bool) -> Cells:
+    return Cells(file, "<u4" if timed else "u1", "<f8" if raw else "<i4", strict=not raw)
 
 
 class Spool:
-    def __init__(self, file: IO[bytes], sensors: int) -> None:
+    def __init__(self, file: IO[bytes], sensors: int, raw: bool) -> None:
         weakref.finalize(self, file.close)
         file.seek(-8, os.SEEK_END)
         size = int.from_bytes(file.read(8))
         file.seek(-8 - size, os.SEEK_END)
         self.contents = msgpack.decode(file.read(size), type=Contents)
-        self._cells, self._sensors = _cells(file, self.contents.interval_s is not None), sensors
+        self._cells, self._sensors = _cells(file, self.contents.interval_s is not None, raw), sensors
 
     def readings(self, nodes: ArrayLike) -> Readings:
         numbers = np.asarray(nodes, np.int64)
@@ -65,7 +66,10 @@ class Spool:
 
 
 class SpoolWriter:
-    def __init__(self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes]) -> None:
+    def __init__(
+        self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes], raw: bool
+    ) -> None:
+        self._raw = raw
         self._source, self._roster, self._channels, self._file = source, roster, settings.channels, file
         self._sensors = len(roster.zero)
         self._resolution = np.array([channel.resolution for channel in self._channels])[roster.channel_of]
@@ -73,7 +77,7 @@ class SpoolWriter:
         if source.columns.clock:
             round_seconds = settings.round_slots / SLOTS_PER_SECOND
             self._timed = TimedReadings(source, self._sensors, settings.readings, round_seconds)
-        self._cells = _cells(file, self._timed is not None)
+        self._cells = _cells(file, self._timed is not None, raw)
         self._rounds = 0
         self._out_of_range = 0
         self._first_out_of_range = ""
@@ -128,7 +132,9 @@ class SpoolWriter:
         # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
         rows, sensors, values = batch.stated()
         names = self._roster.names
-        steps = to_steps(values, self._roster.zero[sensors], self._resolution[sensors])
+        steps = (
+            values if self._raw else to_steps(values, self._roster.zero[sensors], self._resolution[sensors])
+        )
         if (bad := np.isnan(steps)).any():
             first = f"{names[sensors[bad.argmax()]]} in row {batch.rows[rows[bad.argmax()]]}"
             self._first_out_of_range = self._first_out_of_range or first

@@ -1,0 +1,91 @@
+"""A site's revisions, as notes in the log.
+
+A revision's files go first, in pieces that are named after their content, so a file that has not changed is
+not saved again. Then comes the note `revision-N`. The log saves each id once. So of two operators who both
+propose a revision N exactly one succeeds, and the other finds that the note is not theirs.
+"""
+
+import hashlib
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Sequence
+from typing import Final
+
+import msgspec
+from msgspec import Struct
+
+from oddspan.log.decision import revision_of
+from oddspan.log.record import Entry
+from oddspan.log.store import Reader, StoreError
+from oddspan.site.files import FileName, SiteFiles
+from oddspan.site.history import History, Revision
+from oddspan.site.model import Site
+
+PIECE_BYTES: Final = 256 << 10
+"""A note that waits is repeated in every beat."""
+
+
+class _Piece(Struct, frozen=True, array_like=True, tag="piece"):
+    data: bytes
+
+
+class _Record(Struct, frozen=True, array_like=True, tag="revision"):
+    folder_name: str
+    pieces: dict[FileName, list[str]]
+    changes: tuple[str, ...]
+    comment: str
+    scripted: int | None
+
+
+def revision_id(number: int) -> str:
+    return f"revision-{number}"
+
+
+def notes_of(revision: Revision) -> list[tuple[str, bytes]]:
+    """Ids and bodies, to be saved in this order."""
+    notes, pieces = [], dict[FileName, list[str]]()
+    for name, data in sorted(revision.files.packed.items()):
+        for start in range(0, len(data), PIECE_BYTES):
+            body = msgspec.msgpack.encode(_Piece(data[start : start + PIECE_BYTES]))
+            notes.append((f"piece-{hashlib.sha256(body).hexdigest()}", body))
+            pieces.setdefault(name, []).append(notes[-1][0])
+    record = _Record(
+        revision.files.folder_name, pieces, revision.changes, revision.comment, revision.scripted
+    )
+    return [*notes, (revision_id(revision.number), msgspec.msgpack.encode(record))]
+
+
+def read_revisions(reader: Reader, first: int = 0) -> Iterator[Revision]:
+    """Those that are saved, from `first` on. Raises StoreError."""
+    known: dict[tuple[str, ...], bytes] = {}
+
+    def piece(note_id: str) -> bytes:
+        if (note := reader.note(note_id)) is None:
+            raise StoreError("a piece of a revision is missing")
+        return msgspec.msgpack.decode(note.body, type=_Piece).data
+
+    def file(ids: tuple[str, ...]) -> bytes:
+        return known.get(ids) or known.setdefault(ids, b"".join(map(piece, ids)))
+
+    while note := reader.note(revision_id(first)):
+        record = msgspec.msgpack.decode(note.body, type=_Record)
+        files = SiteFiles(record.folder_name, {name: file(tuple(ids)) for name, ids in record.pieces.items()})
+        yield Revision(first, files, record.changes, record.comment, record.scripted)
+        first += 1
+
+
+def read_history(reader: Reader, local: Site) -> History | None:
+    """None for a log that an earlier release made, until a station has saved its revision 0."""
+    history = None
+    for revision in read_revisions(reader):
+        history = history.then(revision) if history else History.begin(local, revision)
+    return history
+
+
+def first_round(revision: int, rounds: Callable[[int, int], Sequence[Entry]], saved: int) -> int | None:
+    """The first of `saved` rounds that was judged under it. None if none was, or none yet."""
+
+    def revision_at(number: int) -> int:
+        return revision_of(rounds(number, 1)[0].body)
+
+    first = bisect_left(range(saved), revision, key=revision_at)
+    return first if first < saved and revision_at(first) == revision else None

@@ -1,0 +1,127 @@
+"""How one revision differs from the one before, in plain words."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import asdict, is_dataclass
+from typing import Any, Final
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from oddspan.site.model import Channel, Site
+
+NAMED: Final = 5
+"""A line names so many nodes, and counts the rest."""
+
+Ints = NDArray[np.int64]
+
+
+def differences(old: Site, new: Site) -> list[str]:
+    """`new` must be a revision of `old`. The list is empty if they mean the same."""
+    lines = [*_settings(old, new), *_channels(old, new)]
+    if not (new.settings.bridge and (new.settings.bridge, new.lanes) == (old.settings.bridge, old.lanes)):
+        lines += [*_nodes(old, new), *_links(old, new)]
+    return lines
+
+
+def _settings(old: Site, new: Site) -> Iterator[str]:
+    if old.name != new.name:
+        yield f"the site's name: from {old.name!r} to {new.name!r}"
+    for table in vars(new.settings):
+        if table not in ("name", "round_slots", "channels"):
+            before, after = (_fields(getattr(site.settings, table)) for site in (old, new))
+            yield from _changed(f"[{table}]", before, after)
+
+
+def _fields(table: Any) -> dict[str, object]:
+    if table is None:
+        return {}
+    return asdict(table) if is_dataclass(table) and not isinstance(table, type) else structs.asdict(table)
+
+
+def _changed(where: str, before: dict[str, object], after: dict[str, object]) -> Iterator[str]:
+    for key in before | after:
+        if before.get(key) != after.get(key):
+            yield f"{where} {key}: from {_shown(before.get(key))} to {_shown(after.get(key))}"
+
+
+def _shown(value: object) -> str:
+    return "none" if value in (None, "") else f"{value:.15g}" if isinstance(value, float) else str(value)
+
+
+def _channels(old: Site, new: Site) -> Iterator[str]:
+    before, after = ({each.name: _as_written(each) for each in site.channels} for site in (old, new))
+    for name in before | after:
+        if name not in after:
+            yield f"channel {name} removed"
+        elif name not in before:
+            settings = (f"{key} {_shown(value)}" for key, value in after[name].items() if value)
+            yield f"channel {name} added: {', '.join(settings)}"
+        else:
+            yield from _changed(f"channel {name},", before[name], after[name])
+    if [name for name in before if name in after] != [name for name in after if name in before]:
+        yield "the channels are listed in another order"
+
+
+def _as_written(channel: Channel) -> dict[str, object]:
+    fields, steps = _fields(channel), channel.threshold_steps
+    del fields["name"], fields["threshold_steps"]
+    return fields | {"threshold": None if steps is None else channel.in_units(steps)}
+
+
+def _nodes(old: Site, new: Site) -> Iterator[str]:
+    before = np.flatnonzero(old.in_use(np.arange(len(old.names))))
+    after, numbers = np.flatnonzero(new.in_use(np.arange(len(new.names)))), new.numbers_of(old)
+    stayed = before[new.in_use(numbers[before])]
+    moved = stayed[(old.positions(stayed) != new.positions(numbers[stayed])).any(axis=1)]
+    groups = {
+        "added": np.setdiff1d(after, numbers[before]),
+        "retired": np.setdiff1d(numbers[before], after),
+        "moved": numbers[moved],
+    }
+    for change, nodes in groups.items():
+        yield from _listing("sensor", change, nodes[nodes < new.sensors], new.names.__getitem__)
+        yield from _listing("gateway", change, nodes[nodes >= new.sensors], new.names.__getitem__)
+    yield from _sensors(old, new, stayed[stayed < old.sensors])
+
+
+def _sensors(old: Site, new: Site, both: Ints) -> Iterator[str]:
+    def channels(site: Site, sensors: Ints) -> NDArray[np.str_]:
+        return np.array([channel.name for channel in site.channels])[site.channels_of(sensors)]
+
+    def zeros(site: Site, sensors: Ints) -> NDArray[np.float64]:
+        return site.zeros(sensors)
+
+    for change, column in ("with a new zero", zeros), ("in another channel", channels):
+
+        def describe(sensor: int, column: Callable[[Site, Ints], Any] = column) -> str:
+            before, after = (_shown(column(site, np.array([sensor])).item()) for site in (old, new))
+            return f"{new.names[sensor]} from {before} to {after}"
+
+        yield from _listing("sensor", change, both[column(old, both) != column(new, both)], describe)
+    before, after = (
+        both if site.order is None else both[np.argsort(site.order[both])] for site in (old, new)
+    )
+    if (before != after).any():
+        yield "the roster is in another order, which decides between equal distances"
+
+
+def _listing(kind: str, change: str, nodes: Ints, describe: Callable[[int], str]) -> Iterator[str]:
+    if len(nodes):
+        more = f" and {len(nodes) - NAMED:,} more" if len(nodes) > NAMED else ""
+        named = ", ".join(map(describe, nodes[:NAMED].tolist()))
+        yield f"{len(nodes):,} {kind}{'s' * (len(nodes) > 1)} {change}: {named}{more}"
+
+
+def _links(old: Site, new: Site) -> Iterator[str]:
+    numbers = new.numbers_of(old)
+    before, after = (site.links(np.arange(len(site.names))) for site in (old, new))
+    keys = numbers[before.a] << 32 | numbers[before.b], after.a << 32 | after.b
+    _, was, now = np.intersect1d(*keys, assume_unique=True, return_indices=True)
+    counts = {
+        "new": len(after.a) - len(now),
+        "gone": len(before.a) - len(was),
+        "with another loss": int((before.loss[was] != after.loss[now]).sum()),
+    }
+    if any(counts.values()):
+        yield "links: " + ", ".join(f"{count:,} {change}" for change, count in counts.items() if count)

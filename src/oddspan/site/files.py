@@ -1,0 +1,87 @@
+"""The files of a site that a revision holds, packed so that they outlast any edit of the folder."""
+
+import hashlib
+import os
+import zlib
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Final, Literal, Self, get_args
+
+from msgspec import Struct
+
+from oddspan.errors import UserError
+from oddspan.site import limits
+
+FileName = Literal["site.toml", "sensors.csv", "gateways.csv", "links.csv"]
+REVISED: Final[tuple[FileName, ...]] = get_args(FileName)
+SCRIPT: Final = "revisions"
+
+
+class SiteFiles(Struct, frozen=True, array_like=True):
+    """Readings and events are not among them: those are the world's, and no operator's to revise."""
+
+    folder_name: str
+    """It names a site whose site.toml does not."""
+    packed: dict[FileName, bytes]
+    """Each file's bytes, compressed with zlib."""
+
+    @classmethod
+    def read(cls, folder_name: str, paths: Mapping[str, Path]) -> Self:
+        try:
+            contents = {name: paths[name].read_bytes() for name in REVISED if name in paths}
+        except OSError as error:
+            raise UserError(f"{error.filename}: {error.strerror}") from None
+        return cls(folder_name, {name: zlib.compress(content, 3) for name, content in contents.items()})
+
+    @property
+    def digest(self) -> bytes:
+        parts = (name.encode() + hashlib.sha256(data).digest() for name, data in sorted(self.packed.items()))
+        return hashlib.sha256(b"".join(parts)).digest()
+
+    def replacing(self, paths: Mapping[str, Path]) -> "SiteFiles":
+        return SiteFiles(self.folder_name, self.packed | self.read("", paths).packed)
+
+    def content(self, name: FileName) -> bytes:
+        unpacker = zlib.decompressobj()
+        try:
+            content = unpacker.decompress(self.packed[name], limits.MAX_TABLE_BYTES + 1)
+        except zlib.error as error:
+            raise UserError(f"{name} cannot be unpacked: {error}") from None
+        if not unpacker.eof:
+            raise UserError(f"{name} is cut short, or larger than {limits.MAX_TABLE_BYTES:,} bytes")
+        return content
+
+    @contextmanager
+    def unpacked(self) -> Iterator[dict[str, Path]]:
+        """In a scratch folder, which errors do not mention."""
+        with TemporaryDirectory() as scratch:
+            for name in self.packed:
+                Path(scratch, name).write_bytes(self.content(name))
+            try:
+                yield {name: Path(scratch, name) for name in self.packed}
+            except UserError as error:
+                cause = str(error).replace(scratch + os.sep, "").replace(scratch, "the revision")
+                raise UserError(cause) from None
+
+
+def read_script(folder: Path) -> dict[int, dict[str, Path]]:
+    """The files of each `revisions/ROUND/`, by rising round."""
+    script: dict[int, dict[str, Path]] = {}
+    for step in _listed(folder / SCRIPT) if (folder / SCRIPT).exists() else []:
+        if not (step.name.isdecimal() and int(step.name) < limits.MAX_ROUNDS):
+            raise UserError(f"{step} must be a folder that is named after a round, such as 120")
+        if int(step.name) in script:
+            raise UserError(f"{step.parent} has two folders for round {int(step.name)}; keep one")
+        paths = script[int(step.name)] = {path.name.lower(): path for path in _listed(step)}
+        for name in paths.keys() - set(REVISED):
+            raise UserError(f"{paths[name]} would not be read; a revision holds {', '.join(REVISED)}")
+    return dict(sorted(script.items()))
+
+
+def _listed(folder: Path) -> list[Path]:
+    try:
+        return sorted(path for path in folder.iterdir() if not path.name.startswith("."))
+    except OSError as error:
+        raise UserError(f"{folder}: {error.strerror}") from None

@@ -1,0 +1,98 @@
+"""A site's revisions, and the site under each."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import Self
+
+from msgspec import Struct
+
+from oddspan.errors import UserError
+from oddspan.site.differences import differences
+from oddspan.site.files import SCRIPT, SiteFiles
+from oddspan.site.load import open_files
+from oddspan.site.model import Site
+from oddspan.site.revised import RevisedSite
+
+
+class Revision(Struct, frozen=True, array_like=True):
+    number: int
+    files: SiteFiles
+    changes: tuple[str, ...] = ()
+    """From the revision before, in plain words."""
+    comment: str = ""
+    scripted: int | None = None
+    """The round of the `revisions/ROUND/` that it comes from. No earlier round is judged under it."""
+
+
+@dataclass(frozen=True)
+class History:
+    """Revisions from 0 on. It never changes, so any thread may keep one."""
+
+    local: Site
+    """This machine's folder, whose readings and events serve every revision."""
+    revisions: tuple[Revision, ...]
+    sites: tuple[Site, ...]
+
+    @classmethod
+    def begin(cls, local: Site, first: Revision | None = None) -> Self:
+        """Without `first`, the folder is revision 0."""
+        first = first or Revision(0, local.files)
+        unedited = first.files.packed == local.files.packed
+        return cls(
+            local, (first,), (local if unedited else RevisedSite(open_files(first.files), None, local),)
+        )
+
+    @classmethod
+    def played(cls, local: Site) -> Self:
+        """The folder, followed by all of its `revisions/`."""
+        history = cls.begin(local)
+        while revision := history.next_scripted():
+            history = history.then(revision)
+        return history
+
+    @property
+    def site(self) -> Site:
+        """Under the latest revision. It has the name of every node that there has ever been."""
+        return self.sites[-1]
+
+    def then(self, revision: Revision) -> Self:
+        assert revision.number == len(self.revisions)
+        site = self._revised(revision.files)
+        return replace(self, revisions=(*self.revisions, revision), sites=(*self.sites, site))
+
+    def draft(self, files: SiteFiles, comment: str = "", scripted: int | None = None) -> Revision:
+        """The next revision, which may have no changes. Raises UserError if the files cannot be one."""
+        site = self._revised(files)
+        if site.round_slots != self.site.round_slots:
+            raise UserError(
+                f"round_seconds cannot change from {self.site.round_seconds} to {site.round_seconds}:"
+                " a log's rounds all have one length, so that needs a new data folder"
+            )
+        site.check()
+        return Revision(len(self.revisions), files, tuple(differences(self.site, site)), comment, scripted)
+
+    def matches(self, files: SiteFiles) -> bool:
+        """Whether these files mean the same as some revision's."""
+        if any(each.files.packed == files.packed for each in self.revisions):
+            return True
+        listed = open_files(files)
+        return any(not differences(site, RevisedSite(listed, site, self.local)) for site in self.sites)
+
+    def unplayed(self) -> Iterator[int]:
+        """The rounds of the folder's `revisions/` that come after every one that has been saved."""
+        last = max(-1 if each.scripted is None else each.scripted for each in self.revisions)
+        return (number for number in self.local.script if number > last)
+
+    def next_scripted(self) -> Revision | None:
+        for number in self.unplayed():
+            where = f"{SCRIPT}/{number}"
+            try:
+                return self.draft(
+                    self.revisions[-1].files.replacing(self.local.script[number]), where, number
+                )
+            except UserError as error:
+                raise UserError(f"{self.local.folder / where}: {error}") from None
+        return None
+
+    def _revised(self, files: SiteFiles) -> Site:
+        return RevisedSite(open_files(files), self.site, self.local)

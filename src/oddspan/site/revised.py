@@ -1,0 +1,225 @@
+"""A site under one of its revisions, in numbers that never change.
+
+Every name that the site has ever had keeps one *address*: its place in the list of revision 0's sensors,
+revision 0's gateways, and later nodes in the order of their coming. A sensor's address is its number, in the
+log and on the air. So `sensors` counts numbers, and `roster` says which of them are in use: a retired sensor
+leaves a gap, and so does a gateway. Gateways keep their rows, and channels their *lanes* in a query.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import datetime
+from functools import cache, cached_property
+from itertools import count
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from oddspan.site.formats.events import read_events
+from oddspan.site.model import Event, Links, Readings, Site
+
+Ints = NDArray[np.int64]
+
+
+class RevisedSite(Site):
+    """`listed` is the revision's files, numbered in their own order. `local` gives readings and events."""
+
+    def __init__(self, listed: Site, previous: Site | None, local: Site) -> None:
+        super().__init__(local.folder, listed.settings, {})
+        self.previous, self._listed, self._local = previous, listed, local
+        self.files, self.endless = listed.files, local.endless
+        self.names, self.sensors, self.gateways = listed.names, listed.sensors, listed.gateways
+        self._numbers: Ints | None = None
+        """Of the listed nodes. None while those are their own, which spares a vast site any table."""
+        self._owners = cache(self._find_owners)
+        if previous:
+            self.revision = previous.revision + 1
+            self.lanes = _lanes(previous, [channel.name for channel in self.channels])
+            self.lane_count = max(previous.lane_count, max(self.lanes) + 1)
+            if previous.renumbered or not listed.has_nodes_of(previous):
+                self._renumber(previous)
+
+    def _renumber(self, previous: Site) -> None:
+        listed, before = self._listed, np.arange(previous.sensors + previous.gateways)
+        is_gateway, addresses = before >= previous.sensors, previous.addresses(before)
+        kept = np.flatnonzero(is_gateway | ~np.isin(addresses, addresses[is_gateway])).tolist()
+        known = {(node >= previous.sensors, previous.names[node]): int(addresses[node]) for node in kept}
+        own = [
+            known.setdefault((node >= listed.sensors, name), len(known))
+            for node, name in enumerate(listed.names)
+        ]
+        gateways = sorted(address for (gateway, _), address in known.items() if gateway)
+        names = {address: name for (_, name), address in known.items()}
+        self.sensors = 1 + max(address for (gateway, _), address in known.items() if not gateway)
+        self.gateways, self.renumbered = len(gateways), True
+        self._addresses = np.append(np.arange(self.sensors), gateways)
+        self.names = [names[address] for address in self._addresses.tolist()]
+        rows = np.searchsorted(gateways, own[listed.sensors :])
+        self._numbers = np.append(own[: listed.sensors], self.sensors + rows)
+        self._places = np.full(len(self.names), -1)
+        self._places[self._numbers] = np.arange(len(own))
+        self._by_name = {self.names[node]: node for node in np.argsort(self._places, kind="stable").tolist()}
+        self._positions = np.zeros((len(self.names), 3))
+        self._positions[self.numbers_of(previous)] = previous.positions(before)
+        self._positions[self._numbers] = listed.positions(np.arange(len(own)))
+
+    def _pick(self, look_up: Any, nodes: ArrayLike, absent: float) -> Any:
+        """Ask the listed site about those of the nodes that it has."""
+        nodes = np.asarray(nodes, np.int64)
+        if self._numbers is None:
+            return look_up(nodes)
+        places = self._places[nodes]
+        found = look_up(places[places >= 0])
+        picked = np.full(len(nodes), absent, found.dtype)
+        picked[places >= 0] = found
+        return picked
+
+    def _own(self, listed: Ints) -> Ints:
+        return listed if self._numbers is None else self._numbers[listed]
+
+    def in_use(self, nodes: ArrayLike) -> NDArray[np.bool_]:
+        return np.asarray(self._pick(lambda places: places >= 0, nodes, False))
+
+    def addresses(self, nodes: ArrayLike) -> Ints:
+        nodes = np.asarray(nodes, np.int64)
+        return nodes if self._numbers is None else self._addresses[nodes]
+
+    @cached_property
+    def roster(self) -> list[tuple[int, int]]:
+        if self._numbers is None:
+            return self._listed.roster
+        edges = np.flatnonzero(np.diff(self._places[: self.sensors] >= 0, prepend=False, append=False))
+        return [(start, stop) for start, stop in edges.reshape(-1, 2).tolist()]
+
+    @cached_property
+    def order(self) -> Ints | None:
+        if self._numbers is None or (np.diff(self._numbers[: self._listed.sensors]) > 0).all():
+            return None
+        return np.where(self._places < 0, len(self._places), self._places)[: self.sensors]
+
+    @property
+    def rounds(self) -> int:
+        return self._local.rounds
+
+    @property
+    def start(self) -> datetime | None:
+        return self._local.start
+
+    @property
+    def interval_s(self) -> float:
+        return self._local.interval_s
+
+    @cached_property
+    def channel_of(self) -> NDArray[np.int32]:
+        return self._listed.channel_of if self._numbers is None else self.channels_of(np.arange(self.sensors))
+
+    def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
+        return np.asarray(self._pick(self._listed.channels_of, sensors, 0))
+
+    def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return np.asarray(self._pick(self._listed.zeros, sensors, 0))
+
+    @cached_property
+    def home(self) -> NDArray[np.int32]:
+        if self._numbers is None:
+            return self._listed.home
+        return self.home_of(np.arange(self.sensors)).astype(np.int32)
+
+    def home_of(self, nodes: ArrayLike) -> Ints:
+        rows = self._pick(self._listed.home_of, nodes, -1)
+        return np.where(rows < 0, -1, self._own(self._listed.sensors + rows) - self.sensors)
+
+    def members(self, gateway_row: int) -> Ints:
+        if self._numbers is None:
+            return self._listed.members(gateway_row)
+        return np.flatnonzero(self.home == gateway_row)
+
+    def neighbour_gateways(self, gateway_row: int) -> list[int]:
+        if self._numbers is None:
+            return self._listed.neighbour_gateways(gateway_row)
+        return super().neighbour_gateways(gateway_row)
+
+    def typical_nodes(self) -> Ints:
+        return np.sort(self._own(self._listed.typical_nodes()))
+
+    def number(self, name: str) -> int:
+        """A retired node is found too."""
+        return self._listed.number(name) if self._numbers is None else self._by_name[name]
+
+    def find(self, name: str) -> int:
+        with suppress(LookupError):
+            return int(self._own(np.array(self._listed.find(name))))
+        return -1
+
+    def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
+        if self._numbers is None:
+            return self._listed.positions(nodes)
+        return self._positions[np.asarray(nodes, np.int64)]
+
+    def links(self, nodes: ArrayLike) -> Links:
+        if self._numbers is None:
+            return self._listed.links(nodes)
+        places = self._places[np.asarray(nodes, np.int64)]
+        a, b, loss = self._listed.links(places[places >= 0])
+        a, b = np.sort([self._numbers[a], self._numbers[b]], axis=0)
+        order = np.lexsort((b, a))
+        return Links(a[order], b[order], loss[order])
+
+    def raw_bytes(self, nodes: ArrayLike) -> NDArray[np.float64]:
+        return np.asarray(self._pick(self._listed.raw_bytes, nodes, 0))
+
+    @cached_property
+    def events(self) -> list[Event]:
+        path = self._local.paths.get("events.csv")
+        return read_events(path, self, self.find) if path else []
+
+    def values(self, nodes: ArrayLike) -> Readings:
+        nodes = np.asarray(nodes, np.int64)
+        if self._numbers is None and self._listed.settings.bridge:
+            return self._listed.values(nodes)
+        source = self._listed if self._listed.settings.bridge else self._local
+        wanted = self.in_use(nodes) & (nodes < self.sensors)
+        roster = (self._listed.names[sensor] for sensor in range(self._listed.sensors))
+        names = [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
+        return source.values_by_name(names, roster)
+
+    def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:
+        """A node stays on its first host for ever."""
+        if self._numbers is None:
+            return (self.previous or self._listed).owner(hosts, nodes, cut_across)
+        return self._owners(hosts, cut_across)[np.asarray(nodes, np.int64)]
+
+    def share(self, hosts: int, index: int, cut_across: bool = False) -> Ints:
+        if self._numbers is None:
+            return (self.previous or self._listed).share(hosts, index, cut_across)
+        nodes = np.flatnonzero(self._owners(hosts, cut_across) == index)
+        return nodes[(nodes >= self.sensors) | ~np.isin(nodes, self._addresses[self.sensors :])]
+
+    def _find_owners(self, hosts: int, cut_across: bool) -> Ints:
+        """A newcomer goes to the host of a node that it has a link to."""
+        assert self.previous
+        owner, old = np.full(len(self.names), -1), self.numbers_of(self.previous)
+        owner[old] = self.previous.owner(hosts, np.arange(len(old)), cut_across)
+        links = self.links(np.flatnonzero(owner < 0))
+        tails, heads = np.append(links.a, links.b), np.append(links.b, links.a)
+        while (edge := (owner[tails] >= 0) & (owner[heads] < 0)).any():
+            owner[heads[edge]] = owner[tails[edge]]
+        return owner.clip(0)
+
+    def check(self) -> list[str]:
+        return self._listed.check()
+
+    def has_nodes_of(self, other: Site) -> bool:
+        return not self.renumbered and self._listed.has_nodes_of(other)
+
+    def _roster_identity(self) -> object:
+        return self._listed._roster_identity()
+
+
+def _lanes(previous: Site, names: Sequence[str]) -> list[int]:
+    """A new channel takes the first vacant lane."""
+    lanes = {channel.name: lane for channel, lane in zip(previous.channels, previous.lanes, strict=True)}
+    taken = {lanes[name] for name in names if name in lanes}
+    vacant = (lane for lane in count() if lane not in taken)
+    return [lanes[name] if name in lanes else next(vacant) for name in names]
