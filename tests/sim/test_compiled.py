@@ -5,7 +5,6 @@ import sys
 from pathlib import Path
 
 import pytest
-from tests.sites import random_site
 
 import oddspan
 from harness.sites import random_site
