@@ -3,9 +3,10 @@
 import msgspec
 import numpy as np
 
-from oddspan.detect.exact import verdict
+from oddspan.detect.exact import distances, verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
+from oddspan.log.values import values_of
 from oddspan.mesh.routing.flash import Flash
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
@@ -51,10 +52,14 @@ def check(site, decision):
     assert np.isnan(steps[sorted(blank)]).all()
     covered = ~np.isin(sensors, [*unreached(decision), *blank])
     assert covered.sum() == decision.covered
+    saved = values_of(decision).values()
+    assert all(covered[sensor] and steps[sensor] == value for sensor, value, _ in saved)
     for index, (channel, said) in enumerate(zip(site.channels, decision.channels, strict=True)):
         chosen = sensors[covered & (site.channel_of == index)]
         query = ChannelQuery(channel.k, channel.threshold_steps, channel.top)
         truth = verdict(steps[chosen].astype(np.int64), query, chosen)
+        gaps = {} if truth.too_few else dict(zip(chosen, distances(steps[chosen], channel.k), strict=True))
+        assert all(gap in (None, gaps.get(s)) for s, _, gap in saved if site.channel_of[s] == index)
         got, wanted = (
             [[entry[:3] for entry in part] for part in (v.threshold, v.top)] for v in (said, truth)
         )

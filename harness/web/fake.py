@@ -34,6 +34,7 @@ from oddspan.log.decision import (
 )
 from oddspan.log.record import Tip
 from oddspan.log.revisions import notes_of
+from oddspan.log.values import encode_values
 from oddspan.site.history import History
 from oddspan.web.server import serve
 
@@ -43,7 +44,7 @@ START = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
 def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), status=None, **more):
     """A made-up decision. `outliers` and `top` are sensors, or a map from sensor to (value, distance).
 
-    `too_few` (channel numbers), `certain`, `charges` and `explanation` may also be given.
+    `too_few` (channel numbers), `certain`, `values`, `charges` and `explanation` may also be given.
     """
     if status == "refused":
         return refused(number, "no station was up", site.sensors, len(site.channels))
@@ -72,6 +73,7 @@ def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), 
         channels,
         more.get("explanation", Explanation()),
         charges=more.get("charges", []),
+        values=encode_values(more.get("values", ())),
     )
 
 

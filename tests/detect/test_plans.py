@@ -14,7 +14,8 @@ def bills(workload, rounds, sensors=6000, **options):
     for steps in table:
         decision = mesh.play(steps)
         assert decision.channels == mesh.truth(steps, decision)
-        assert len(decision.encode()) < 1000 + 5 * len(decision.channels[0].threshold)
+        assert len(decision.encode()) - len(decision.values) < 1000 + 5 * len(decision.channels[0].threshold)
+        assert len(decision.values) < 2000
         made.append(mesh.gateways[0].bill)
     return made
 

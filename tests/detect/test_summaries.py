@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import Counter
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -41,6 +42,17 @@ def random_readings(rng, channels=1):
     )
 
 
+def watching(query, readings, rng):
+    """Some of these sensors and some others, with good, wild and no guesses."""
+    lanes = []
+    for lane in query.lanes:
+        watch = {int(sensor): 0 for sensor in rng.integers(0, 6_000_000, rng.integers(0, 4))}
+        for sensor, _, value in readings[: rng.choice([0, 2, 100])]:
+            watch[sensor] = int(rng.choice([0, value // 8 * 8, LOWEST, HIGHEST], p=[0.4, 0.5, 0.05, 0.05]))
+        lanes.append(replace(lane, watch=tuple(sorted(watch.items()))))
+    return Query(tuple(lanes))
+
+
 def over_the_air(query, readings):
     """Up a chain of three relays."""
     below = []
@@ -55,6 +67,34 @@ def test_a_query_survives_its_codec():
     for _ in range(300):
         query = Query(tuple(random_lane(rng, rng.random() < 0.5) for _ in range(rng.integers(0, 4))))
         assert Query.decode(query.encode()) == query
+
+
+def test_watched_readings_arrive_exactly_whatever_a_link_does_to_the_rest():
+    rng = np.random.default_rng(7)
+    for _ in range(300):
+        readings = random_readings(rng, 2)
+        plain = Query((random_lane(rng, rng.random() < 0.5), random_lane(rng, True)))
+        query = watching(plain, readings, rng)
+        assert Query.decode(query.encode()) == query
+        summaries = zip(over_the_air(query, readings), over_the_air(plain, readings), strict=True)
+        for row, (summary, unwatched) in enumerate(summaries):
+            wanted = query.lanes[row].watched
+            assert summary.watched == {s: value for s, own, value in readings if own == row and s in wanted}
+            assert summary._replace(watched={}) == unwatched
+
+
+def test_a_watched_reading_costs_about_a_byte_and_nothing_if_it_is_named_anyway():
+    rng = np.random.default_rng(8)
+    guesses = rng.integers(10, 200, 100) * 60
+    watch = tuple(zip(range(0, 6000, 60), guesses.tolist(), strict=True))
+    readings = [(sensor, 0, guess + int(rng.normal(0, 30))) for sensor, guess in watch]
+
+    def added_bytes(lane):
+        queries = Query((replace(lane, watch=watch),)), Query((lane,))
+        return np.subtract(*(len(encode_summary(query, summarize(query, readings))) for query in queries))
+
+    assert added_bytes(Lane()) < 100
+    assert added_bytes(Lane((Zone(LOWEST, HIGHEST, NAMES),), 9, 999, 999)) == 0
 
 
 def test_lists_of_numbers_survive_their_codes():
@@ -136,6 +176,7 @@ def test_damaged_bytes_are_refused_or_harmless():
     rng, accepted = np.random.default_rng(5), 0
     for _ in range(150):
         query, readings = Query((random_lane(rng, True), random_lane(rng, False))), random_readings(rng, 2)
+        query = watching(query, readings, rng)
         sound = encode_summary(query, summarize(query, readings))
         for _ in range(8):
             with contextlib.suppress(DecodeError):

@@ -97,6 +97,14 @@ class Writer:
             self.signed(ordered[0] - origin, 8)
             self.rice([after - before - 1 for before, after in pairwise(ordered)])
 
+    def runs(self, members: Sequence[int], origin: int) -> None:
+        """A sorted set that is not empty, as runs of consecutive numbers."""
+        breaks = [i for i in range(1, len(members)) if members[i] - members[i - 1] > 1]
+        self.number(len(breaks), 1)
+        self.signed(members[0] - origin, 2)
+        self.numbers([end - start - 1 for start, end in pairwise([0, *breaks, len(members)])])
+        self.numbers([members[i] - members[i - 1] - 2 for i in breaks])
+
     def to_bytes(self) -> bytes:
         bits = "".join(self._parts)
         return (int(bits or "0", 2) << -len(bits) % 8).to_bytes((len(bits) + 7) // 8)
@@ -175,3 +183,15 @@ class Reader:
             return []
         first = origin + self.signed(8)
         return list(accumulate((gap + 1 for gap in self.rice(count - 1)), initial=first))
+
+    def runs(self, origin: int, most: int) -> list[int]:
+        breaks = self.number(1)
+        start = origin + self.signed(2)
+        lengths, gaps = self.numbers(breaks + 1), self.numbers(breaks)
+        if sum(lengths) + len(lengths) > most:
+            raise DecodeError("a set has more members than its query allows")
+        members: list[int] = []
+        for length, gap in zip(lengths, [*gaps, 0], strict=True):
+            members += range(start, start + length + 1)
+            start += length + gap + 2
+        return members

@@ -40,6 +40,12 @@ class Finding:
     def decided(self) -> bool:
         return not self.doubt.any()
 
+    def distances(self, values: list[int]) -> list[int | None]:
+        """Of some covered readings. None where the bounds do not meet."""
+        piece = np.searchsorted(self.picture.high, values).clip(max=len(self.upper) - 1)
+        known = (self.lower[piece] == self.upper[piece]) & (not self.verdict.too_few)
+        return [gap if sure else None for gap, sure in zip(self.upper[piece].tolist(), known, strict=True)]
+
 
 def lower_bounds(picture: Picture, k: int) -> Ints:
     low, high = picture.low, picture.high

@@ -113,7 +113,7 @@ class Scene:
         (link,) = decode_summary(query, self.sent(lane))
         losses = {kind: Tally({}, shift, names and []) for kind, (_, shift, names) in link.tallies.items()}
         whole = summarize_lane(lane, list(enumerate(self.sample.tolist())))
-        (summary,) = merge(query, [[whole], [LaneSummary(losses, [])]])
+        (summary,) = merge(query, [[whole], [LaneSummary(losses, [], {})]])
         finding = judge(self.query, known.overlay(lane, summary), len(self.sample))
         return Scene(self.query, finding, self.readings, self.mesh)
 

@@ -34,6 +34,8 @@ class Picture:
     horizons: tuple[tuple[Spans, int], ...] = ()
     """Within these spans, every sensor up to this number has been named."""
     queries: int = 0
+    watched: dict[int, int] = field(default_factory=dict)
+    """The readings of watched sensors. No verdict rests on them."""
 
     @staticmethod
     def blank() -> "Picture":
@@ -75,7 +77,7 @@ class Picture:
         low, high, count, more, age = (np.concatenate(column) for column in zip(*parts, strict=True))
         order = np.argsort(low)
         columns = low[order], high[order], count[order], more[order], age[order]
-        return Picture(*columns, named, tuple(horizons), self.queries + 1)
+        return Picture(*columns, named, tuple(horizons), self.queries + 1, self.watched | summary.watched)
 
     def _beyond(self, asked: Spans) -> tuple[Ints, Ints, Ints, Mask, Ints]:
         rest = spans.outside(asked)

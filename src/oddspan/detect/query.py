@@ -6,7 +6,8 @@ A query has a lane for each channel, and a lane cuts the 32-bit range of reading
     VALUES   the exact readings, without saying whose they are
     NAMES    the exact readings, each with its sensor
 
-Readings outside every zone are ignored. A round's first query leaves no such gap.
+Readings outside every zone are ignored. A round's first query leaves no such gap. A lane may also watch some
+sensors, whose exact readings then come wherever they lie.
 
 No query can flood a relay, however stale it is. A link carries at most `names` names for a lane, and beyond
 that only the values. It carries at most `cells` distinct values, and beyond that buckets of 2, 4, 8... steps.
@@ -16,13 +17,14 @@ So one NAMES zone over the whole range is a histogram that finds its own scale.
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
 from itertools import accumulate
 from math import gcd, log2
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.watch import Watch, read_watch, write_watch
 from oddspan.errors import DecodeError
 
 LOWEST: Final = -(2**31)
@@ -91,6 +93,7 @@ class Lane:
     first: int = 0
     """Also name this many sensors, the first in the roster that read within `among`. It settles ties."""
     among: tuple[Span, ...] = ()
+    watch: Watch = ()
     _scales: dict[tuple[int, int], Scale] = field(default_factory=dict, init=False, compare=False, repr=False)
 
     def scale(self, kind: int, shift: int = 0) -> Scale:
@@ -101,6 +104,10 @@ class Lane:
     @cached_property
     def kinds(self) -> list[int]:
         return sorted({zone.kind for zone in self.zones})
+
+    @cached_property
+    def watched(self) -> frozenset[int]:
+        return frozenset(sensor for sensor, _ in self.watch)
 
     @cached_property
     def whole(self) -> bool:
@@ -134,6 +141,9 @@ class Query:
                     for limit in limits:
                         out.number(limit, 4)
                 before = limits
+        out.flag(watching := any(lane.watch for lane in self.lanes))
+        for lane in self.lanes if watching else ():
+            write_watch(out, lane.watch)
         return out.to_bytes()
 
     @staticmethod
@@ -160,6 +170,8 @@ def _decode(data: bytes) -> Query:
         if not (cap and cells) or max(*limits, lane.scale(COUNT).size) > MAX_CELLS:
             raise DecodeError("a query's limits are out of range")
         lanes.append(lane)
+    if source.flag():
+        lanes = [replace(lane, watch=read_watch(source)) for lane in lanes]
     return Query(tuple(lanes))
 
 

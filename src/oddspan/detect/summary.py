@@ -14,6 +14,7 @@ from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_SHIFT, NAMES, Lane, Query
+from oddspan.detect.watch import read_watched, write_watched
 from oddspan.errors import DecodeError
 
 WIRED_FACTOR: Final = 8
@@ -40,6 +41,8 @@ class LaneSummary(NamedTuple):
     """By kind."""
     first: list[tuple[int, int]]
     """Sensor and reading, in roster order."""
+    watched: dict[int, int]
+    """The readings of the lane's watched sensors."""
 
 
 Summary = list[LaneSummary]
@@ -83,7 +86,9 @@ def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
             if low <= value <= high:
                 first.append((sensor, value))
     tallies = {kind: Tally(counts[kind], 0, names if kind == NAMES else None) for kind in lane.kinds}
-    return LaneSummary(tallies, sorted(first)[: lane.first])
+    wanted = lane.watched
+    watched = {sensor: value for sensor, value in readings if sensor in wanted} if wanted else {}
+    return LaneSummary(tallies, sorted(first)[: lane.first], watched)
 
 
 def merge(query: Query, summaries: Iterable[Summary]) -> Summary:
@@ -95,6 +100,7 @@ def merge(query: Query, summaries: Iterable[Summary]) -> Summary:
         LaneSummary(
             {kind: _add(lane, kind, [part[row].tallies[kind] for part in parts]) for kind in lane.kinds},
             sorted(chain.from_iterable(part[row].first for part in parts))[: lane.first],
+            dict(chain.from_iterable(part[row].watched.items() for part in parts)),
         )
         for row, lane in enumerate(query.lanes)
     ]
@@ -136,8 +142,9 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
     """A gateway passes `wired`, so that the station gets all that the branches sent."""
     out = Writer()
     factor = WIRED_FACTOR if wired else 1
-    sensors: list[int] = []
-    for lane, (tallies, first) in zip(query.lanes, summary, strict=True):
+    named: list[list[int]] = []
+    for lane, (tallies, first, _) in zip(query.lanes, summary, strict=True):
+        named.append([])
         for kind, (counts, shift, names) in tallies.items():
             if kind == NAMES:
                 keep = names is not None and len(names) <= lane.names * factor
@@ -145,7 +152,7 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
                 if keep:
                     ordered = sorted(names or ())
                     _write_cells(out, [cell for cell, _ in ordered], lane.scale(kind).origin, even=False)
-                    sensors += [sensor for _, sensor in ordered]
+                    named[-1] = [sensor for _, sensor in ordered]
                     continue
             if kind != COUNT:
                 while len(counts) > lane.cells * factor and shift < MAX_SHIFT:
@@ -164,7 +171,7 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
             out.signed(lowest, 8)
             out.numbers([value - lowest for _, value in first])
             out.rising(sensor for sensor, _ in first)
-    if sensors:
+    if sensors := list(chain.from_iterable(named)):
         # A subtree's sensors usually lie close together in the roster. The base is rounded to be short.
         base = min(sensors) >> 8
         width = (max(sensors) - (base << 8)).bit_length()
@@ -172,6 +179,9 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
         out.fixed(width, 5)
         for sensor in sensors:
             out.fixed(sensor - (base << 8), width)
+    for lane, own, by_name in zip(query.lanes, summary, named, strict=True):
+        if lane.watch:
+            write_watched(out, lane.watch, own.watched, set(by_name))
     return out.to_bytes()
 
 
@@ -198,14 +208,24 @@ def decode_summary(query: Query, data: bytes) -> Summary:
             if tally.counts and not 0 <= min(tally.counts) <= max(tally.counts) < size:
                 raise DecodeError("a summary counts readings outside its query")
             tallies[kind] = tally
-        summary.append(LaneSummary(tallies, _read_first(source, lane) if lane.first else []))
+        summary.append(LaneSummary(tallies, _read_first(source, lane) if lane.first else [], {}))
     if any(cells for cells, _ in unnamed):
         base, width = source.number(3) << 8, source.fixed(5)
         if base >= _MAX_NUMBER:
             raise DecodeError("a summary names a sensor beyond any roster")
         for cells, names in unnamed:
             names += [(cell, base + source.fixed(width)) for cell in cells]
+    for lane, own in zip(query.lanes, summary, strict=True):
+        if lane.watch:
+            own.watched.update(read_watched(source, lane.watch, _watched_by_name(lane, own)))
     return summary
+
+
+def _watched_by_name(lane: Lane, summary: LaneSummary) -> dict[int, int]:
+    names = summary.tallies[NAMES].names if NAMES in summary.tallies else None
+    scale, watched = lane.scale(NAMES), lane.watched
+    places = ((sensor, *scale.locate(cell)) for cell, sensor in names or () if sensor in watched)
+    return {sensor: scale.zones[zone].low + place for sensor, zone, place in places}
 
 
 def _read_first(source: Reader, lane: Lane) -> list[tuple[int, int]]:
@@ -247,18 +267,18 @@ def _write_counts(out: Writer, counts: dict[int, int], origin: int) -> None:
     cells = sorted(counts)
     ordered = [counts[cell] for cell in cells]
     ceiling = max(ordered)
-    _write_runs(out, cells, origin)
+    out.runs(cells, origin)
     out.number(ceiling, 2)
-    _write_runs(out, [place for place, count in enumerate(ordered) if count == ceiling], 0)
+    out.runs([place for place, count in enumerate(ordered) if count == ceiling], 0)
     out.rice([count - 1 for count in ordered if count != ceiling])
 
 
 def _read_counts(source: Reader, origin: int, most: int) -> dict[int, int]:
     if not source.flag():
         return Counter(_read_cells(source, origin, even=True))
-    cells = _read_runs(source, origin, most)
+    cells = source.runs(origin, most)
     ceiling = source.number(2)
-    full = set(_read_runs(source, 0, len(cells)))
+    full = set(source.runs(0, len(cells)))
     if not 0 <= min(full) <= max(full) < len(cells):
         raise DecodeError("a summary's full buckets are not among its buckets")
     rest = source.rice(len(cells) - len(full))
@@ -266,25 +286,3 @@ def _read_counts(source: Reader, origin: int, most: int) -> dict[int, int]:
         raise DecodeError("a summary's counts are out of range")
     others = iter(rest)
     return {cell: ceiling if place in full else next(others) + 1 for place, cell in enumerate(cells)}
-
-
-def _write_runs(out: Writer, members: list[int], origin: int) -> None:
-    """A sorted set that is not empty, as runs of consecutive numbers."""
-    breaks = [i for i in range(1, len(members)) if members[i] - members[i - 1] > 1]
-    out.number(len(breaks), 1)
-    out.signed(members[0] - origin, 2)
-    out.numbers([end - start - 1 for start, end in zip([0, *breaks], [*breaks, len(members)], strict=True)])
-    out.numbers([members[i] - members[i - 1] - 2 for i in breaks])
-
-
-def _read_runs(source: Reader, origin: int, most: int) -> list[int]:
-    breaks = source.number(1)
-    start = origin + source.signed(2)
-    lengths, gaps = source.numbers(breaks + 1), source.numbers(breaks)
-    if sum(lengths) + len(lengths) > most:
-        raise DecodeError("a summary has more buckets than its query allows")
-    members: list[int] = []
-    for length, gap in zip(lengths, [*gaps, 0], strict=True):
-        members += range(start, start + length + 1)
-        start += length + gap + 2
-    return members

@@ -87,6 +87,8 @@ class Decision(Struct, frozen=True):
     """The battery reports that came in this round, by rising sensor: what each has spent, in parts."""
     revision: int = 0
     """Of the site, under which it was judged. `channels` are that revision's."""
+    values: bytes = b""
+    """Further exact readings, in the code of `values.py`. Few readers want them, so they stay encoded."""
 
     def encode(self) -> bytes:
         out = Writer()
@@ -110,6 +112,7 @@ class Decision(Struct, frozen=True):
         if self.version > 1:
             out.rising(sensor for sensor, _ in self.charges)
             out.rice([parts for _, parts in self.charges])
+            out.blob(self.values)
         out.number(len(self.explanation.histograms))
         for bands in self.explanation.histograms:
             _write_bands(out, bands)
@@ -138,6 +141,7 @@ class Decision(Struct, frozen=True):
         channels = [_read_channel(source) for _ in range(source.number())]
         reporting = source.rising() if version > 1 else []
         charges = list(zip(reporting, source.rice(len(reporting)), strict=True))
+        values = source.blob() if version > 1 else b""
         return Decision(
             number,
             status,
@@ -149,6 +153,7 @@ class Decision(Struct, frozen=True):
             time_of(data),
             charges,
             revision_of(data),
+            values,
         )
 
 

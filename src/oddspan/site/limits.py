@@ -30,3 +30,7 @@ HOP_SLOTS: Final = 110
 """What each hop adds to a round with a rescue and a second query. A shorter round gets a notice."""
 ROOMY_HOPS: Final = 54
 """A deeper mesh gets a notice however long its round, as the timeline leaves its parents no time to poll."""
+MAX_WATCHED: Final = 400
+"""A longer watch list would crowd a relay's memory, and take several frames in each round."""
+MAX_NEIGHBOURS: Final = 6
+"""Of one sensor. A plot with more is unreadable."""

@@ -70,6 +70,8 @@ class AlarmSettings(Struct, frozen=True):
     on_rounds: int = 3
     off_rounds: int = 10
     unreached_rounds: int = 10
+    watched_sensors: int = 100
+    watched_neighbours: int = 3
 
 
 class ReadingsSettings(Struct, frozen=True):
@@ -224,7 +226,9 @@ def _battery(path: Path, table: Any) -> Battery:
 
 def _alarms(path: Path, table: Any) -> AlarmSettings:
     section = _Section(f"{path}: [alarms]", table, " ".join(AlarmSettings.__struct_fields__))
-    return AlarmSettings(**{key: section.whole(key, 1, limits.MAX_ROUNDS) or 1 for key in section.values})
+    bounds = {"watched_sensors": (0, limits.MAX_WATCHED), "watched_neighbours": (0, limits.MAX_NEIGHBOURS)}
+    given = {key: section.whole(key, *bounds.get(key, (1, limits.MAX_ROUNDS))) for key in section.values}
+    return AlarmSettings(**{key: value or 0 for key, value in given.items()})
 
 
 def readings_settings(where: str, table: Any) -> ReadingsSettings:

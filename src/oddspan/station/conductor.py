@@ -29,6 +29,7 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.station.audience import Audience
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluation, Evaluator, ParsedAnswer
+from oddspan.station.watcher import Watcher
 
 KEPT_ROUNDS: Final = 8
 """Rounds of overheard Answers from which a new leader can still decide."""
@@ -74,6 +75,7 @@ class Conductor:
         settings: Settings,
         lockstep: bool,
         neighbours: Callable[[int], list[int]] | None = None,
+        watcher: Watcher | None = None,
     ) -> None:
         """`neighbours` gives the gateways that might reach a gateway's sensors; by default, the next rows."""
         self._channels = [channel.within(len(home)) for channel in channels]
@@ -84,6 +86,7 @@ class Conductor:
         self._neighbours = neighbours or (lambda gateway: [gateway - 1, gateway + 1])
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
         self._planner = self._strategy.planner(self._channels)
+        self.watcher = watcher
         self._inherit = True
         self._term: int | None = None
         self._now = 0
@@ -133,7 +136,7 @@ class Conductor:
                 self._round.late.remove(gateway)
                 self._catch_up(answer)
         elif answer.round < self._round.number and self._term is not None and not self._inherit:
-            finish = Finish(answer.round, self._term, self._planner.plan.encode())
+            finish = Finish(answer.round, self._term, self._plan())
             self._words.append((gateway, slot + EXCHANGE_SLOTS, finish))
         for kept in self._reports, self._arrivals:
             while len(kept) > KEPT_ROUNDS:
@@ -261,6 +264,8 @@ class Conductor:
             decision = evaluation.decision(this.number, slot, "the round ended with readings still in doubt")
             if not self._inherit or self._adopt_plan(evaluation.queries):
                 self._planner.observe(evaluation.scenes, self._slow(evaluation))
+                if self.watcher:
+                    self.watcher.review(decision, evaluation.scenes, self._planner.plan)
         else:
             reason = self._why_not(reports)
             decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
@@ -325,7 +330,7 @@ class Conductor:
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:
         """The queries that cost least to complete: the longest list that begins with the commonest plan."""
-        plan = self._planner.plan.encode()
+        plan = self._plan()
         votes = Counter(queries[0] for queries in held if queries)
         usable = [first for first in votes if all(lane.whole for lane in Query.decode(first).lanes)]
         if not usable:
@@ -333,16 +338,19 @@ class Conductor:
         first = max(usable, key=lambda first: (votes[first], first == plan))
         return max((queries for queries in held if queries[:1] == [first]), key=len)
 
+    def _plan(self) -> bytes:
+        return (self.watcher.attach(self._planner.plan) if self.watcher else self._planner.plan).encode()
+
     def _adopt_plan(self, queries: list[bytes]) -> bool:
         """A new leader keeps the plan that the mesh already holds."""
         plan = Query.decode(queries[0])
         if all(lane.whole for lane in plan.lanes):
-            self._planner.plan, self._inherit = plan, False
+            self._planner.plan, self._inherit = self.watcher.adopt(plan) if self.watcher else plan, False
         return not self._inherit
 
     def _finish(self, term: int, evaluation: Evaluation | None) -> None:
         plan, by_home = (
-            self._planner.plan.encode(),
+            self._plan(),
             self._roster.by_home(evaluation.coverage.unreached if evaluation else []),
         )
         for gateway in sorted(self._heard.keys() & self._up):

@@ -16,9 +16,10 @@ from oddspan.detect.query import ChannelQuery, Query
 from oddspan.detect.summary import Summary, decode_summary, merge
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Explanation, Pass, Status
+from oddspan.log.values import encode_values
 from oddspan.mesh.wire import Answer
 from oddspan.station.coverage import Coverage, Roster
-from oddspan.station.explain import histogram
+from oddspan.station.explain import histogram, kept_values
 
 
 class ParsedAnswer:
@@ -89,6 +90,7 @@ class Evaluation(NamedTuple):
             Explanation(
                 [histogram(scene.finding.picture, len(self.scenes)) for scene in self.scenes], passes
             ),
+            values=encode_values(kept_values([scene.finding for scene in self.scenes])),
             charges=sorted(charges.items()),
         )
 

@@ -1,16 +1,21 @@
-"""A channel's picture, boiled down to a histogram that is small enough to keep with every round."""
+"""What is kept of a round's pictures, beside its lists: a small histogram, and some exact readings."""
 
+from collections.abc import Sequence
 from typing import Final, get_args
 
 import numpy as np
 
+from oddspan.detect.bounds import Finding
 from oddspan.detect.picture import Picture
 from oddspan.log.decision import Band, Fate
+from oddspan.log.values import Value
 
 BANDS: Final = 192
 """For all channels together, at about 4 bytes each."""
 _FEWEST_BANDS: Final = 12
 _MOST_BANDS: Final = 96
+MOST_UNWATCHED: Final = 400
+"""Readings that came by name, for all channels together, at about 4 bytes each."""
 
 
 def histogram(picture: Picture, channels: int) -> list[Band]:
@@ -36,3 +41,18 @@ def histogram(picture: Picture, channels: int) -> list[Band]:
         np.array(get_args(Fate))[np.maximum.reduceat(fate, starts)],
     )
     return [Band(*row) for row in zip(*(column.tolist() for column in columns), strict=True)]
+
+
+def kept_values(findings: Sequence[Finding]) -> list[Value]:
+    """The watched readings, and the furthest out of those that came by name. None is in a verdict's lists."""
+    kept: dict[int, Value] = {}
+    for finding in findings:
+        picture, verdict = finding.picture, finding.verdict
+        readings = picture.named | picture.watched
+        for entry in *verdict.threshold, *verdict.top:
+            readings.pop(entry.sensor, None)
+        values = list(map(Value, readings, readings.values(), finding.distances(list(readings.values()))))
+        values.sort(key=lambda each: (each.sensor not in picture.watched, -(each.distance or 0), each.sensor))
+        most = len(readings.keys() & picture.watched) + MOST_UNWATCHED // len(findings)
+        kept.update((each.sensor, each) for each in values[:most])
+    return list(kept.values())

@@ -12,6 +12,7 @@ from oddspan.mesh.settings import Protocol, Settings
 from oddspan.net.config import Cluster
 from oddspan.site.model import Site
 from oddspan.station.conductor import Conductor
+from oddspan.station.watcher import Watcher
 
 
 def queries_of(site: Site) -> list[ChannelQuery]:
@@ -33,7 +34,11 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
 def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
     channels = queries_of(site)
     neighbours = cache(site.neighbour_gateways)
-    return Conductor(channels, site.channel_of, site.home, site.gateways, settings, lockstep, neighbours)
+    # The classic scheme floods each plan to every sensor, so a watch list would be unfair to it.
+    watcher = None if settings.protocol == "classic" else Watcher(site)
+    return Conductor(
+        channels, site.channel_of, site.home, site.gateways, settings, lockstep, neighbours, watcher
+    )
 
 
 def peer_of(cluster: Cluster, site: Site) -> list[int]:

@@ -1,0 +1,50 @@
+"""The exact readings that a round keeps beside its lists, for trends."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.log.decision import Decision
+
+
+class Value(NamedTuple):
+    """In sensor numbers and steps."""
+
+    sensor: int
+    value: int
+    distance: int | None
+    """None if the round's counts only bound it."""
+
+
+def encode_values(values: Iterable[Value]) -> bytes:
+    """For `Decision.values`. No sensor may come twice."""
+    out, ordered = Writer(), sorted(values)
+    if not ordered:
+        return b""
+    lowest = min(each.value for each in ordered)
+    out.rising(each.sensor for each in ordered)
+    out.signed(lowest, 10)
+    out.rice([each.value - lowest for each in ordered])
+    out.rice([0 if each.distance is None else each.distance + 1 for each in ordered])
+    return out.to_bytes()
+
+
+def sensors_with_values(decision: Decision) -> set[int]:
+    """Those of `values_of`, in a third of its time."""
+    return {*_listed(decision), *(Reader(decision.values).rising() if decision.values else ())}
+
+
+def values_of(decision: Decision) -> dict[int, Value]:
+    """By sensor, every reading that the round holds, in its lists or beside them."""
+    values = _listed(decision)
+    if decision.values:
+        source = Reader(decision.values)
+        sensors, lowest = source.rising(), source.signed(10)
+        for sensor, above, gap in zip(sensors, *(source.rice(len(sensors)) for _ in range(2)), strict=True):
+            values[sensor] = Value(sensor, lowest + above, gap - 1 if gap else None)
+    return values
+
+
+def _listed(decision: Decision) -> dict[int, Value]:
+    entries = (entry for channel in decision.channels for entry in (*channel.threshold, *channel.top))
+    return {sensor: Value(sensor, value, distance) for sensor, value, distance, _ in entries}

@@ -1,0 +1,71 @@
+"""The watch list that goes out with the standing plan.
+
+Sending a plan costs the busiest relay as much as several rounds of watching. So the list changes with the
+plan, for nothing, and by itself only if a pressing sensor is missing or the others have waited long enough.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Final
+
+from oddspan.alarms.rules import Tracker
+from oddspan.alarms.watched import Wanted, Watchlist
+from oddspan.detect.cost import Scene
+from oddspan.detect.query import HIGHEST, Query
+from oddspan.detect.watch import Watch
+from oddspan.log.decision import Decision
+from oddspan.site.model import Site
+
+PATIENCE_ROUNDS: Final = 24
+"""How long a change that is not pressing waits for a new plan to ride with."""
+REST_ROUNDS: Final = 4
+"""Between two lists that alarms press for. A pin never waits."""
+
+
+class Watcher:
+    def __init__(self, site: Site) -> None:
+        self.told: Wanted | None = None
+        """From the saved alarms and pins; any thread may set it. Without it, its own decisions say."""
+        self._site, self._watchlist, self._tracker = site, Watchlist(site), Tracker()
+        self._watches: list[Watch] = [()] * len(site.channels)
+        self._plan: Query | None = None
+        """The plan with which the list last went out."""
+        self._waited = self._rest = 0
+
+    def adopt(self, held: Query) -> Query:
+        """Takes over the list that the mesh holds, and returns the plan without it."""
+        self._watches = [lane.watch for lane in held.lanes]
+        self._plan = Query(tuple(replace(lane, watch=()) for lane in held.lanes))
+        return self._plan
+
+    def attach(self, plan: Query) -> Query:
+        return Query(
+            tuple(replace(lane, watch=own) for lane, own in zip(plan.lanes, self._watches, strict=True))
+        )
+
+    def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
+        """At the end of a round, with the plan that is about to go out."""
+        if self.told is None and decision.round >= self._tracker.rounds:
+            self._tracker.take(decision, self._site)
+        wanted = self.told or self._watchlist.wanted(self._tracker, ())
+        held = {sensor for watch in self._watches for sensor, _ in watch}
+        self._waited = 0 if held == set(wanted.sensors) else self._waited + 1
+        self._rest -= 1
+        pressed = not wanted.pinned <= held or (self._rest <= 0 and not wanted.pressing <= held)
+        if plan == self._plan and not pressed and self._waited < PATIENCE_ROUNDS:
+            return
+        self._rest = REST_ROUNDS if plan == self._plan else self._rest
+        self._plan, self._waited, sensors = plan, 0, sorted(wanted.sensors)
+        channels = self._site.channels_of(sensors).tolist()
+        self._watches = [
+            _with_guesses([s for s, own in zip(sensors, channels, strict=True) if own == row], scene)
+            for row, scene in enumerate(scenes)
+        ]
+
+
+def _with_guesses(sensors: list[int], scene: Scene) -> Watch:
+    """The last reading, about as coarse as the deciding distance. None for a sensor that came by name."""
+    picture, unit = scene.finding.picture, scene.bar
+    last = {sensor: value for sensor, value in picture.watched.items() if sensor not in picture.named}
+    guesses = (round(last.get(sensor, 0) / unit) * unit for sensor in sensors)
+    return tuple(zip(sensors, (guess * (abs(guess) <= HIGHEST) for guess in guesses), strict=True))

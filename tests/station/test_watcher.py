@@ -1,0 +1,123 @@
+"""Watched sensors over a real mesh: who they are, that their values are exact, and what the list costs."""
+
+import numpy as np
+import pytest
+
+from harness.scenes import played
+from harness.sites import random_site, write_site
+from harness.web.fake import decide
+from oddspan.alarms.rules import Tracker
+from oddspan.alarms.severity import Course
+from oddspan.alarms.watched import WORST_ALARMS, Wanted, Watchlist
+from oddspan.detect.query import Query
+from oddspan.log.decision import Decision
+from oddspan.log.values import Value, encode_values, sensors_with_values, values_of
+from oddspan.mesh.wire import Finish
+from oddspan.site.load import load_site
+from oddspan.station.conductor import Conductor
+from oddspan.station.watcher import PATIENCE_ROUNDS, Watcher
+from tests.station.test_conductor import EACH, STEPS, paced, three_gateways
+
+CHANNELS = {name: {"k": 3, "threshold": 40} for name in ("strain", "tilt")}
+SENSORS, CRACKED, CRACK_ROUND, MEND_ROUND = 600, 300, 10, 20
+
+
+def line_site(folder, sensors=SENSORS, channels=CHANNELS, **alarms):
+    """Sensor n stands at x = n."""
+    site = write_site(folder, np.zeros((1, sensors)), [(0, sensors)], channels=channels)
+    with (folder / "site.toml").open("a") as settings:
+        settings.write("[alarms]\n" + "".join(f"{key} = {value}\n" for key, value in alarms.items()))
+    return load_site(site.folder)
+
+
+def in_alarm(sizes):
+    return Tracker(courses={sensor: Course(size, 0, 0) for sensor, size in sizes.items()})
+
+
+def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_crowd(tmp_path):
+    readings = np.random.default_rng(0).integers(1000, 1200, (30, SENSORS))
+    readings[CRACK_ROUND:MEND_ROUND, CRACKED] -= 3000
+    site = random_site(tmp_path, sensors=SENSORS, readings=readings, channels=CHANNELS)
+    places = site.positions(np.arange(0, SENSORS, 2))
+    group = 2 * np.argsort(np.linalg.norm(places - places[CRACKED // 2], axis=1))[:4]
+    decisions = played(site).decisions
+    assert not values_of(decisions[CRACK_ROUND - 1])
+    for decision in decisions[CRACK_ROUND + site.alarms.on_rounds :]:
+        saved = values_of(Decision.decode(decision.encode()))
+        assert {s: each.value for s, each in saved.items()} == {s: readings[decision.round, s] for s in group}
+        assert (saved[CRACKED].distance or 0) > 2000 or decision.round >= MEND_ROUND
+
+
+def test_neighbours_are_the_nearest_in_space_of_the_same_channel(tmp_path):
+    watchlist = Watchlist(line_site(tmp_path))
+    assert [watchlist.neighbours(sensor) for sensor in (0, 11)] == [[2, 4, 6], [9, 13, 7]]
+
+
+def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_neighbours(tmp_path):
+    watchlist = Watchlist(line_site(tmp_path))
+    wanted = watchlist.wanted(in_alarm({sensor: 40 + sensor for sensor in range(0, 500, 3)}), [590])
+    worst = list(range(498, 0, -3))
+    assert len(wanted.sensors) == len(set(wanted.sensors)) == 100
+    assert {590, *worst[:70], *watchlist.neighbours(590)} <= set(wanted.sensors)
+    assert all(set(watchlist.neighbours(sensor)) <= wanted.pressing for sensor in worst[:WORST_ALARMS])
+
+
+@pytest.mark.parametrize(
+    ("most", "neighbours", "sensors"), [(0, 3, ()), (100, 0, (9, 20)), (3, 1, (9, 20, 7))]
+)
+def test_a_site_sets_the_lists_length_and_the_number_of_neighbours(tmp_path, most, neighbours, sensors):
+    site = line_site(tmp_path, watched_sensors=most, watched_neighbours=neighbours)
+    assert Watchlist(site).wanted(in_alarm({20: 50}), [9]).sensors == sensors
+
+
+@pytest.fixture
+def mesh(tmp_path):
+    """Its plan has settled."""
+    mesh = three_gateways()
+    mesh.conductor.watcher = Watcher(line_site(tmp_path, 3 * EACH, {"strain": {"k": 5, "threshold": 20}}))
+    mesh.conductor.watcher.told = Wanted()
+    for _ in range(12):
+        paced(mesh)
+    return mesh
+
+
+def rounds_until_watched(mesh, sensor):
+    for rounds in range(100):
+        (plan,) = {word.plan for _, _, word in paced(mesh)[1] if isinstance(word, Finish)}
+        if sensor in Query.decode(plan).lanes[0].watched:
+            return rounds
+
+
+def test_only_a_pressing_sensor_is_worth_a_plan_of_its_own_and_a_pin_never_waits(mesh):
+    watcher = mesh.conductor.watcher
+    watcher.told = Wanted((5,))
+    assert rounds_until_watched(mesh, 5) == PATIENCE_ROUNDS - 1
+    watcher.told = Wanted((5, 6), frozenset([6]), frozenset([6]))
+    assert rounds_until_watched(mesh, 6) == 0
+    watcher.told = Wanted((5, 6, 7), frozenset([7]))
+    assert 0 < rounds_until_watched(mesh, 7) < 5
+    decision, _ = paced(mesh)
+    assert len(decision.explanation.passes) == 1
+    assert [values_of(decision)[sensor].value for sensor in (5, 6, 7)] == STEPS[5:8].tolist()
+
+
+def test_a_new_leader_keeps_the_list_that_the_mesh_holds(mesh, tmp_path):
+    wanted = mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
+    before = paced(mesh)[1][-1][2].plan
+    watcher = Watcher(load_site(tmp_path))
+    watcher.told = wanted
+    roster = mesh.channels, mesh.channel_of, mesh.home, 3
+    mesh.conductor = Conductor(*roster, mesh.settings, False, watcher=watcher)
+    mesh.conductor.lead(2, mesh.round)
+    decision, said = paced(mesh)
+    assert values_of(decision)[5].value == STEPS[5]
+    assert Query.decode(said[-1][2].plan).lanes[0].watched == Query.decode(before).lanes[0].watched
+
+
+def test_a_round_gives_back_its_values_with_those_of_its_lists(tmp_path):
+    kept = [Value(1, -(2**31), None), Value(7, 2**31 - 1, 0), Value(599, 0, 2**32 - 1)]
+    decision = decide(line_site(tmp_path), 0, {4: (900, 55)}, values=kept)
+    assert decision.values == encode_values(reversed(kept))
+    stored = Decision.decode(decision.encode(), explained=False)
+    assert sorted(values_of(stored).values()) == sorted([*kept, Value(4, 900, 55)])
+    assert sensors_with_values(stored) == {1, 4, 7, 599}
