@@ -210,7 +210,7 @@ class Sensor:
             self._calling = max(self._calling, number + 1)
         start = link.base + timeline.train()
         if (calling or errand) and start >= link.now and self._may_train():
-            target = errand.target if errand and errand.means == Means.BEACONS and not calling else None
+            target = errand.target if errand and errand.means == Means.BEACONS else None
             yield from beacons.train(link, start, self.memory.around.links, target)
 
     def _move(self, route: Route) -> None:
