@@ -6,9 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.oracle import Oracle
-from oddspan.api.views import YEAR_S
 from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.radio import SLOTS_PER_SECOND
+from oddspan.net.life import years_of
 from oddspan.sim.local import play
 
 
@@ -55,7 +55,7 @@ def measure(site, protocol, seed, rounds, warmup):
         np.fmax.reduce(shares[warmup:]),
         {name: count / len(air[warmup:]) for name, count in purposes.items()},
         meters.radio_uc / meters.rounds,
-        site.battery.capacity_uc / (meters.total_uc / meters.rounds) * site.round_seconds / YEAR_S,
+        years_of(meters.total_uc / meters.rounds, site),
         np.percentile(after_s[warmup:], 99),
         [
             f"round {each.round}: {each.status}, {each.covered:,} covered, "

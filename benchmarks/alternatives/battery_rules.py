@@ -13,7 +13,7 @@ import numpy as np
 
 from benchmarks.tables import print_table
 from harness.scenes import event, played
-from oddspan.net.health import ONE_OFF_ROUNDS, RecurringCharge
+from oddspan.net.life import ONE_OFF_ROUNDS, ChargeRecord
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -23,9 +23,9 @@ SENSORS, REBOOTS, ROUNDS = 1500, 40, 160
 
 
 def capped(charges):
-    recurring = RecurringCharge(SENSORS)
+    recurring = ChargeRecord(SENSORS)
     for charge in charges:
-        recurring.add(charge)
+        recurring.add(charge, charge)
     return recurring.mean_uc()
 
 

@@ -21,13 +21,13 @@ def test_small_reports_merge_to_the_median_of_all_hosts():
         assert len(wire) < 2000
         reports.append(msgspec.msgpack.decode(wire, type=HostHealth))
     assert median_radio_uc(reports) == pytest.approx(np.median(charges), rel=0.011)
-    assert reports[-1].worst.sensor == reports[-1].busiest[0].sensor == charges.argmax()
+    assert reports[-1].worst[0].sensor == reports[-1].busiest[0].sensor == charges.argmax()
 
 
 def test_a_host_without_sensors_can_report():
     none = np.array([], np.int64)
     report = Gauge(0, none, none).report(0, 0, 0, np.array([]), np.array([]))
-    assert report.worst is None
+    assert not report.worst
     assert median_radio_uc([report]) is None
 
 
@@ -36,11 +36,9 @@ def recurring_uc(charges):
     gauge = Gauge(0, np.arange(1), np.arange(0))
     for round, charge in enumerate(charges):
         report = gauge.report(round, 1, 10, np.array([charge], float), np.array([charge + 100.0]))
-    assert (report.rounds, report.worst.total_uc) == (
-        len(charges),
-        pytest.approx(report.worst.radio_uc + 100),
-    )
-    return report.worst.radio_uc
+    (load,) = report.worst
+    assert (report.basis.rounds, load.rest_uc) == (len(charges), pytest.approx(100))
+    return load.radio_uc
 
 
 REBOOT = [39_000, 210_000, 210_000, 8000]

@@ -418,7 +418,7 @@ class Absences:
 
 @dataclass(frozen=True)
 class Load:
-    """A sensor's charge a round without one-off costs, and the life of a full battery at that rate."""
+    """A sensor's charge a round without one-off costs, and the projected life of a full battery."""
 
     place: Place
     radio_uc: float
@@ -433,7 +433,8 @@ class MeshHealth:
     `share_of_raw` is air bytes over raw collection's since the hosts started, and `recent_shares` gives it
     for single rounds, as (round, share). `busiest` goes by radio charge; `worst` has the shortest life.
     `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
-    Every charge is a mean over at least `metered_rounds`.
+    Every charge is a mean over at least `metered_rounds`. With `assumes_turns` that is too short to show
+    each sensor's lasting share, so lives assume that those equally far from a gateway take turns to relay.
 
     `batteries` rests on the sensors' saved reports, not on the meters. It is null until the station has
     caught up.
@@ -441,6 +442,7 @@ class MeshHealth:
 
     round: int | None
     metered_rounds: int
+    assumes_turns: bool
     hosts: int
     sensors: int
     share_of_raw: float | None

@@ -14,10 +14,18 @@ from oddspan.api.times import Times
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.record import Entry
 from oddspan.mesh.radio import SLOTS_PER_SECOND
-from oddspan.net.health import BUSIEST, NAMED_SINGLE_PARENTS, HostHealth, SensorLoad, median_radio_uc
+from oddspan.net.health import (
+    BUSIEST,
+    NAMED_SINGLE_PARENTS,
+    HostHealth,
+    SensorLoad,
+    basis_of,
+    median_radio_uc,
+    projected_uc,
+)
+from oddspan.net.life import years_of
 from oddspan.site.load import Site
 
-YEAR_S: Final = 365 * 86_400
 LAYOUT_SENSORS: Final = 100_000
 VIEW_RANGES: Final = 20_000
 VIEW_FLAGS: Final = 2_000
@@ -98,20 +106,22 @@ class Views:
         raw = sum(report.raw_bytes_total for report in reports)
         busiest = sorted(
             (load for report in reports for load in report.busiest), key=lambda load: -load.radio_uc
-        )
-        metered = (report.worst for report in reports if report.worst and report.worst.total_uc > 0)
-        worst = max(metered, key=lambda load: load.total_uc, default=None)
+        )[:BUSIEST]
+        rows, basis = [*busiest, *(load for report in reports for load in report.worst)], basis_of(reports)
+        projected = list(zip(rows, projected_uc(rows, reports), strict=True))
+        worst = max(projected, key=lambda each: each[1], default=None)
         single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
         return models.MeshHealth(
             round=max((report.round for report in reports), default=None),
-            metered_rounds=min((report.rounds for report in reports), default=0),
+            metered_rounds=basis.rounds,
+            assumes_turns=basis.own_weight < 1,
             hosts=len(reports),
             sensors=sum(report.sensors for report in reports),
             share_of_raw=sum(report.air_bytes_total for report in reports) / raw if raw else None,
             recent_shares=shares,
             median_radio_uc=median_radio_uc(reports),
-            busiest=[self._load(load) for load in busiest[:BUSIEST] if load.total_uc > 0],
-            worst=self._load(worst) if worst else None,
+            busiest=[self._load(*each) for each in projected[: len(busiest)]],
+            worst=self._load(*worst) if worst else None,
             single_parent_count=sum(report.single_parent_count for report in reports),
             single_parents=self.places(single_parents[:NAMED_SINGLE_PARENTS]),
         )
@@ -215,9 +225,9 @@ class Views:
         ]
         return models.ChannelView(verdict.too_few, len(verdict.threshold), len(flagged), flags, buckets)
 
-    def _load(self, load: SensorLoad) -> models.Load:
-        life_years = self._site.battery.capacity_uc / load.total_uc * self._site.round_seconds / YEAR_S
-        return models.Load(self.places([load.sensor])[0], load.radio_uc, load.total_uc, life_years)
+    def _load(self, load: SensorLoad, lasting_uc: float) -> models.Load:
+        place, total_uc = self.places([load.sensor])[0], load.radio_uc + load.rest_uc
+        return models.Load(place, load.radio_uc, total_uc, years_of(lasting_uc, self._site))
 
     def _units(self, channel: int, steps: int) -> float:
         times, over = self._steps[channel]

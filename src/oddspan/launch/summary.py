@@ -6,8 +6,8 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.api.views import YEAR_S
 from oddspan.log.decision import Decision
+from oddspan.net.life import life_words, projected_uc
 from oddspan.sim.outputs import Part, RadioRow
 from oddspan.site.model import Site
 
@@ -45,15 +45,29 @@ def summarize(site: Site, decisions: Iterable[Decision], radio: Sequence[RadioRo
     air_bytes, raw_bytes = sum(row.air_bytes for row in radio), sum(row.raw_bytes for row in radio)
     share = f"{air_bytes / raw_bytes:.1%} of raw collection, " if raw_bytes else ""
     rows["Radio"] = f"{share}{air_bytes / len(radio):,.0f} bytes a round from round {radio[0].round} on"
-
-    def life(total_uc: float) -> str:
-        rounds = site.battery.capacity_uc * meters.rounds / total_uc if total_uc else np.inf
-        years = rounds * site.round_seconds / YEAR_S
-        return f"{years:.1f} years" if years >= 1 else f"{years * YEAR_S / 86_400:.0f} days"
-
-    worst = meters.total_uc.argmax()
-    rows["Battery"] = (
-        f"{life(meters.total_uc[worst])} for the worst-off sensor, {site.names[meters.sensors[worst]]};"
-        f" {life(float(np.median(meters.total_uc)))} for the median"
-    )
+    rows |= _batteries(site, meters)
     return "\n".join([site.name, *(f"  {label:<13}{text}" for label, text in rows.items())])
+
+
+def _batteries(site: Site, meters: Part) -> dict[str, str]:
+    loads, basis, battery = meters.loads, meters.basis, site.battery
+    rows = {"Empty": f"{meters.empty:,} of the batteries"} if meters.empty else {}
+    if not len(loads.sensor):
+        return rows
+    lasting_uc, busiest = projected_uc(loads, basis), meters.total_uc.argmax()
+    turns = "relays taking turns, " * (basis.own_weight < 1)
+    return {
+        "Battery": (
+            f"{life_words(lasting_uc.max(), site)} for the worst-off sensor,"
+            f" {site.names[loads.sensor[lasting_uc.argmax()]]};"
+            f" {life_words(float(np.median(loads.radio_uc + loads.rest_uc)), site)} for the median"
+        ),
+        "Rests on": (
+            f"{basis.rounds:,} rounds without one-off costs, {turns}"
+            f"{battery.capacity_mah:,g} mAh and {battery.sleep_ua:g} µA of sleep"
+        ),
+        "Drawn most": (
+            f"{meters.total_uc[busiest] / meters.rounds:,.0f} µC a round by"
+            f" {site.names[meters.sensors[busiest]]}, with one-off costs"
+        ),
+    } | rows

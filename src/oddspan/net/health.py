@@ -1,6 +1,6 @@
 """Meter telemetry that hosts send to the stations. It is shown to operators, and never affects a verdict.
 
-A report's size does not depend on the number of sensors, so neither does a station's work in merging them.
+A report's size grows with gateways and hops, not with sensors, and so does a station's work in merging them.
 """
 
 from collections import Counter
@@ -8,28 +8,27 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
+from oddspan.net import life
+from oddspan.net.life import Basis, ChargeRecord, Loads, Ring
 from oddspan.site.survey import Survey
 
 BUSIEST: Final = 10
 NAMED_SINGLE_PARENTS: Final = 100
 BINS_PER_E: Final = 50
 """Charges are counted in bins 2% wide, so the merged median is within 1%."""
-ONE_OFF_ROUNDS: Final = 8
-"""A cost that a sensor has met in no more rounds than this is a one-off. A reboot's scan takes one to four.
-More would forgive more reboots, and would hide a relay's shift that is no longer than this."""
-ONE_OFF_SHARE: Final = 0.25
-"""In a short record, at most this share of the rounds are one-offs."""
 
 
 class SensorLoad(Struct, frozen=True, array_like=True):
-    """Recurring charge a round."""
+    """A row of `Loads`."""
 
     sensor: int
+    ring: int
     radio_uc: float
-    total_uc: float
+    quiet_uc: float
+    rest_uc: float
 
 
 class HostHealth(Struct, frozen=True, array_like=True):
@@ -42,49 +41,38 @@ class HostHealth(Struct, frozen=True, array_like=True):
     air_bytes_total: int
     raw_bytes_total: float
     busiest: tuple[SensorLoad, ...]
-    worst: SensorLoad | None
+    worst: tuple[SensorLoad, ...]
+    """One of each ring. Other hosts may share a ring, so only a station can tell which is the worst."""
+    rings: dict[int, Ring]
     radio_bins: dict[int, int]
     single_parent_count: int
     single_parents: tuple[int, ...]
-    rounds: int
-    """How many rounds the loads rest on: those since the host started."""
-
-
-class RecurringCharge:
-    """Each sensor's mean charge a round, with its few dearest rounds counted as the next dearest.
-
-    One scan costs as much as a thousand quiet rounds, which spoils a plain mean for hours. A median would
-    miss all the work of a relay that rests for more than half of the time.
-    """
-
-    def __init__(self, sensors: int) -> None:
-        self.rounds = 0
-        self._sum_uc = np.zeros(sensors)
-        self._dearest_uc = np.zeros((ONE_OFF_ROUNDS + 1, sensors))
-        """Each column falls."""
-
-    def add(self, charge_uc: NDArray[np.float64]) -> None:
-        self.rounds += 1
-        self._sum_uc += charge_uc
-        for kept in self._dearest_uc:
-            kept[:], charge_uc = np.maximum(kept, charge_uc), np.minimum(kept, charge_uc)
-
-    def mean_uc(self) -> NDArray[np.float64]:
-        one_offs = min(ONE_OFF_ROUNDS, int(self.rounds * ONE_OFF_SHARE))
-        excess_uc = (self._dearest_uc[:one_offs] - self._dearest_uc[one_offs]).sum(axis=0)
-        return np.asarray((self._sum_uc - excess_uc) / self.rounds)
+    basis: Basis
+    """Its rounds are those since the host started."""
 
 
 class Gauge:
-    """Makes a host's reports. `sensors` are its sensors' numbers; `single_parents` may name others too."""
+    """Makes a host's reports. `sensors` are its sensors' numbers; `single_parents` may name others too.
 
-    def __init__(self, host: int, sensors: NDArray[np.int64], single_parents: NDArray[np.int64]) -> None:
+    Where relays take turns, `rings` gives each sensor's.
+    """
+
+    def __init__(
+        self,
+        host: int,
+        sensors: NDArray[np.int64],
+        single_parents: NDArray[np.int64],
+        rings: NDArray[np.int64] | None = None,
+        shift_rounds: int = 0,
+    ) -> None:
         self._host = host
         self._sensors = sensors
         self._single_parents = np.intersect1d(sensors, single_parents)
         self._air_bytes = 0
         self._raw_bytes = 0.0
-        self._radio = RecurringCharge(len(sensors))
+        self._rings = np.zeros_like(sensors) if rings is None else rings
+        self._shift_rounds = shift_rounds
+        self._record = ChargeRecord(len(sensors))
 
     def report(
         self,
@@ -97,13 +85,11 @@ class Gauge:
         """Call once a round, with that round's bytes and each sensor's charge in it."""
         self._air_bytes += air_bytes
         self._raw_bytes += raw_bytes
-        self._radio.add(radio_uc)
-        rest_uc, radio_uc = total_uc - radio_uc, self._radio.mean_uc()
-        total_uc = radio_uc + rest_uc
-
-        def load(row: np.intp) -> SensorLoad:
-            return SensorLoad(int(self._sensors[row]), float(radio_uc[row]), float(total_uc[row]))
-
+        self._record.add(radio_uc, total_uc)
+        loads = self._record.loads(self._sensors, self._rings)
+        basis, rings = Basis(self._record.rounds, self._shift_rounds), life.rings_of(loads)
+        falling = loads.where(np.argsort(-life.projected_uc(loads, basis, rings), kind="stable"))
+        radio_uc = loads.radio_uc
         bins, counts = np.unique(np.rint(np.log1p(radio_uc) * BINS_PER_E).astype(int), return_counts=True)
         return HostHealth(
             host=self._host,
@@ -113,17 +99,42 @@ class Gauge:
             raw_bytes=float(raw_bytes),
             air_bytes_total=int(self._air_bytes),
             raw_bytes_total=float(self._raw_bytes),
-            busiest=tuple(load(row) for row in np.argsort(-radio_uc, kind="stable")[:BUSIEST]),
-            worst=load(total_uc.argmax()) if len(total_uc) else None,
+            busiest=_rows(loads.where(np.argsort(-radio_uc, kind="stable")[:BUSIEST])),
+            worst=_rows(falling.where(np.unique(falling.ring, return_index=True)[1])),
+            rings=rings,
             radio_bins=dict(zip(bins.tolist(), counts.tolist(), strict=True)),
             single_parent_count=len(self._single_parents),
             single_parents=tuple(self._single_parents[:NAMED_SINGLE_PARENTS].tolist()),
-            rounds=self._radio.rounds,
+            basis=basis,
         )
+
+
+def _rows(loads: Loads) -> tuple[SensorLoad, ...]:
+    return tuple(map(SensorLoad, *(column.tolist() for column in loads)))
+
+
+def basis_of(reports: Sequence[HostHealth]) -> Basis:
+    return min((report.basis for report in reports), key=lambda basis: basis.rounds, default=Basis(0, 0))
+
+
+def projected_uc(rows: Sequence[SensorLoad], reports: Sequence[HostHealth]) -> list[float]:
+    """The lasting charge a round of some sensors that these reports name."""
+    if not rows:
+        return []
+    loads = Loads._make(map(np.array, zip(*map(structs.astuple, rows), strict=True)))
+    rings = life.joined(report.rings for report in reports)
+    charges: list[float] = life.projected_uc(loads, basis_of(reports), rings).tolist()
+    return charges
 
 
 def single_parents(survey: Survey) -> NDArray[np.int64]:
     """The gateway's own sensors that hear only one node fewer hops from it, that node being a sensor."""
+    hops, parents = hops_and_parents(survey)
+    return np.asarray(survey.nodes[(parents == 1) & (hops > 1)], np.int64)
+
+
+def hops_and_parents(survey: Survey) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """By position: the fewest hops to the gateway, or -1 in another's mesh; the neighbours with fewer."""
     a = np.repeat(np.arange(len(survey.nodes)), np.diff(survey.starts))
     b = survey.peers
     usable = survey.own[a] & (survey.loss < 1)
@@ -135,7 +146,7 @@ def single_parents(survey: Survey) -> NDArray[np.int64]:
         depth += 1
         hops[reached] = depth
         np.add.at(parents, reached, 1)
-    return np.asarray(survey.nodes[(parents == 1) & (hops > 1)], np.int64)
+    return hops, parents
 
 
 def median_radio_uc(reports: Sequence[HostHealth]) -> float | None:

@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 from oddspan.mesh.install import Kit
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
+from oddspan.net.health import hops_and_parents
+from oddspan.net.life import MOST_HOPS
 from oddspan.site.model import Site
 
 FLASH_VERSION: Final = 2
@@ -41,6 +43,22 @@ class Installer:
         for row in self.homes:
             flash |= self.kit.commission(self.survey(row))
         return {node: flash.get(node, b"") for node in self._nodes.tolist()}
+
+    @property
+    def shift_rounds(self) -> int:
+        """0 where the first tree serves for good."""
+        timeline = self.kit.timeline
+        grows = any(map(timeline.growth, range(timeline.shift_rounds)))
+        return timeline.shift_rounds if grows and self.kit.settings.protocol != "raw" else 0
+
+    def rings(self, sensors: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Of some of its sensors; 0 for one without a path."""
+        rings, homes = np.zeros_like(sensors), self._site.home_of(sensors)
+        for row in self.homes:
+            survey, own = self.survey(row), homes == row
+            hops = hops_and_parents(survey)[0][np.searchsorted(survey.nodes, sensors[own])]
+            rings[own] = row * MOST_HOPS + hops.clip(0, MOST_HOPS - 1)
+        return rings
 
     def boot(self, node: int, flash: bytes) -> Firmware:
         if node >= self._site.sensors:

@@ -93,7 +93,13 @@ def play(
             on_decision(decision)
     whole = merge(
         [
-            Part.of(medium.world, medium.closed, rows.__getitem__ if trace else None)
+            Part.of(
+                medium.world,
+                medium.closed,
+                rows.__getitem__ if trace else None,
+                installer.rings(np.array([each for each in medium.world.nodes if each < site.sensors], int)),
+                installer.shift_rounds,
+            )
             for medium, rows in zip(media, traces, strict=True)
         ]
     )

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh import radio
+from oddspan.net.life import ChargeRecord
 from oddspan.site.settings import Battery
 
 PER_UC: Final = 100
@@ -56,16 +57,20 @@ class Meters:
         self.last_change_slot = -1
         """Battery changes up to this slot are in `earlier`, so a restarted medium must not repeat them."""
         self.rounds = 0
+        self.record = ChargeRecord(len(sample_uc))
+        """Since this process started."""
         self._sample = np.rint(sample_uc * PER_UC).astype(np.int64)
         self._sleep = round(battery.sleep_ua * round_seconds * PER_UC)
         self._battery = round(battery.capacity_uc * PER_UC)
         self._warmup = warmup
-        self._last_radio = self.radio.copy()
+        self._open_rest = self.rest.copy()
+        self._last_radio, self._last_rest = self.radio.copy(), self.rest.copy()
         self._before = (0, self.radio.copy(), self.rest.copy())
 
     def open_round(self, powered: NDArray[np.bool_]) -> None:
         """A powered sensor takes its reading whether or not its firmware has a use for it."""
-        self.rest += powered * (self._sample + self._sleep)
+        self._open_rest = powered * (self._sample + self._sleep)
+        self.rest += self._open_rest
 
     def switch(self, row: int, on: bool, share_of_round: float) -> None:
         """Power came or went with this much of an open round left to sleep through."""
@@ -79,7 +84,8 @@ class Meters:
 
     def close_round(self, radio_charge: NDArray[np.int64]) -> None:
         self.radio += radio_charge
-        self._last_radio = radio_charge
+        self._last_radio, self._last_rest = radio_charge, self._open_rest
+        self.record.add(*self.last_round())
         self.rounds += 1
         if self.rounds == self._warmup:
             self._before = (self.rounds, self.radio.copy(), self.rest.copy())
@@ -92,8 +98,8 @@ class Meters:
         return self.radio + self.rest - self.earlier >= self._battery
 
     def last_round(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Radio µC in the round last closed, and that with what a powered sensor spends at rest."""
-        return self._last_radio / PER_UC, (self._last_radio + self._sample + self._sleep) / PER_UC
+        """Radio µC in the round last closed, and that with its charge at rest, if it began with power."""
+        return self._last_radio / PER_UC, (self._last_radio + self._last_rest) / PER_UC
 
     def read(self) -> tuple[int, NDArray[np.float64], NDArray[np.float64]]:
         """Rounds, radio µC and total µC since the warm-up; or since the start, until a round follows it."""

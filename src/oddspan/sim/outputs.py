@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.log.decision import Decision
+from oddspan.net.life import Basis, Loads
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Airtime
 from oddspan.sim.trace import ACKS, ACTIONS, COLUMNS, ROW, Rows, Trace
@@ -41,19 +42,34 @@ class Part:
     radio_uc: NDArray[np.float64]
     total_uc: NDArray[np.float64]
     airtime: list[Airtime]
+    loads: Loads
+    basis: Basis
+    """These two take in the warm-up."""
+    empty: int
+    """How many batteries are."""
     trace: Callable[[int], Rows] | None = None
     """Gives a round's rows."""
 
     @classmethod
-    def of(cls, world: World, airtime: list[Airtime], rows: Callable[[int], Rows] | None) -> "Part":
+    def of(
+        cls,
+        world: World,
+        airtime: list[Airtime],
+        rows: Callable[[int], Rows] | None,
+        rings: NDArray[np.int64] | None = None,
+        shift_rounds: int = 0,
+    ) -> "Part":
         rounds, radio_uc, total_uc = world.meters.read()
-        return cls(
-            np.array(world.nodes[: len(radio_uc)], np.int64), rounds, radio_uc, total_uc, airtime, rows
-        )
+        sensors, record = np.array(world.nodes[: len(radio_uc)], np.int64), world.meters.record
+        loads = record.loads(sensors, np.zeros_like(sensors) if rings is None else rings)
+        basis, empty = Basis(record.rounds, shift_rounds), int(world.meters.empty().sum())
+        return cls(sensors, rounds, radio_uc, total_uc, airtime, loads, basis, empty, rows)
 
     def save(self, folder: Path) -> None:
         np.savez(
             folder / _PART,
+            *self.loads,
+            counts=[self.basis.rounds, self.basis.shift_rounds, self.empty],
             sensors=self.sensors,
             rounds=self.rounds,
             radio_uc=self.radio_uc,
@@ -70,9 +86,10 @@ class Part:
         with np.load(folder / _PART) as saved:
             airtime = msgspec.msgpack.decode(saved["airtime"].tobytes(), type=list[Airtime])
             traced = rows if (folder / _TRACE).is_dir() else None
-            return cls(
-                saved["sensors"], int(saved["rounds"]), saved["radio_uc"], saved["total_uc"], airtime, traced
-            )
+            meters = saved["sensors"], int(saved["rounds"]), saved["radio_uc"], saved["total_uc"]
+            loads = Loads._make(saved[f"arr_{column}"] for column in range(len(Loads._fields)))
+            *basis, empty = saved["counts"].tolist()
+            return cls(*meters, airtime, loads, Basis(*basis), empty, traced)
 
 
 def start_part(folder: Path, traced: bool) -> Trace | None:
@@ -110,12 +127,16 @@ def merge(parts: Sequence[Part]) -> Part:
         joined = np.concatenate([each(round) for each in traces])
         return joined[np.argsort(joined["slot"].astype(np.int64) << 32 | joined["node"], kind="stable")]
 
+    loads = Loads._make(map(np.concatenate, zip(*(part.loads for part in parts), strict=True)))
     return Part(
         sensors[order],
         parts[0].rounds,
         np.concatenate([part.radio_uc for part in parts])[order],
         np.concatenate([part.total_uc for part in parts])[order],
         airtime,
+        loads.where(np.argsort(loads.sensor)),
+        parts[0].basis,
+        sum(part.empty for part in parts),
         rows if traces else None,
     )
 

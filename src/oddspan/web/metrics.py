@@ -12,8 +12,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from oddspan.alarms.index import AlarmIndex
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Batteries, Part, RoundStatus, RoundView
-from oddspan.api.views import YEAR_S
 from oddspan.log.store import StoreError
+from oddspan.net.life import YEAR_S
 from oddspan.web.service import Service
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"

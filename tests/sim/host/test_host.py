@@ -13,6 +13,7 @@ from harness.sites import random_site
 from oddspan.launch.ports import Ports
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
+from oddspan.net.health import projected_uc
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
@@ -118,7 +119,7 @@ def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, clust
 
     health, meters = asyncio.run(main()), Part.load(cluster.folder(host_name(0)))
     *others_uc, rebooted_uc = sorted(meters.total_uc / meters.rounds)
-    assert health.worst.total_uc < 1.1 * others_uc[-1] < rebooted_uc / 5
+    assert max(projected_uc(health.worst, [health])) < 1.1 * others_uc[-1] < rebooted_uc / 5
 
 
 def test_hosts_that_cannot_keep_up_with_the_speed_lose_nothing_and_stop_with_the_readings(tmp_path, cluster):

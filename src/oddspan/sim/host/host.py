@@ -64,7 +64,8 @@ class Host(ABC):
         self._gateways = set((nodes[nodes >= site.sensors] - site.sensors).tolist())
         self._raw_bytes = site.raw_bytes(sensors)
         exposed = [single_parents(installer.survey(row)) for row in installer.homes]
-        self._gauge = Gauge(index, sensors, np.concatenate([sensors[:0], *exposed]))
+        self._turns = installer.rings(sensors), installer.shift_rounds
+        self._gauge = Gauge(index, sensors, np.concatenate([sensors[:0], *exposed]), *self._turns)
         self._running = False
         self._reported = HostToStation(0)
         self._wake = asyncio.Event()
@@ -206,7 +207,7 @@ class LockstepHost(Host):
                 await asyncio.sleep(0)
             if not self._medium.finished:
                 await self._change()
-        Part.of(self._world, airtime, None).save(self._folder)
+        Part.of(self._world, airtime, None, *self._turns).save(self._folder)
         # Closing a socket on which a peer still writes could lose what was last sent on it.
         while self._medium.grant <= self._end or any(
             neighbour.said.promise < NEVER for neighbour in self._border.neighbours.values()

@@ -92,7 +92,8 @@ export function showHealth(health, site) {
       : plural(health.sensors, "sensor");
   const period = `${plural(health.metered_rounds, "round")} (${duration(health.metered_rounds * site.round_seconds)})`;
   byId("health-period").textContent =
-    `Meters of ${whose}, as of round ${health.round}. Charges are means over ${period}, without one-off costs`;
+    `Meters of ${whose}, as of round ${health.round}. Charges are means over ${period}, without one-off costs` +
+    (health.assumes_turns ? ". Lives assume that relays take turns" : "");
   fill(byId("health-figures"), figures(health), charge);
 
   const shares = health.recent_shares;

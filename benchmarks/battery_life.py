@@ -1,0 +1,93 @@
+"""Projected battery life against what really happens.
+
+python -m benchmarks.battery_life errors SITE...    each rule's projection over a long run's life, by length
+python -m benchmarks.battery_life deaths            a small bridge with small batteries, until they run out
+"""
+
+import argparse
+import tempfile
+from pathlib import Path
+from unittest.mock import patch
+
+import numpy as np
+
+from benchmarks.tables import print_table
+from harness.scenes import played, unreached
+from oddspan.net.life import Basis, ChargeRecord, projected_uc, years_of
+from oddspan.sim.local import WARMUP_ROUNDS
+from oddspan.sim.meter import Meters
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
+
+LENGTHS = 25, 50, 100, 200, 400, 800, 1600
+
+
+def recorded(site, rounds, seed, note):
+    """The run, and `note(meters)` after each round."""
+    notes, close_round = [], Meters.close_round
+
+    def closing(meters, radio_charge):
+        close_round(meters, radio_charge)
+        notes.append(note(meters))
+
+    with patch.object(Meters, "close_round", closing):
+        return played(site, rounds=rounds, seed=seed), notes
+
+
+def errors(folder, rounds, seed):
+    """Above 1 is false comfort."""
+    site = load_site(folder)
+    result, charges = recorded(site, rounds, seed, Meters.last_round)
+    rings = np.zeros(site.sensors, int)
+    rings[result.meters.loads.sensor] = result.meters.loads.ring
+    truth_uc = np.mean([total for _, total in charges[WARMUP_ROUNDS:]], axis=0).max()
+    rules = {"own mean": 0, "as built": result.meters.basis.shift_rounds}
+    rows = [{"site": folder.name, "years": f"{years_of(truth_uc, site):.1f}", "rule": name} for name in rules]
+    record = ChargeRecord(site.sensors)
+    for length, charge in enumerate(charges, 1):
+        record.add(*charge)
+        for row, shift_rounds in zip(rows, rules.values(), strict=True) if length in LENGTHS else ():
+            lasting_uc = projected_uc(
+                record.loads(np.arange(site.sensors), rings), Basis(length, shift_rounds)
+            )
+            row[f"{length:,}"] = f"{truth_uc / lasting_uc.max():.2f}"
+    return rows
+
+
+def deaths(sensors, capacity_mah, seed):
+    with tempfile.TemporaryDirectory() as scratch:
+        write_generated(folder := Path(scratch), Bridge(1, sensors, None, seed))
+        with (folder / "site.toml").open("a") as settings:
+            settings.write(f"[battery]\ncapacity_mah = {capacity_mah}\n")
+        site = load_site(folder)
+        short = played(site, rounds=LENGTHS[1], seed=seed).meters
+        projected = round(site.battery.capacity_uc / projected_uc(short.loads, short.basis).max())
+        result, dead = recorded(site, 2 * projected, seed, lambda meters: set(np.flatnonzero(meters.empty())))
+    print(f"After {LENGTHS[1]} rounds, the first death was projected for round {projected:,}.\n")
+    lost = [len(unreached(decision) - gone) for decision, gone in zip(result.decisions, dead, strict=True)]
+    counts = (1, sensors // 100, sensors // 20, sensors // 5, sensors // 2)
+    reached = np.searchsorted([len(each) for each in dead], counts)
+    return [
+        {"dead": len(dead[at]), "round": f"{at:,}", "most live sensors unreached so far": max(lost[: at + 1])}
+        for at in reached[reached < len(dead)]
+    ]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("what", choices=["errors", "deaths"])
+    parser.add_argument("sites", nargs="*", type=Path)
+    parser.add_argument("--rounds", type=int, default=2880)
+    parser.add_argument("--sensors", type=int, default=600)
+    parser.add_argument("--capacity-mah", type=float, default=0.25)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    if options.what == "deaths":
+        print_table(deaths(options.sensors, options.capacity_mah, options.seed))
+    for folder in options.sites:
+        print_table(errors(folder, options.rounds, options.seed))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,74 @@
+"""Projected lives, against made-up records whose truth is known, and against batteries that run out."""
+
+import numpy as np
+import pytest
+
+from harness.scenes import played, unreached
+from oddspan.net import health
+from oddspan.net.health import Gauge
+from oddspan.net.life import WHOLE_ROUNDS, Basis, ChargeRecord, projected_uc
+from oddspan.sim.meter import Meters
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
+from tests.mesh.patches import watched
+
+SHIFT, IDLE_UC, SHIFT_UC, REST_UC = 50, 100, 3100, 100
+RINGS = np.array([1] * 6 + [2] * 40)
+SENSORS = np.arange(len(RINGS))
+
+
+def radio_uc(on_shift):
+    return np.where(on_shift == SENSORS, SHIFT_UC, IDLE_UC).astype(float)
+
+
+def projection(rounds, on_shift, shift_rounds=SHIFT, dead=()):
+    record, live = ChargeRecord(len(RINGS)), ~np.isin(SENSORS, dead)
+    for number in range(rounds):
+        record.add(radio_uc(on_shift(number)) * live, (radio_uc(on_shift(number)) + REST_UC) * live)
+    return projected_uc(record.loads(SENSORS, RINGS), Basis(rounds, shift_rounds)).max()
+
+
+@pytest.mark.parametrize("rounds", [5, 40, 130, 300, 1000, 3000])
+def test_six_neighbours_in_turn_each_bear_a_sixth_however_short_the_record(rounds):
+    truth = REST_UC + IDLE_UC + (SHIFT_UC - IDLE_UC) / 6
+    assert projection(rounds, lambda number: number // SHIFT % 6) == pytest.approx(truth, rel=0.1)
+
+
+def test_dead_neighbours_relieve_nobody():
+    assert projection(40, lambda _: 0, dead=[2, 3, 4, 5]) == pytest.approx(200 + 3000 / 2, rel=0.02)
+
+
+@pytest.mark.parametrize("sensor", [0, 20])
+def test_a_relay_that_three_shifts_have_not_relieved_bears_it_all(sensor):
+    assert projection(3 * SHIFT, lambda _: sensor) == pytest.approx(SHIFT_UC + REST_UC)
+
+
+def test_where_relays_never_change_or_the_record_is_whole_each_has_its_own_mean():
+    assert projection(10, lambda _: 0, shift_rounds=0) == pytest.approx(SHIFT_UC + REST_UC)
+    assert projection(WHOLE_ROUNDS, lambda number: number < 720 and 20) == pytest.approx(200 + 3000 * 3 / 4)
+
+
+def test_hosts_that_share_a_ring_project_what_one_host_would():
+    def worst(*shares):
+        gauges = [Gauge(0, rows, rows[:0], RINGS[rows], SHIFT) for rows in shares]
+        charges = [radio_uc(0)[rows] for rows in shares]
+        reports = [each.report(0, 1, 10, uc, uc + REST_UC) for each, uc in zip(gauges, charges, strict=True)]
+        return max(health.projected_uc([load for report in reports for load in report.worst], reports))
+
+    assert worst(SENSORS[:1], SENSORS[1:30], SENSORS[30:]) == pytest.approx(worst(SENSORS))
+
+
+def test_batteries_last_as_a_short_run_projects_and_coverage_outlasts_the_first_deaths(tmp_path):
+    write_generated(tmp_path, Bridge(spans=1, sensors_per_span=200, seed=1))
+    with (tmp_path / "site.toml").open("a") as settings:
+        settings.write("[battery]\ncapacity_mah = 0.1\n")
+    site = load_site(tmp_path)
+    short = played(site, rounds=50).meters
+    projected = site.battery.capacity_uc / projected_uc(short.loads, short.basis).max()
+    with watched(Meters, "open_round", lambda meters, _: set(np.flatnonzero(meters.empty()))) as dead:
+        decisions = played(site, rounds=round(1.5 * projected)).decisions
+    first, tenth = (next(at for at, each in enumerate(dead) if len(each) >= count) for count in (1, 10))
+    assert projected == pytest.approx(first, rel=0.25)
+    lost = [len(unreached(decisions[number]) - dead[number]) for number in range(first, tenth + 1)]
+    assert np.mean(lost) < 0.01 * site.sensors
