@@ -25,11 +25,16 @@ def three_gateways(lockstep=False):
 
 
 def paced(
-    mesh, answers=lambda gateway, ask: True, before=lambda: None, alter=lambda answer: answer, early=()
+    mesh,
+    answers=lambda gateway, ask: True,
+    before=lambda: None,
+    alter=lambda answer: answer,
+    early=(),
+    steps=STEPS,
 ):
     """One round on a ticking clock. Returns its decision, and all that the station said."""
     start = mesh.round * ROUND_SLOTS
-    mesh.begin(STEPS)
+    mesh.begin(steps)
     before()
     flying = [*early, *(gateway.answer() for gateway in mesh.gateways if answers(gateway, None))]
     said, decisions = [], []
@@ -49,11 +54,20 @@ def paced(
             elif answers(gateway, word):
                 flying.append(gateway.answer(word))
     (decision,) = decisions
-    if decision.status in ("complete", "partial"):
-        (verdict,), (truth,) = decision.channels, mesh.truth(STEPS, decision)
-        assert verdict.top == truth.top
-        assert [entry[:3] for entry in verdict.threshold] == [entry[:3] for entry in truth.threshold]
+    check(mesh, steps, decision)
     return decision, said
+
+
+def check(mesh, steps, decision):
+    if decision.status == "refused":
+        return
+    (verdict,), (truth,) = decision.channels, mesh.truth(steps, decision)
+    found, beyond = ([entry[:3] for entry in each.threshold] for each in (verdict, truth))
+    if decision.status == "incomplete":
+        assert verdict.top == truth.top[: len(verdict.top)]
+        assert set(found) <= set(beyond)
+    else:
+        assert (verdict.top, found) == (truth.top, beyond)
 
 
 def warm():
@@ -97,15 +111,15 @@ def test_a_silent_gateway_is_waited_for_once_and_rejoins_when_it_returns():
     first, second = (paced(mesh, lambda gateway, ask: gateway.row != 1)[0] for _ in range(2))
     assert first.unreached == second.unreached == [(EACH, 2 * EACH)]
     assert first.status == second.status == "partial"
-    assert 0.6 * ROUND_SLOTS <= first.decided_slot < 0.85 * ROUND_SLOTS
+    assert first.decided_slot == 0.9 * ROUND_SLOTS + EXCHANGE_SLOTS
     assert second.decided_slot < 0.4 * ROUND_SLOTS
     assert paced(mesh)[0].status == "complete"
 
 
-def test_a_gateway_that_is_always_slow_is_waited_for_from_its_second_round():
+def test_a_gateway_that_turns_slow_keeps_its_mesh_in_every_round():
     mesh = warm()
     rounds = [paced(mesh, before=lambda: setattr(mesh.gateways[2], "slot", 2500))[0] for _ in range(3)]
-    assert [decision.status for decision in rounds] == ["partial", "complete", "complete"]
+    assert [decision.status for decision in rounds] == ["complete"] * 3
 
 
 def mend(mesh, lost, done_slot, **more):
@@ -141,12 +155,12 @@ def test_with_a_thousand_gateways_the_wait_for_a_repair_leaves_four_seconds_for_
     assert 0.8 * ROUND_SLOTS < decision.decided_slot <= ROUND_SLOTS - 400
 
 
-def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
+def test_a_repair_that_never_ends_leaves_its_readings_in_doubt_and_its_mesh_covered():
     mesh = warm()
     for gateway in mesh.gateways:
         gateway.plan = next(iter(gateway.known))
     decision = mend(mesh, [1500], 2 * ROUND_SLOTS)
-    assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
+    assert (decision.status, decision.unreached) == ("incomplete", [(1500, 1501)])
 
 
 def test_a_repair_that_ends_during_the_others_pass_is_asked_at_once():
@@ -157,12 +171,9 @@ def test_a_repair_that_ends_during_the_others_pass_is_asked_at_once():
     mesh.begin(STEPS)
     for gateway in mesh.gateways:
         conductor.receive(replace(gateway.answer(), mending=gateway is late))
-    start, words = late.answer().round * ROUND_SLOTS, []
-    while not words:
-        conductor.tick(start := start + 10)
-        words, _ = conductor.drain()
+    words, _ = conductor.drain()
     assert [gateway for gateway, _, _ in words] == [0, 1]
-    late.slot = start % ROUND_SLOTS + 10
+    late.slot += 10
     conductor.receive(late.answer())
     ((gateway, _, ask),), _ = conductor.drain()
     assert (gateway, ask.queries) == (2, words[0][2].queries)
@@ -175,6 +186,63 @@ def test_a_repair_that_leaves_time_for_a_pass_is_refined_with_the_other_gateways
     decision = mend(mesh, range(2 * EACH, 3 * EACH, 2), 1400)
     assert (decision.status, decision.covered) == ("complete", 3 * EACH)
     assert len(decision.explanation.passes) > 1
+
+
+def cold(home, steps):
+    """Every gateway holds the blind plan, which decides nothing."""
+    mesh = PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(len(steps), int), home, lockstep=False)
+    for gateway in mesh.gateways:
+        gateway.plan = Query((blind(mesh.channels[0]),)).encode()
+    return mesh
+
+
+CROWD = np.append(STEPS[: 2 * EACH], np.arange(EACH) % 40)
+"""No reading of the third gateway is near one that could be an outlier."""
+
+
+def test_a_query_goes_only_to_the_gateways_that_may_hold_what_it_asks_for():
+    decision, said = paced(cold(np.arange(3 * EACH) // EACH, CROWD), steps=CROWD)
+    assert (decision.status, set(asked(said))) == ("complete", {0, 1})
+
+
+def test_a_gateway_with_no_time_for_a_pass_costs_nothing_if_it_holds_no_reading_in_doubt():
+    mesh = cold(np.arange(3 * EACH) // EACH, CROWD)
+    decision, _ = paced(mesh, before=lambda: setattr(mesh.gateways[2], "last_slot", 0), steps=CROWD)
+    assert decision.status == "complete"
+
+
+def test_a_gateway_with_no_time_for_a_pass_leaves_a_doubt_only_near_its_own_readings():
+    steps = np.append(STEPS[: 2 * EACH] + 5000, STEPS[2 * EACH :])
+    steps[7] = 9000
+    mesh = cold(np.arange(3 * EACH) // EACH, steps)
+    decision, _ = paced(mesh, before=lambda: setattr(mesh.gateways[2], "last_slot", 0), steps=steps)
+    assert (decision.status, decision.covered) == ("incomplete", 3 * EACH)
+    assert [entry.sensor for entry in decision.channels[0].top[:1]] == [7]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_whichever_gateways_run_out_of_time_every_mesh_is_covered_and_every_entry_true(seed):
+    rng = np.random.default_rng(seed)
+    home = np.sort(rng.choice(5, 3000, p=[0.4, 0.3, 0.2, 0.05, 0.05]))
+    steps = np.rint(
+        rng.choice([0, 300, 4000], 5)[home] + rng.standard_t(4, 3000) * rng.choice([2, 30, 200], 5)[home]
+    )
+    mesh = cold(home, steps)
+
+    def before():
+        for gateway in mesh.gateways:
+            gateway.last_slot = rng.choice([0, FIRST_SLOT + 1, ROUND_SLOTS])
+
+    assert paced(mesh, before=before, steps=steps)[0].covered == len(steps)
+
+
+@pytest.mark.parametrize(("lost", "awaited"), [(2, False), (3, True)])
+def test_the_verdict_on_a_large_site_waits_only_for_a_repair_of_one_sensor_in_20000(lost, awaited):
+    steps = np.append(STEPS, np.arange(60_000 - len(STEPS)) % 40)
+    mesh = cold(np.minimum(np.arange(len(steps)) // EACH // 3, 2), steps)
+    paced(mesh, steps=steps)
+    decision = mend(mesh, range(5000, 5000 + lost), 2000, steps=steps)
+    assert (decision.covered, decision.decided_slot > 2000) == (60_000 - lost * (not awaited), awaited)
 
 
 def test_the_answer_before_a_repair_stands_if_the_one_after_it_cannot_be_settled():

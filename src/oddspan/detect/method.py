@@ -3,7 +3,7 @@
 Nothing is remembered between passes. When the coverage changes, every bucket is simply judged again.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from oddspan.detect import classic, refine
@@ -12,6 +12,7 @@ from oddspan.detect.cost import Mesh, Scene
 from oddspan.detect.picture import Picture
 from oddspan.detect.plan import Planner
 from oddspan.detect.query import ChannelQuery, Query
+from oddspan.detect.spans import Spans
 from oddspan.detect.summary import Summary
 
 
@@ -31,13 +32,19 @@ def assess(
     readings: Sequence[int],
     unreached: Sequence[int],
     mesh: Mesh,
+    unasked: Mapping[tuple[int, int], Spans] | None = None,
 ) -> list[Scene]:
-    """Judge each channel, given how many of its sensors are covered and how many unreached."""
+    """Judge each channel, given how many of its sensors are covered and how many unreached.
+
+    `unasked` gives, by query and channel, where covered readings may lie that the query's summary lacks.
+    """
     scenes = []
     for row, channel in enumerate(channels):
         picture = Picture.blank()
-        for query, summary in answered:
-            picture = picture.overlay(query.lanes[row], summary[row])
+        for place, (query, summary) in enumerate(answered):
+            before, picture = picture, picture.overlay(query.lanes[row], summary[row])
+            if unasked and (place, row) in unasked:
+                picture = picture.except_within(unasked[place, row], before)
         finding = judge(channel, picture, readings[row], unreached[row])
         scenes.append(Scene(channel, finding, readings[row], mesh))
     return scenes

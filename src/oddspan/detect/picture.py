@@ -5,8 +5,9 @@ replaces what was known within its zones. A piece that a zone cuts through keeps
 unknown count, so a picture is true for any list of queries, even one planned under another coverage.
 """
 
-from dataclasses import dataclass, field
-from typing import Final
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, Final
 
 import numpy as np
 
@@ -74,10 +75,20 @@ class Picture:
             named.update(summary.first)
             last = summary.first[-1][0] if len(summary.first) == lane.first else EVERYONE
             horizons.append((spans.of(lane.among), last))
-        low, high, count, more, age = (np.concatenate(column) for column in zip(*parts, strict=True))
-        order = np.argsort(low)
-        columns = low[order], high[order], count[order], more[order], age[order]
-        return Picture(*columns, named, tuple(horizons), self.queries + 1, self.watched | summary.watched)
+        return Picture(
+            *_in_order(parts), named, tuple(horizons), self.queries + 1, self.watched | summary.watched
+        )
+
+    def except_within(self, region: Spans, before: "Picture") -> "Picture":
+        """Undo the overlay on `before` in this region, where the summary may have lacked some readings."""
+        kept = spans.touches(region, before.low, before.high)
+        region, old = before.spans(kept), (before.low, before.high, before.count, before.more, before.age)
+        low, high, count, more, age = _in_order([self._beyond(region), tuple(each[kept] for each in old)])
+        horizons = (
+            *before.horizons,
+            *((spans.without(where, region), last) for where, last in self.horizons),
+        )
+        return replace(self, low=low, high=high, count=count, more=more, age=age, horizons=horizons)
 
     def _beyond(self, asked: Spans) -> tuple[Ints, Ints, Ints, Mask, Ints]:
         rest = spans.outside(asked)
@@ -99,6 +110,12 @@ class Picture:
     def scatter(self, counts: Ints, rng: np.random.Generator) -> Ints:
         """Sorted readings that would give these counts. They guide costs and plans, never a verdict."""
         return np.sort(rng.integers(np.repeat(self.low, counts), np.repeat(self.high, counts) + 1))
+
+
+def _in_order(parts: Sequence[tuple[Any, ...]]) -> tuple[Ints, Ints, Ints, Mask, Ints]:
+    low, high, count, more, age = (np.concatenate(column) for column in zip(*parts, strict=True))
+    order = np.argsort(low)
+    return low[order], high[order], count[order], more[order], age[order]
 
 
 def _edges(scale: Scale, cells: Ints) -> tuple[Ints, Ints]:

@@ -115,6 +115,11 @@ class Lane:
         return sum(zone.high - zone.low + 1 for zone in self.zones) == HIGHEST - LOWEST + 1
 
     @cached_property
+    def asked(self) -> list[Span]:
+        """Only readings in these spans can show in a summary."""
+        return [*((zone.low, zone.high) for zone in self.zones), *self.among]
+
+    @cached_property
     def lookup(self) -> tuple[list[int], list[tuple[int, int, int, int, int]]]:
         """Each zone's low end, for bisection, and each zone with its first cell."""
         bases = [iter(self.scale(kind).bases) for kind in KINDS]

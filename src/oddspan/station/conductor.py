@@ -2,16 +2,16 @@
 
 The conductor waits until every gateway that it expects has answered, then takes one step:
 
-1. Gateways that hold other queries than the rest, or that count a sensor twice, are asked again.
+1. Gateways that hold another plan than the rest, or that count a sensor twice, are asked again.
 2. If the Answers decide every channel, the round ends.
-3. If not, all are asked one more query. A gateway that can no longer be asked drops out of every count.
+3. If not, one more query goes to the gateways that may hold a reading that it asks for.
 4. With no time or nobody left to ask, the round ends with the best record that the Answers prove.
 
 A step depends on the latest Answers alone, so a new leader carries on from those that it overheard.
 
-In lockstep it waits for as long as it takes. When paced, each gateway has a cut-off on the slot clock, so
-that a silent one costs its own sensors and does not make the others late. A gateway that is mending its mesh
-is still expected, and the Answer that it gave beforehand stands if no better one comes in time.
+In lockstep it waits for as long as it takes. When paced, no step waits for a gateway that is mending its
+mesh, or that is past its cut-off on the slot clock. Only the verdict may, and only if that gateway matters to
+it: its mesh would be left out, or it holds readings in doubt, or its repair is a large one.
 """
 
 from collections import Counter, defaultdict
@@ -45,6 +45,10 @@ JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
 MOST_JUDGING: Final = 0.2
 """The part of a round beyond which no more is set aside for that."""
+REPAIR_PART: Final = 20_000
+"""A paced verdict waits for a repair that could add one in so many of the site's sensors."""
+SLOW_PART: Final = 10
+"""Plans get wide margins, which every mesh pays for, once one gateway in so many is too slow for a pass."""
 MOST_STEPS: Final = 48
 """Ends a round in which coverage never settles, even if asking takes no time."""
 
@@ -62,6 +66,10 @@ class _Round:
         self.asked: dict[int, int] = {}
         """The gateways that owe an Answer to an Ask, and their cut-offs."""
         self.late: set[int] = set()
+        self.held: set[int] = set()
+        """The gateways that the verdict waits for, but that could not be asked at the last step."""
+        self.news = False
+        """One of those has answered since."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
 
 
@@ -113,6 +121,7 @@ class Conductor:
         if gateway in self.awaited():
             self._round.slot = max(self._round.slot, slot)
         self._round.asked.pop(gateway, None)
+        self._round.news |= gateway in self._round.held
         self._up.discard(gateway)
 
     def tick(self, slot: int) -> None:
@@ -128,13 +137,11 @@ class Conductor:
         slot = start + min(answer.slot, self._round_slots - 1)
         if not self._lockstep:
             self.tick(slot)
-        self._reports[answer.round][gateway] = ParsedAnswer(answer, len(self._channels), self._roster, before)
+        report = ParsedAnswer(answer, len(self._channels), self._roster, before)
+        self._reports[answer.round][gateway] = report
         self._arrivals[answer.round].setdefault(gateway, max(slot, self._now) - start)
         if answer.round == self._round.number:
-            self._round.asked.pop(gateway, None)
-            if gateway in self._round.late:
-                self._round.late.remove(gateway)
-                self._catch_up(answer)
+            self._note(report)
         elif answer.round < self._round.number and self._term is not None and not self._inherit:
             finish = Finish(answer.round, self._term, self._plan())
             self._words.append((gateway, slot + EXCHANGE_SLOTS, finish))
@@ -142,13 +149,28 @@ class Conductor:
             while len(kept) > KEPT_ROUNDS:
                 del kept[min(kept)]
 
-    def _catch_up(self, answer: Answer) -> None:
-        """A late gateway gets the queries that the others are answering, without waiting for their pass."""
-        this, gateway, slot = self._round, answer.gateway, self._next_slot()
-        able = Audience.of({gateway: answer}, self._up, self._due - slot - EXCHANGE_SLOTS).able
-        behind = answer.queries[: len(this.queries)] != this.queries
-        if self._term is not None and this.asked and able and behind:
-            self._send_ask(self._term, gateway, slot, max(this.asked.values()))
+    def _note(self, report: ParsedAnswer) -> None:
+        """A leader decodes it now, while it waits for others. One that was held for is asked at once."""
+        this, gateway = self._round, report.answer.gateway
+        this.asked.pop(gateway, None)
+        this.late.discard(gateway)
+        this.news |= gateway in this.held
+        if self._term is None or report.summaries is None or gateway not in this.held:
+            return
+        slot = max(this.slot, self._now) + EXCHANGE_SLOTS
+        audience = Audience.of({gateway: report.answer}, self._up, self._due - slot - EXCHANGE_SLOTS)
+        if audience.able and this.queries and self._behind(report):
+            this.held.remove(gateway)
+            self._send_ask(self._term, gateway, slot, self._cut_off(slot, audience))
+
+    def _behind(self, report: ParsedAnswer) -> bool:
+        first, *later = self._round.queries
+        return report.answer.queries[:1] != [first] or any(map(report.owes, later))
+
+    def _cut_off(self, slot: int, audience: Audience) -> int:
+        """A gateway that goes silent is waited for while there is still time to go on without it."""
+        grace, pass_slots = round(GRACE * self._round_slots), audience.pass_slots
+        return max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
 
     def _send_ask(self, term: int, gateway: int, slot: int, cut_off: int) -> None:
         this = self._round
@@ -160,9 +182,11 @@ class Conductor:
         """The gateways whose Answers it needs before it next speaks."""
         if self._term is None:
             return set()
-        mending = [gateway for gateway, report in self._heard.items() if report.answer.mending]
-        owing = (self._up - self._heard.keys()).union(self._round.asked, mending)
-        return (owing & self._up) - self._round.late
+        this, heard = self._round, self._heard
+        owing = (self._up - heard.keys()).union(this.asked) - this.late
+        if self._lockstep:
+            owing.update(gateway for gateway, report in heard.items() if report.answer.mending)
+        return (owing if owing or this.news else this.held) & self._up
 
     def drain(self) -> tuple[list[Word], list[Decision]]:
         decisions = []
@@ -206,41 +230,32 @@ class Conductor:
             return True
         if not self._heard:
             return not (self._up or self._lockstep) and self._now >= self.refusal_call
-        awaited = self.awaited()
-        if awaited and not self._lockstep and self._overdue(awaited):
-            self._round.late |= awaited
-            return True
-        return not awaited
+        awaited, this = self.awaited(), self._round
+        if self._lockstep or not awaited:
+            return not awaited
+        if awaited <= this.held:
+            return self._now >= max(map(self._held_until, awaited))
+        if self._now < self._last_call and not all(map(self._overdue, awaited)):
+            return False
+        this.late |= awaited
+        return True
 
-    def _overdue(self, awaited: set[int]) -> bool:
-        """Whether every one of these gateways is past its cut-off."""
-        slots, number, asked = self._round_slots, self._round.number, self._round.asked
+    def _overdue(self, gateway: int) -> bool:
+        slots, number = self._round_slots, self._round.number
         start, grace = number * slots, round(GRACE * slots)
-        if self._now >= self._last_call:
-            return True
-        before = self._arrivals.get(number - 1)
-        others = max(self._arrivals[number].values())
+        if gateway in self._round.asked:
+            return self._now >= self._round.asked[gateway]
+        if (took := self._took(gateway)) >= slots:
+            return self._now >= start + max(self._arrivals[number].values()) + grace
+        return self._now >= start + max(round(FIRST_ANSWER * slots), took + 2 * grace)
 
-        def cut_off(gateway: int) -> int:
-            if gateway in asked:
-                return asked[gateway]
-            took = before.get(gateway, slots) if before else 0
-            if took >= slots:  # It was silent throughout the last round.
-                return start + others + grace
-            return start + max(round(FIRST_ANSWER * slots), took + 2 * grace)
+    def _took(self, gateway: int) -> int:
+        """For its first Answer in the last round: all of that round, if it was silent throughout."""
+        before = self._arrivals.get(self._round.number - 1)
+        return before.get(gateway, self._round_slots) if before else 0
 
-        mending = (awaited & self._heard.keys()) - asked.keys()
-        if any(self._now < cut_off(gateway) for gateway in awaited - mending):
-            return False
-        if not mending:
-            return True
-        # A repair is waited for until the other gateways would lose their last pass, if they need one.
-        answers = (report.answer for report in self._heard.values())
-        passes = [answer.pass_slots for answer in answers if not (answer.mending or answer.last)]
-        if not passes or self._now < self._due - max(passes) - 2 * grace:
-            return False
-        evaluation = self._round.evaluator.best(self._sound())
-        return not (evaluation and evaluation.decided)
+    def _held_until(self, gateway: int) -> int:
+        return self.refusal_call if gateway in self._round.late else self._last_call
 
     def _sound(self) -> dict[int, ParsedAnswer]:
         return {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}
@@ -251,10 +266,14 @@ class Conductor:
         passed = self._now >= self._end
         self._planner.idle()
         reports = self._sound()
-        if not passed and self._ask(term, reports):
-            return None
+        if not passed:
+            asked = self._ask(term, reports)
+            this.held, this.news = set() if self._lockstep else self._worth_holding(reports), False
+            if asked or this.held:
+                return None
         this.slot = self._next_slot()
-        evaluation = this.evaluator.best(reports)
+        alive = self._up - {gateway for gateway in this.late if self._overdue(gateway)}
+        evaluation = this.evaluator.best(this.queries, reports, alive)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if evaluation and not (any(evaluation.coverage.readings) or evaluation.coverage.no_reading):
             decision = refused(
@@ -273,13 +292,30 @@ class Conductor:
             self._finish(term, evaluation)
         return decision
 
+    def _worth_holding(self, reports: dict[int, ParsedAnswer]) -> set[int]:
+        this = self._round
+        mending = {g for g, report in reports.items() if report.answer.mending}
+        # One that was silent throughout the last round is most likely broken.
+        silent = {g for g in this.late if g in self._heard or self._took(g) < self._round_slots}
+        if not (busy := {g for g in (mending | silent) & self._up if self._now < self._held_until(g)}):
+            return busy
+        evaluation = this.evaluator.evaluate(this.queries, reports)
+        if not evaluation or not (evaluation.decided or evaluation.owing):
+            return busy
+        least = self._roster.sensors // REPAIR_PART
+        return {
+            gateway
+            for gateway in busy
+            if gateway not in evaluation.answers
+            or (gateway in evaluation.owing and not evaluation.decided)
+            or (gateway in mending and len(reports[gateway].answer.missing) >= least)
+        }
+
     def _slow(self, evaluation: Evaluation) -> bool:
-        """Whether some gateway's standing pass took so long that the round could seldom hold another."""
-        arrivals, asked = (
-            self._arrivals[self._round.number],
-            (g for g, a in evaluation.answers.items() if a.branches),
-        )
-        return self._round.number > 0 and any(arrivals[g] > FIRST_ANSWER * self._round_slots for g in asked)
+        """Whether standing passes took so long that the round could seldom hold another."""
+        arrivals, most = self._arrivals[self._round.number], FIRST_ANSWER * self._round_slots
+        slow = sum(arrivals[g] > most for g, answer in evaluation.answers.items() if answer.branches)
+        return self._round.number > 0 and slow * SLOW_PART >= len(evaluation.answers)
 
     def _next_slot(self) -> int:
         """When its next words arrive."""
@@ -295,38 +331,41 @@ class Conductor:
         if not audience.able or this.steps >= MOST_STEPS:
             return False
         this.queries = this.queries or self._opening([answers[g].queries for g in sorted(audience.able)])
-        asked = self._out_of_step(answers, audience)
-        if not asked and (query := self._next_query(reports, audience)):
-            this.queries, asked = [*this.queries, query], audience.able
+        asked = self._out_of_step(answers, audience) or self._in_doubt(reports, audience)
         if not asked:
             return False
         this.slot, this.steps = slot, this.steps + 1
-        # A gateway that goes silent is waited for while there is still time to go on without it.
-        grace, pass_slots = round(GRACE * self._round_slots), audience.pass_slots
-        cut_off = max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
+        cut_off = self._cut_off(slot, audience) if len(answers) > 1 else self._end
         for gateway in sorted(asked):
-            self._send_ask(term, gateway, slot, cut_off if len(audience.able) > 1 else self._end)
+            self._send_ask(term, gateway, slot, cut_off)
         return True
 
     def _out_of_step(self, answers: dict[int, Answer], audience: Audience) -> set[int]:
-        """The gateways that lack one of the round's queries, or must now leave out a sensor."""
-        queries, able = self._round.queries, audience.able
-        behind = {gateway for gateway, each in answers.items() if each.queries[: len(queries)] != queries}
+        """The gateways that lack the round's first query, or must now leave out a sensor."""
+        first, able = self._round.queries[:1], audience.able
+        behind = {gateway for gateway, each in answers.items() if each.queries[:1] != first}
         current = {g: answer for g, answer in answers.items() if g in able or g not in behind}
         doubles = self._roster.doubles(current, fixed=current.keys() - able)
         for gateway, sensors in doubles.items():
             self._round.exclude[gateway].update(sensors)
         return able & (behind | doubles.keys())
 
-    def _next_query(self, reports: dict[int, ParsedAnswer], audience: Audience) -> bytes | None:
-        """None if the round is decided, or no query could decide it."""
-        queries, evaluator = self._round.queries, self._round.evaluator
-        evaluation = evaluator.evaluate(queries, reports)
-        if evaluation and not evaluation.decided:
-            evaluation = evaluator.evaluate(queries, {g: reports[g] for g in audience.able})
+    def _in_doubt(self, reports: dict[int, ParsedAnswer], audience: Audience) -> set[int]:
+        """The gateways that can settle a doubt, by a query that they owe or else by a new one."""
+        this, able = self._round, audience.able
+        evaluation = this.evaluator.evaluate(this.queries, reports)
+        if not evaluation or evaluation.decided:
+            return set()
+        if owing := evaluation.owing & able:
+            return owing
+        if evaluation.owing:  # No query can settle what lies near their readings, so it is planned without.
+            others = {g: report for g, report in reports.items() if g not in evaluation.owing}
+            evaluation = this.evaluator.evaluate(this.queries, others)
         if not evaluation or evaluation.decided or not evaluation.consistent:
-            return None
-        return self._strategy.next_query(evaluation.scenes, audience.passes_left).encode()
+            return set()
+        query = self._strategy.next_query(evaluation.scenes, audience.passes_left).encode()
+        this.queries = [*this.queries, query]
+        return able & ({gateway for gateway in evaluation.answers if reports[gateway].owes(query)} or able)
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:
         """The queries that cost least to complete: the longest list that begins with the commonest plan."""

@@ -1,18 +1,23 @@
 """What a round's Answers prove, taken together.
 
-Summaries add up only if they answer the same queries and count no sensor twice. So an evaluation is made for
-a list of queries from the gateways whose Answers begin with that list; the other gateways' sensors are
-unreached.
+Summaries add up only if they answer the same query and count no sensor twice. So an evaluation is made for a
+list of queries from the gateways that have answered the first; the other gateways' sensors are unreached.
+
+A gateway *owes* a later query only if its first summary shows readings where that query asks. Until it
+answers, those places stay as coarse as they were. That may leave a doubt, but never leaves its sensors out.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from functools import cached_property
+from collections.abc import Iterator, Mapping, Sequence, Set
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
+from oddspan.detect import spans
 from oddspan.detect.cost import Mesh, Scene
 from oddspan.detect.method import assess
+from oddspan.detect.picture import Picture
 from oddspan.detect.query import ChannelQuery, Query
+from oddspan.detect.spans import Spans
 from oddspan.detect.summary import Summary, decode_summary, merge
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Explanation, Pass, Status
@@ -28,14 +33,16 @@ class ParsedAnswer:
     def __init__(self, answer: Answer, channels: int, roster: Roster, before: "ParsedAnswer | None") -> None:
         self.answer, self._channels, self._roster = answer, channels, roster
         self._decoded: dict[tuple[bytes, bytes], Summary] = before._decoded if before else {}
+        self._owes: dict[bytes, bool] = {}
+        self._occupied: dict[int, Spans] = {}
         self.unmended: ParsedAnswer | None = (
             before if before and before.answer.mending else before and before.unmended
         )
         """What the gateway had before its last repair."""
 
     @cached_property
-    def summaries(self) -> list[Summary] | None:
-        """None if the Answer is damaged."""
+    def summaries(self) -> dict[bytes, Summary] | None:
+        """By query. None if the Answer is damaged."""
         answer = self.answer
         if len(answer.queries) != len(answer.summaries) or not self._roster.plausible(answer):
             return None
@@ -48,7 +55,30 @@ class ParsedAnswer:
                     self._decoded[query, summary] = decode_summary(Query.decode(query), summary)
         except DecodeError:
             return None
-        return [self._decoded[pair] for pair in pairs]
+        return {pair[0]: self._decoded[pair] for pair in pairs}
+
+    def owes(self, query: bytes) -> bool:
+        """Whether it lacks this query, and may hold a reading that the query asks for."""
+        if query not in self._owes:
+            self._owes[query] = query not in self.answer.queries and any(
+                len(asked) and spans.touches(self.occupied(channel), *asked.T).any()
+                for channel, asked in enumerate(_asked(query))
+            )
+        return self._owes[query]
+
+    def occupied(self, channel: int) -> Spans:
+        """Where its readings may lie, by its first summary."""
+        if channel not in self._occupied:
+            picture = Picture.blank()
+            for query, summary in list((self.summaries or {}).items())[:1]:
+                picture = picture.overlay(Query.decode(query).lanes[channel], summary[channel])
+            self._occupied[channel] = spans.between(picture.low, picture.high)
+        return self._occupied[channel]
+
+
+@lru_cache(maxsize=64)
+def _asked(query: bytes) -> list[Spans]:
+    return [spans.of(lane.asked) for lane in Query.decode(query).lanes]
 
 
 class Evaluation(NamedTuple):
@@ -56,6 +86,8 @@ class Evaluation(NamedTuple):
     answers: dict[int, Answer]
     coverage: Coverage
     scenes: list[Scene]
+    owing: set[int]
+    """Those of its gateways that owe one of its queries."""
 
     @property
     def decided(self) -> bool:
@@ -71,12 +103,15 @@ class Evaluation(NamedTuple):
                 return False
         return True
 
+    def rank(self, alive: Set[int]) -> tuple[int, ...]:
+        return len(self.answers.keys() & alive), self.decided, -sum(self.coverage.absent), len(self.queries)
+
     def decision(self, round: int, slot: int, unfinished: str) -> Decision:
         status: Status = "partial" if self.coverage.unreached else "complete"
-        passes = [
-            Pass(len(query), sum(len(answer.summaries[row]) for answer in self.answers.values()))
-            for row, query in enumerate(self.queries)
-        ]
+        sizes: Counter[bytes] = Counter()
+        for answer in self.answers.values():
+            sizes.update(dict(zip(answer.queries, map(len, answer.summaries), strict=True)))
+        passes = [Pass(len(query), sizes[query]) for query in self.queries]
         charges = {sensor: parts for answer in self.answers.values() for sensor, parts in answer.charges}
         return Decision(
             round,
@@ -103,10 +138,8 @@ class Evaluator:
         self._evaluations: dict[tuple[tuple[bytes, ...], tuple[ParsedAnswer, ...]], Evaluation] = {}
 
     def evaluate(self, queries: list[bytes], reports: Mapping[int, ParsedAnswer]) -> Evaluation | None:
-        """From the reports that answer `queries`, less any that repeat another's sensors."""
-        answers = {
-            g: r.answer for g, r in sorted(reports.items()) if r.answer.queries[: len(queries)] == queries
-        }
+        """From the reports that answer the first of `queries`, less any that repeat another's sensors."""
+        answers = {g: r.answer for g, r in sorted(reports.items()) if r.answer.queries[:1] == queries[:1]}
         for gateway in self._roster.doubles(answers):
             del answers[gateway]
         if not answers or not queries:
@@ -117,36 +150,48 @@ class Evaluator:
             self._evaluations[key] = self._make(queries, answers, key[1])
         return self._evaluations[key]
 
-    def best(self, reports: Mapping[int, ParsedAnswer]) -> Evaluation | None:
-        """Exact before incomplete, then the greatest coverage, then the most queries."""
-        evaluations = self._sound_evaluations(reports)
-        if not any(
-            evaluation.decided and len(evaluation.answers) == len(reports) for evaluation in evaluations
-        ):
-            # The sensors that a late repair brought in may raise doubts that there is no time to settle.
-            older = {
-                g: r.unmended for g, r in reports.items() if r.unmended and r.unmended.summaries is not None
-            }
-            evaluations += self._sound_evaluations({**reports, **older}) if older else []
-        return max(
-            evaluations, key=lambda c: (c.decided, -sum(c.coverage.absent), len(c.queries)), default=None
-        )
+    def best(
+        self, queries: list[bytes], reports: Mapping[int, ParsedAnswer], alive: Set[int]
+    ) -> Evaluation | None:
+        """Most of the `alive` gateways first; then exact before incomplete, then the greatest coverage.
 
-    def _sound_evaluations(self, reports: Mapping[int, ParsedAnswer]) -> list[Evaluation]:
-        lists = Counter(tuple(report.answer.queries) for report in reports.values())
-        evaluations = [self.evaluate(list(queries), reports) for queries, _ in sorted(lists.most_common(4))]
-        return [evaluation for evaluation in evaluations if evaluation and evaluation.consistent]
+        `queries` are the round's, if it has any yet.
+        """
+        best = None
+        for evaluation in self._candidates(queries, reports, alive):
+            if evaluation and evaluation.consistent:
+                best = max(best or evaluation, evaluation, key=lambda each: each.rank(alive))
+                if best.decided and len(best.answers) == len(reports):
+                    break
+        return best
+
+    def _candidates(
+        self, queries: list[bytes], reports: Mapping[int, ParsedAnswer], alive: Set[int]
+    ) -> Iterator[Evaluation | None]:
+        # The sensors that a late repair brought in may raise doubts that there is no time to settle.
+        older = {g: r.unmended for g, r in reports.items() if r.unmended and r.unmended.summaries is not None}
+        for version in reports, {**reports, **older}:
+            lists = Counter(tuple(report.answer.queries) for report in version.values())
+            commonest = sorted((list(each) for each, _ in lists.most_common(4)), key=len, reverse=True)
+            for own in queries, *commonest:
+                yield (evaluation := self.evaluate(own, version))
+                if evaluation and (gone := evaluation.owing - alive):
+                    yield self.evaluate(own, {g: report for g, report in version.items() if g not in gone})
 
     def _make(
         self, queries: list[bytes], answers: dict[int, Answer], reports: Sequence[ParsedAnswer]
     ) -> Evaluation:
         coverage = self._roster.coverage(answers.values())
-        answered = [
-            (query, merge(query, [(report.summaries or [])[row] for report in reports]))
-            for row, query in enumerate(map(Query.decode, queries))
-        ]
+        answered, unasked, owing = [], {}, set()
+        for place, data in enumerate(queries):
+            query, parts = Query.decode(data), ((report.summaries or {}).get(data) for report in reports)
+            answered.append((query, merge(query, filter(None, parts))))
+            if behind := [report for report in reports if report.owes(data)]:
+                owing |= {report.answer.gateway for report in behind}
+                for channel in range(len(self._channels)):
+                    unasked[place, channel] = spans.union(*(report.occupied(channel) for report in behind))
         sizes = {g: self._roster.sizes[g] - len(a.missing) + len(a.guests) for g, a in answers.items()}
         busiest = max((sizes[g] / a.branches for g, a in answers.items() if a.branches > 0), default=0)
         mesh = Mesh(busiest / max(1, sum(sizes.values())), max(1, *sizes.values()))
-        scenes = assess(self._channels, answered, coverage.readings, coverage.absent, mesh)
-        return Evaluation(queries, answers, coverage, scenes)
+        scenes = assess(self._channels, answered, coverage.readings, coverage.absent, mesh, unasked)
+        return Evaluation(queries, answers, coverage, scenes, owing)
