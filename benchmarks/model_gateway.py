@@ -7,12 +7,12 @@ from random import Random
 
 import numpy as np
 
+from benchmarks.scale import MONTH_S
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.mesh.wire import Answer, Ask
 from oddspan.site.settings import SLOTS_PER_SECOND
 
-MONTH_SLOTS = 30 * 86400 * SLOTS_PER_SECOND
 FIRST_SLOTS, SLOW_SLOTS, SLOW_SHARE = (420, 510), (510, 850), 0.05
 """When the standing pass ends: mostly, and in so many rounds otherwise."""
 RESCUE_SLOTS = (1200, 1290)
@@ -36,7 +36,7 @@ class ModelGateway:
         self._free_slot = rng.randint(*SLOW_SLOTS if rng.random() < SLOW_SHARE else FIRST_SLOTS)
         answers = []
         exposed_slots = self._site.round_slots if number else self._free_slot
-        if rng.random() < size * exposed_slots / MONTH_SLOTS:
+        if rng.random() < size * exposed_slots / (MONTH_S * SLOTS_PER_SECOND):
             spine = rng.random() < SPINE_SHARE
             cut_off = rng.randrange(size // 2) + 1 if spine else min(int(rng.paretovariate(0.9)), size // 60)
             self._missing = rng.sample(range(size), cut_off)

@@ -1,10 +1,13 @@
 """A real-time run of the generated bridge on any number of machines, timed and checked. Linux only.
 
-    python -m benchmarks.scale prepare PLAN --spans 166 --stations m0:7400 m1:7400 m2:7400 \\
-        --hosts 'm{3..31}:7410' --cut-across
+    python -m benchmarks.scale prepare PLAN --spans 1000 --stations m0:7400 m1:7400 m2:7400 \\
+        --hosts 'm{0..999}:7410'
     python -m benchmarks.scale station PLAN --name a --data DATA --out OUT    # likewise b and c
-    oddspan host --cluster PLAN/cluster.toml --index 0 --data DATA            # likewise every other host
+    python -m benchmarks.scale host PLAN --index 0 --data DATA                # likewise every other host
     python -m benchmarks.scale check PLAN OUT...
+
+Each sensor reboots about once a month. One host in a hundred is killed in round 8, and the leading station in
+round 12. Each of those processes kills itself, so nobody need reach a machine during the run.
 
 Every machine gets a copy of PLAN. `station` runs a real station, follows its stream, and records when each
 round arrived. Round r is taken to start r round lengths after slot 0 of the first host's wall clock, so a
@@ -28,6 +31,7 @@ from statistics import median
 
 import httpx
 import msgspec
+import numpy as np
 
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
@@ -39,9 +43,24 @@ from oddspan.net.config import Cluster, Hosts, Station, load_cluster
 from oddspan.net.keys import make_keys
 from oddspan.site.load import load_site
 from oddspan.site.settings import SLOTS_PER_SECOND, Bridge
-from oddspan.site.write import write_generated
+from oddspan.site.write import write_csv, write_generated
 
 NAMES = "abc"
+MONTH_S = 30 * 86400
+REBOOT_S = 1
+KILL_ROUNDS = 8, 12
+KILL_S = 5
+"""How far into its round a process is killed: as the gateways' first Answers arrive."""
+
+
+class Kills(msgspec.Struct):
+    hosts: list[int]
+    hosts_round: int
+    leader_round: int
+
+    @classmethod
+    def of(cls, plan):
+        return msgspec.json.decode((plan / "kills.json").read_bytes(), type=cls)
 
 
 class Sighting(msgspec.Struct):
@@ -61,8 +80,39 @@ def usage(pid):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(peak_kb[0]) * 1024 / 1e6
 
 
-def prepare(plan, spans, sensors_per_span, rounds, seed, stations, http_port, hosts, cut_across):
+def write_reboots(folder, months, rng):
+    site = load_site(folder)
+    run_s = site.rounds * site.round_seconds
+    count = rng.poisson(site.sensors * run_s / (months * MONTH_S))
+    reboots = zip(
+        rng.integers(site.sensors, size=count), rng.uniform(0, run_s - REBOOT_S, count), strict=True
+    )
+    rows = [
+        (int(at_s // site.round_seconds), f"{at_s % site.round_seconds:.2f}", action, site.names[sensor])
+        for sensor, off_s in reboots
+        for at_s, action in ((off_s, "sensor_off"), (off_s + REBOOT_S, "sensor_on"))
+    ]
+    if rows:
+        write_csv(folder / "events.csv", ["round", "second", "action", "a"], rows)
+    return count
+
+
+def prepare(
+    plan,
+    spans,
+    stations,
+    hosts,
+    rounds,
+    seed,
+    kill_rounds,
+    sensors_per_span=6000,
+    http_port=8400,
+    cut_across=False,
+    months=1,
+):
+    rng = np.random.default_rng(seed)
     write_generated(plan / "site", Bridge(spans, sensors_per_span, rounds, seed))
+    reboots = write_reboots(plan / "site", months, rng)
     named = [
         Station(NAMES[row], address, f"127.0.0.1:{http_port + row}") for row, address in enumerate(stations)
     ]
@@ -70,20 +120,58 @@ def prepare(plan, spans, sensors_per_span, rounds, seed, stations, http_port, ho
     (plan / "cluster.toml").write_bytes(msgspec.toml.encode(cluster))
     cluster = load_cluster(plan / "cluster.toml")
     make_keys(Path(cluster.keys), cluster.addresses)
-    print(f"{spans * sensors_per_span:,} sensors on {len(cluster.host_addresses):,} hosts, in {plan}")
+    count = len(cluster.host_addresses)
+    kills = Kills(sorted(rng.permutation(count)[: -(-count // 100)].tolist()), *kill_rounds)
+    (plan / "kills.json").write_bytes(msgspec.json.encode(kills))
+    print(f"{spans * sensors_per_span:,} sensors on {count:,} hosts, in {plan}: {reboots:,} reboots, {kills}")
+
+
+def host(plan, index, data):
+    """`oddspan host`, but it prints its use of the machine after each round, and ends after the last."""
+    from oddspan.cli.host import host
+    from oddspan.sim.host.paced import PacedHost
+
+    kills, step, closed = Kills.of(plan), PacedHost._step, 0
+
+    def watched(paced):
+        nonlocal closed
+        idle_s, medium = step(paced), paced._medium
+        number, slot = divmod(medium.now, medium.world.round_slots)
+        if number > closed:
+            closed = number
+            print(
+                "host {}, after {} rounds: {:.1f} CPU-s, {:.0f} MB".format(index, number, *usage("self")),
+                flush=True,
+            )
+        if index in kills.hosts and (number, slot) >= (kills.hosts_round, KILL_S * SLOTS_PER_SECOND):
+            signal.raise_signal(signal.SIGKILL)
+        if medium.finished:
+            signal.raise_signal(signal.SIGTERM)
+        return idle_s
+
+    PacedHost._step = watched
+    host(plan / "cluster.toml", index, data)
 
 
 def serve(plan, name, data, out):
-    """`oddspan station`, but for noting when the hosts' clocks were at slot 0, and when each Answer came."""
+    """`oddspan station`, but for noting when the hosts' clocks were at slot 0, and when each Answer came.
+
+    It kills itself if it leads when the leader is to be killed.
+    """
     from oddspan.mesh.wire import Answer
     from oddspan.station.pacing import PacedDesk
     from oddspan.station.process import run_station
 
     note, receive = out / f"{name}.start", PacedDesk.receive
     earliest_s = float(note.read_text()) if note.exists() else float("inf")
+    kill_slot = Kills.of(plan).leader_round * load_site(plan / "site").round_slots + KILL_S * SLOTS_PER_SECOND
 
     def timed(desk, host, report, now_s):
-        nonlocal earliest_s
+        nonlocal earliest_s, kill_slot
+        if report.slot >= kill_slot:
+            kill_slot = float("inf")
+            if desk._term is not None:
+                signal.raise_signal(signal.SIGKILL)
         arrived_s = time.time() - (time.monotonic() - now_s)
         start_s = arrived_s - report.pace / SLOTS_PER_SECOND
         if report.running and start_s < earliest_s - 0.01:
@@ -131,15 +219,27 @@ def record(url, pid, path):
             )
 
 
-def _fault(number):
-    return _oracle.round_fault(_rounds[number])
+def _examine(number):
+    """The round's fault, if it has one, and how many sensors of each span are unreached."""
+    unreached = [_site.number(name) for name in _rounds[number].unreached]
+    return _oracle.round_fault(_rounds[number]), np.bincount(
+        _site.home_of(unreached), minlength=_site.gateways
+    )
+
+
+def _lacking(cluster, kills, number, unreached):
+    """The unreached sensors of each span that has no node on a host that was killed by this round."""
+    hosts, live = len(cluster.host_addresses), np.ones(_site.gateways, bool)
+    for index in kills.hosts if number >= kills.hosts_round else ():
+        live[_site.home_of(_site.share(hosts, index, cluster.hosts.cut_across))] = False
+    return unreached * live
 
 
 def check(plan, outs, jobs):
     """A round counts as saved when the first station serves it. CPU is the busiest station's."""
-    global _oracle, _rounds  # Inherited by the forked workers.
+    global _site, _oracle, _rounds  # Inherited by the forked workers.
     cluster = load_cluster(plan / "cluster.toml")
-    site = load_site(cluster.site)
+    site = _site = load_site(cluster.site)
     _rounds, saved_s, cpu_s, leaders, megabytes, wrong = {}, defaultdict(list), defaultdict(list), {}, 0, {}
     for path in sorted(path for out in outs for path in out.rglob("*.jsonl.gz")):
         start_s, before = float(path.with_suffix("").with_suffix(".start").read_text()), None
@@ -155,7 +255,10 @@ def check(plan, outs, jobs):
         sys.exit("no round was recorded")
     numbers, _oracle = sorted(_rounds), Oracle(site)
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
-        wrong |= {n: fault for n, fault in zip(numbers, pool.map(_fault, numbers, 1), strict=True) if fault}
+        examined = dict(zip(numbers, pool.map(_examine, numbers, 1), strict=True))
+    wrong |= {number: fault for number, (fault, _) in examined.items() if fault}
+    lacking = {n: _lacking(cluster, Kills.of(plan), n, unreached) for n, (_, unreached) in examined.items()}
+    dropped = sum(int((2 * each > site.sensors // site.gateways).sum()) for each in lacking.values())
     for number in numbers:
         saved_s[number], leaders[number] = min(saved_s[number])
     print_table(
@@ -164,6 +267,7 @@ def check(plan, outs, jobs):
                 "round": number,
                 "status": round.status,
                 "covered": f"{round.covered:,}",
+                "live meshes lack, all / most": f"{lacking[number].sum():,} / {lacking[number].max():,}",
                 "decided after, s": round.decided_after_s,
                 "saved after, s": f"{saved_s[number]:.1f}",
                 "leader": leaders[number],
@@ -173,7 +277,8 @@ def check(plan, outs, jobs):
             for number, round in sorted(_rounds.items())
         ]
     )
-    worst, statuses = max(numbers, key=saved_s.get), Counter(round.status for round in _rounds.values())
+    warm = [number for number in numbers if number > 1] or numbers
+    worst, statuses = max(warm, key=saved_s.get), Counter(round.status for round in _rounds.values())
     coverage = [round.covered / site.sensors for round in _rounds.values()]
     busy_s = [max(each) for each in cpu_s.values() if each] or [float("nan")]
     summary = {
@@ -182,8 +287,10 @@ def check(plan, outs, jobs):
         "rounds": f"{len(numbers)} of {site.rounds}",
         "status": ", ".join(f"{count} {status}" for status, count in statuses.items()),
         "coverage, mean / least": f"{sum(coverage) / len(coverage):.5f} / {min(coverage):.5f}",
-        "saved after, median": f"{median(saved_s.values()):.1f} s",
-        "worst round": f"{saved_s[worst]:.1f} s (round {worst})",
+        "live meshes that lack over half": dropped,
+        "first round": f"{saved_s[numbers[0]]:.1f} s",
+        "after round 1, median": f"{median(map(saved_s.get, warm)):.1f} s",
+        "worst": f"{saved_s[worst]:.1f} s (round {worst})",
         "late": sum(after_s > site.round_seconds for after_s in saved_s.values()),
         "station CPU-s a round, median / most": f"{median(busy_s):.1f} / {max(busy_s):.1f}",
         "station MB": f"{megabytes:.0f}",
@@ -206,12 +313,17 @@ def main():
     option = command(prepare)
     option("--spans", type=int, required=True)
     option("--sensors-per-span", type=int, default=6000)
-    option("--rounds", type=int, default=12)
+    option("--rounds", type=int, default=20)
     option("--seed", type=int, default=0)
     option("--stations", nargs=3, required=True, metavar="MACHINE:PORT")
     option("--http-port", type=int, default=8400, help="on loopback; b and c take the next two")
     option("--hosts", nargs="+", required=True, metavar="PATTERN")
     option("--cut-across", action="store_true")
+    option("--months", type=float, default=1, help="between two reboots of a sensor")
+    option("--kill-rounds", type=int, nargs=2, default=KILL_ROUNDS, metavar=("HOSTS", "LEADER"))
+    option = command(host)
+    option("--index", type=int, required=True)
+    option("--data", type=Path, required=True)
     for option in command(station), command(serve):
         option("--name", choices=NAMES, required=True)
         option("--data", type=Path, required=True)
