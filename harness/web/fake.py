@@ -148,7 +148,7 @@ class FakeBackend:
     def __init__(self, log, name="a"):
         self.log, self.name = log, name
         self.serving = self.fit = True
-        self.frozen = self.warning = None
+        self.frozen = self.warning = self.wanted = None
         self.rounds_read = 0
 
     @property
@@ -215,6 +215,9 @@ class FakeBackend:
 
     def health(self):
         return list(self.log.health)
+
+    def set_wanted(self, wanted):
+        self.wanted = wanted
 
     def set_fit(self, fit):
         self.fit = fit

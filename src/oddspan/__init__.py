@@ -6,11 +6,22 @@ from typing import TYPE_CHECKING
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
-    from oddspan.api.models import Alarm, Event, Round
+    from oddspan.api.models import Alarm, Event, Round, SensorValue
     from oddspan.client import ArrayVerdict, follow, verdict
     from oddspan.results import Results, run
 
-__all__ = ["Alarm", "ArrayVerdict", "Event", "Results", "Round", "UserError", "follow", "run", "verdict"]
+__all__ = [
+    "Alarm",
+    "ArrayVerdict",
+    "Event",
+    "Results",
+    "Round",
+    "SensorValue",
+    "UserError",
+    "follow",
+    "run",
+    "verdict",
+]
 
 
 def __getattr__(name: str) -> object:

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 import httpx
 import msgspec
 
-from oddspan.api.models import AlarmList, Problem, Round, Status
+from oddspan.api.models import AlarmList, MeshHealth, Overview, Problem, Round, SiteInfo, Status
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
@@ -152,6 +152,16 @@ class StationSource:
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return self._pages("rounds", wanted.start - 1, len(wanted))
 
+    def values(self, wanted: range) -> Iterator[bytes]:
+        if wanted.step == 1:
+            yield from self._pages("values", wanted.start - 1, len(wanted))
+            return
+        with self._reading() as client:
+            for number in wanted:
+                yield from map(
+                    bytes, self._page(client, "values", list[msgspec.Raw], after=number - 1, limit=1)
+                )
+
     def events(self) -> Iterator[bytes]:
         return self._pages("events", 0, sys.maxsize)
 
@@ -162,6 +172,14 @@ class StationSource:
             while page := self._page(client, "alarms", AlarmList, offset=offset, limit=_PAGE).alarms:
                 yield from map(msgspec.json.encode, page)
                 offset += len(page)
+
+    def overview(self) -> bytes:
+        with self._reading() as client:
+            # The health of the mesh lacks its batteries until the alarms can be served.
+            self._page(client, "alarms", AlarmList, limit=1)
+            if (batteries := self._page(client, "health", MeshHealth).batteries) is None:
+                raise httpx.HTTPError("its alarms are behind its log")
+            return msgspec.json.encode(Overview.of(self._page(client, "site", SiteInfo), batteries))
 
     def _pages(self, path: str, after: int, count: int) -> Iterator[bytes]:
         with self._reading() as client:

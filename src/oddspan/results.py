@@ -11,7 +11,7 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
-from oddspan.api.models import Alarm, Event, Round
+from oddspan.api.models import Alarm, Event, Overview, Round, RoundValues, SensorValue
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
 from oddspan.log import store
@@ -63,6 +63,14 @@ class Results:
         found = (decode(body, Round) for body in self._source.rounds(range(rounds.start, rounds.stop)))
         return islice(found, 0, None, rounds.step)
 
+    def round_values(self, rounds: range | None = None) -> Iterator[RoundValues]:
+        """Every exact value that is saved, round by round."""
+        return (decode(body, RoundValues) for body in self._source.values(self._within(rounds)))
+
+    def values(self, sensor: str, rounds: range | None = None) -> Iterator[SensorValue]:
+        """One sensor's saved values."""
+        return filter(None, (each.of(sensor) for each in self.round_values(rounds)))
+
     def events(self, rounds: range | None = None) -> Iterator[Event]:
         """Every change of every alarm, in order."""
         rounds = self._within(rounds)
@@ -74,6 +82,10 @@ class Results:
         alarms = (decode(body, Alarm) for body in self._source.alarms())
         return (each for each in alarms if rounds is None or each.raised_round in rounds)
 
+    def overview(self) -> Overview:
+        """The site's name and channels, and its batteries."""
+        return decode(self._source.overview(), Overview)
+
     def frame(self, table: export.Table = "flags", rounds: range | None = None) -> "pl.DataFrame":
         """One of the tables of `oddspan export`."""
         rows = list(self.rows(table, rounds))
@@ -82,6 +94,8 @@ class Results:
     def rows(self, table: export.Table, rounds: range | None = None) -> Iterator[export.Row]:
         if table not in export.COLUMNS:
             raise UserError(f"the tables are {', '.join(export.COLUMNS)}; there is no {table!r}")
+        if table == "values":
+            return export.value_rows(self.round_values(rounds))
         if table == "events":
             return map(export.event_row, self.events(rounds))
         if table == "alarms":

@@ -17,7 +17,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.api.models import ChangeKind
 from oddspan.log.decision import ranges
-from oddspan.web import routes_alarms, service
+from oddspan.web import service
 
 ALARM = "outlier-4-2"
 
@@ -111,7 +111,7 @@ def test_requests_with_one_key_are_saved_once_at_any_station_even_if_both_reach_
 
     with monkeypatch.context() as patch:
         patch.setattr(cluster.backends[0], "submit", paused)
-        patch.setattr(routes_alarms, "SAVE_TIMEOUT_S", 0.1)
+        patch.setattr("oddspan.web.actions.SAVE_TIMEOUT_S", 0.1)
         assert post(a, "acknowledge", key="press 1").status_code == 503
     assert post(b, "acknowledge", key="press 1").is_success
     cluster.save_note(*held)
@@ -220,7 +220,7 @@ def test_an_acknowledgement_is_confirmed_only_once_it_is_saved(cluster, monkeypa
         await asyncio.Event().wait()
 
     cluster.backends[0].submit = never
-    monkeypatch.setattr(routes_alarms, "SAVE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("oddspan.web.actions.SAVE_TIMEOUT_S", 0.1)
     assert post(url, "acknowledge").status_code == 503
     cluster.saving = False
     assert "nothing was saved" in post(url, "acknowledge").json()["detail"]
@@ -339,7 +339,7 @@ def test_derived_state_that_cannot_be_trusted_is_rebuilt(cluster, tmp_path, monk
     elif trouble == "deleted":
         path.unlink()
     elif trouble == "other delays":
-        cluster.backends[0].site = small_site(tmp_path, alarms={"on_rounds": 2})
+        cluster.history = Log(small_site(tmp_path, alarms={"on_rounds": 2})).history
         expected = {"outlier-4-1": "new"}
     else:
         cluster.backends[0].log = other = Log(cluster.site)

@@ -9,7 +9,15 @@ import pytest
 from harness.processes import assert_exact, assert_refused, children_of, gone, oddspan, until
 from harness.sites import random_site
 
-FILES = ["alarms.jsonl", "events.jsonl", "meters.csv", "radio.csv", "rounds.jsonl"]
+FILES = [
+    "alarms.jsonl",
+    "events.jsonl",
+    "meters.csv",
+    "radio.csv",
+    "rounds.jsonl",
+    "site.json",
+    "values.jsonl",
+]
 
 
 def test_runs_side_by_side_on_one_and_three_hosts_write_the_same_exact_files(tmp_path, processes):
@@ -22,7 +30,7 @@ def test_runs_side_by_side_on_one_and_three_hosts_write_the_same_exact_files(tmp
     ]
     assert [run.wait(300) for run in runs] == [0, 0], processes.log.read_text()
 
-    assert sorted(os.listdir(one)) == [*FILES, "trace.parquet"]
+    assert sorted(os.listdir(one)) == sorted([*FILES, "trace.parquet"])
     assert sorted(os.listdir(three)) == FILES
     for name in FILES:
         assert (one / name).read_text() == (three / name).read_text()

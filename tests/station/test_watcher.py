@@ -8,12 +8,14 @@ from harness.sites import random_site, write_site
 from harness.web.fake import decide
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.severity import Course
-from oddspan.alarms.watched import WORST_ALARMS, Wanted, Watchlist
+from oddspan.alarms.watched import WORST_ALARMS, wanted
+from oddspan.api.backend import Wanted
 from oddspan.detect.query import Query
 from oddspan.log.decision import Decision
 from oddspan.log.values import Value, encode_values, sensors_with_values, values_of
 from oddspan.mesh.wire import Finish
 from oddspan.site.load import load_site
+from oddspan.site.nearest import nearest
 from oddspan.station.conductor import Conductor
 from oddspan.station.watcher import PATIENCE_ROUNDS, Watcher
 from tests.station.test_conductor import EACH, STEPS, paced, three_gateways
@@ -49,17 +51,17 @@ def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_
 
 
 def test_neighbours_are_the_nearest_in_space_of_the_same_channel(tmp_path):
-    watchlist = Watchlist(line_site(tmp_path))
-    assert [watchlist.neighbours(sensor) for sensor in (0, 11)] == [[2, 4, 6], [9, 13, 7]]
+    site = line_site(tmp_path)
+    assert [nearest(site, sensor) for sensor in (0, 11)] == [(2, 4, 6), (9, 13, 7)]
 
 
 def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_neighbours(tmp_path):
-    watchlist = Watchlist(line_site(tmp_path))
-    wanted = watchlist.wanted(in_alarm({sensor: 40 + sensor for sensor in range(0, 500, 3)}), [590])
+    site = line_site(tmp_path)
+    chosen = wanted(site, in_alarm({sensor: 40 + sensor for sensor in range(0, 500, 3)}), [590])
     worst = list(range(498, 0, -3))
-    assert len(wanted.sensors) == len(set(wanted.sensors)) == 100
-    assert {590, *worst[:70], *watchlist.neighbours(590)} <= set(wanted.sensors)
-    assert all(set(watchlist.neighbours(sensor)) <= wanted.pressing for sensor in worst[:WORST_ALARMS])
+    assert len(chosen.sensors) == len(set(chosen.sensors)) == 100
+    assert {590, *worst[:70], *nearest(site, 590)} <= set(chosen.sensors)
+    assert all(set(nearest(site, sensor)) <= chosen.pressing for sensor in worst[:WORST_ALARMS])
 
 
 @pytest.mark.parametrize(
@@ -67,7 +69,7 @@ def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_
 )
 def test_a_site_sets_the_lists_length_and_the_number_of_neighbours(tmp_path, most, neighbours, sensors):
     site = line_site(tmp_path, watched_sensors=most, watched_neighbours=neighbours)
-    assert Watchlist(site).wanted(in_alarm({20: 50}), [9]).sensors == sensors
+    assert wanted(site, in_alarm({20: 50}), [9]).sensors == sensors
 
 
 @pytest.fixture
@@ -102,10 +104,10 @@ def test_only_a_pressing_sensor_is_worth_a_plan_of_its_own_and_a_pin_never_waits
 
 
 def test_a_new_leader_keeps_the_list_that_the_mesh_holds(mesh, tmp_path):
-    wanted = mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
+    told = mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
     before = paced(mesh)[1][-1][2].plan
     watcher = Watcher(load_site(tmp_path))
-    watcher.told = wanted
+    watcher.told = told
     roster = mesh.channels, mesh.channel_of, mesh.home, 3
     mesh.conductor = Conductor(*roster, mesh.settings, False, watcher=watcher)
     mesh.conductor.lead(2, mesh.round)

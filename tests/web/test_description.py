@@ -55,7 +55,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 14
+    assert checked == 18
 
 
 def test_the_manual_names_every_route_and_metric(url):

@@ -14,6 +14,8 @@ from oddspan.api.models import AlarmState, ChangeKind, UnsavedKind
 FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
 SHOWN_ACTIONS: Final = 20
+VALUE_BLOCK: Final = 256
+"""Rounds. A longer block makes the file smaller, and a sensor's scattered values slower to find."""
 STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
 RUN_KINDS: Final[tuple[RunKind, ...]] = get_args(RunKind)
 
@@ -50,6 +52,7 @@ CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WIT
 CREATE TABLE runs (
     block INTEGER, first INTEGER, kind INTEGER, more INTEGER, PRIMARY KEY (block, first, kind)
 ) WITHOUT ROWID;
+CREATE TABLE valued (sensor INTEGER, block INTEGER, PRIMARY KEY (sensor, block)) WITHOUT ROWID;
 CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);  -- the latest reports
 CREATE INDEX by_parts ON charges (parts DESC);
 """
@@ -115,6 +118,8 @@ class Progress(Struct):
     delivered: int | None = None
     charged: int = 0
     """How many sensors have a `Charge`. Counting the rows would be slow on a large site."""
+    pins: dict[int, int] = field(default_factory=dict)
+    """By sensor, the act that pinned it."""
 
 
 class Episodes:
@@ -163,6 +168,15 @@ class Episodes:
         # The next page begins at a round, so this one must not end between two runs of the same round.
         page = [run for run in runs if run.first >= runs[:limit][-1].first]
         return page, len(page) < len(runs)
+
+    def rounds_with_values(self, sensor: int, first: int) -> list[range]:
+        """The stretches of rounds, from `first` on, outside which no value of the sensor is saved."""
+        first, query = min(first, self.rounds), "SELECT block FROM valued WHERE sensor = ? AND block >= ?"
+        starts = (block * VALUE_BLOCK for (block,) in self._db.execute(query, (sensor, first // VALUE_BLOCK)))
+        return [range(max(start, first), min(start + VALUE_BLOCK, self.rounds)) for start in sorted(starts)]
+
+    def pins(self) -> dict[int, Deed]:
+        return {sensor: self._deed(note) for sensor, note in self.progress.pins.items()}
 
     def charge_of(self, sensor: int) -> Charge | None:
         row = self._db.execute("SELECT * FROM charges WHERE sensor = ?", (sensor,)).get

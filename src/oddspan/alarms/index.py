@@ -18,15 +18,17 @@ import msgspec
 
 from oddspan.alarms import checked_file
 from oddspan.alarms.checked_file import Untrusted
-from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, Episodes, Progress
-from oddspan.alarms.notes import Act, Delivered, Numbering, change_of, decode_note
+from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, VALUE_BLOCK, Episodes, Progress
+from oddspan.alarms.notes import Act, Delivered, Numbering, Pin, change_of, decode_note
 from oddspan.alarms.rules import Rise, has_first_rules
 from oddspan.alarms.runs import blocks_tiling
-from oddspan.api.backend import Unavailable
+from oddspan.alarms.watched import wanted
+from oddspan.api.backend import Unavailable, Wanted
 from oddspan.api.models import ChangeKind
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.log.record import Entry, Note
+from oddspan.log.values import sensors_with_values
 from oddspan.site.load import Site
 
 T = TypeVar("T")
@@ -36,7 +38,7 @@ COMMIT_S: Final = 60.0
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 4
+_VERSION: Final = 5
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
@@ -72,6 +74,8 @@ class AlarmIndex(Episodes):
         self._commit_s = 0.0
         """When the next commit is due. The first is due at once, to show whether the disk takes it."""
         self._whole = True
+        self._valued: set[int] = set()
+        """Sensors that are known to be filed under the present block of rounds."""
 
     @staticmethod
     def delete(path: Path) -> None:
@@ -127,6 +131,9 @@ class AlarmIndex(Episodes):
         """No delivery of a record that is still to be taken will have a lower number."""
         return self.progress.sequence + (SPACING if self.progress.numbered else 1)
 
+    def wanted(self) -> Wanted:
+        return wanted(self._site, self.progress.tracker, self.progress.pins)
+
     def _commit(self) -> None:
         self._db.execute(
             "UPDATE progress SET body = ?; COMMIT; BEGIN", (msgspec.msgpack.encode(self.progress),)
@@ -147,6 +154,7 @@ class AlarmIndex(Episodes):
                 self._escalate(rise, round)
             else:
                 self._raise(rise, replacing=has_first_rules(decision))
+        self._file_values(decision)
         for sensor, parts in decision.charges:
             self.progress.charged += self.charge_of(sensor) is None
             self._db.execute("REPLACE INTO charges VALUES (?, ?, ?)", (sensor, round, parts))
@@ -159,6 +167,14 @@ class AlarmIndex(Episodes):
                 for block in blocks_tiling(run.start, run.stop)
             ),
         )
+
+    def _file_values(self, decision: Decision) -> None:
+        block, place = divmod(decision.round, VALUE_BLOCK)
+        if not place:
+            self._valued.clear()
+        new = sensors_with_values(decision) - self._valued
+        self._db.executemany("INSERT OR IGNORE INTO valued VALUES (?, ?)", ((each, block) for each in new))
+        self._valued |= new
 
     def _raise(self, rise: Rise, replacing: bool) -> None:
         db, alarm, tag = self._db, str(rise.alarm), rise.alarm.tag
@@ -205,10 +221,16 @@ class AlarmIndex(Episodes):
             self._db.execute(query, (floor, progress.sequence, SPACING))
         progress.sequence, progress.numbered = max(progress.sequence, floor), True
 
-    def _take_act(self, note: Note, act: Act) -> None:
+    def _take_act(self, note: Note, act: Act | Pin) -> None:
         db, round = self._db, note.rounds_before - 1
-        row = note.number, act.nonce, note.body, round, act.operator, act.comment, act.rounds
+        rounds = None if isinstance(act, Pin) else act.rounds
+        row = note.number, act.nonce, note.body, round, act.operator, act.comment, rounds
         db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        if isinstance(act, Pin):
+            self.progress.pins.pop(act.sensor, None)
+            if act.pinned:
+                self.progress.pins[act.sensor] = note.number
+            return
         for alarm in act.alarms:
             # An alarm that was named under other delays may not exist under these.
             if (tag := db.execute("SELECT tag FROM alarms WHERE id = ?", (alarm,)).get) is None:

@@ -39,7 +39,17 @@ class Numbering(Struct, frozen=True, array_like=True, tag=3):
     floor: int
 
 
-Content = Act | Delivered | Numbering
+class Pin(Struct, frozen=True, array_like=True, tag=8):
+    """A sensor is to be watched whatever its alarms or, unless `pinned`, no longer."""
+
+    nonce: bytes
+    sensor: int
+    pinned: bool
+    operator: str
+    comment: str
+
+
+Content = Act | Delivered | Numbering | Pin
 _DECODER: msgspec.msgpack.Decoder[Content] = msgspec.msgpack.Decoder(Content)
 
 

@@ -5,12 +5,14 @@ from datetime import UTC, datetime
 from typing import Final
 
 from oddspan.alarms.episodes import Charge, Deed, Episode, Episodes, Happening
+from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import change_of
 from oddspan.alarms.rules import Rise, Run, Tracker
 from oddspan.alarms.severity import absence_severity
 from oddspan.api import models
 from oddspan.api.views import VIEW_RANGES, Views
 from oddspan.mesh.battery import LOW_PARTS, PARTS
+from oddspan.site.nearest import nearest
 
 ALARM_RANGES: Final = 1_000
 LOWEST_BATTERIES: Final = 10
@@ -59,12 +61,14 @@ class AlarmViews(Views):
         )
 
     def event(self, happening: Happening) -> models.Event:
-        deed = happening.deed
+        deed, reading = happening.deed, happening.rise.reading
+        around = nearest(self._site, reading.sensor) if reading and happening.change == "raised" else ()
         return models.Event(
             **vars(self.change(happening)),
             number=happening.number,
             operator=deed.operator if deed else None,
             comment=deed.comment if deed else None,
+            neighbours=[self._site.names[sensor] for sensor in around],
         )
 
     def notice(self, change: models.UnsavedKind, status: models.Status, name: str) -> models.Change:
@@ -98,6 +102,21 @@ class AlarmViews(Views):
         whole = max(len(unreached), len(no_reading)) <= VIEW_RANGES
         round = tracker.rounds - 1 if tracker.rounds else None
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
+
+    def watched(self, index: AlarmIndex) -> list[models.Watched]:
+        pins, alarmed = index.pins(), index.progress.tracker.courses
+        return [
+            models.Watched(
+                place,
+                self.channel_name(place.number),
+                "pinned" if place.number in pins else "alarm" if place.number in alarmed else "neighbour",
+                self._pin(pins[place.number]) if place.number in pins else None,
+            )
+            for place in self.places(index.wanted().sensors)
+        ]
+
+    def _pin(self, deed: Deed) -> models.Pin:
+        return models.Pin(self.time(max(deed.round, 0)), deed.operator, deed.comment)
 
     def batteries(self, episodes: Episodes) -> models.Batteries:
         timers = episodes.progress.tracker.timers.get("low_battery", [])

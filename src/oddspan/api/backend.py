@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from oddspan.api.models import Status
 from oddspan.log.decision import Decision
@@ -21,6 +21,16 @@ class Unavailable(Exception):
 
 class Conflict(Exception):
     """Another revision was saved first."""
+
+
+class Wanted(NamedTuple):
+    """The sensors that should be watched."""
+
+    sensors: tuple[int, ...] = ()
+    """The most wanted first."""
+    pressing: frozenset[int] = frozenset()
+    """Those of them that are worth sending a new list for."""
+    pinned: frozenset[int] = frozenset()
 
 
 class Backend(Protocol):
@@ -75,6 +85,9 @@ class Backend(Protocol):
 
     def health(self) -> Sequence[HostHealth]:
         """The latest report of each host."""
+
+    def set_wanted(self, wanted: Wanted) -> None:
+        """Whom the saved alarms and pins want watched."""
 
     def set_fit(self, fit: bool) -> None:
         """Whether the web could do its share of a leader's job. If not, the station gives way."""

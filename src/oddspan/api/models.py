@@ -329,11 +329,15 @@ class Change:
 
 @dataclass(frozen=True)
 class Event(Change):
-    """A saved change. `number` counts them from 1. An action has its `operator` and `comment`."""
+    """A saved change. `number` counts them from 1. An action has its `operator` and `comment`.
+
+    Where an outlier's alarm is `raised`, `neighbours` are the sensors against which its trend is read.
+    """
 
     number: int
     operator: str | None
     comment: str | None
+    neighbours: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -397,6 +401,79 @@ class SensorHistory:
 
 
 @dataclass(frozen=True)
+class SensorValue:
+    """`distance` is null where the round's counts only bound it, as they do in a crowd."""
+
+    round: int
+    time: str
+    channel: str
+    value: float
+    distance: float | None
+
+
+@dataclass(frozen=True)
+class ChannelValues:
+    """In columns."""
+
+    sensors: list[str]
+    values: list[float]
+    distances: list[float | None]
+
+
+@dataclass(frozen=True)
+class RoundValues:
+    """Every exact value that a saved round holds: its lists', the watched sensors', and others that came."""
+
+    round: int
+    time: str
+    channels: dict[str, ChannelValues]
+
+    def of(self, sensor: str) -> SensorValue | None:
+        for name, channel in self.channels.items():
+            if sensor in channel.sensors:
+                at = channel.sensors.index(sensor)
+                return SensorValue(self.round, self.time, name, channel.values[at], channel.distances[at])
+        return None
+
+
+@dataclass(frozen=True)
+class Series:
+    """One sensor in each round of a trend. Null where nothing is saved."""
+
+    place: Place
+    values: list[float | None]
+    distances: list[float | None]
+
+
+@dataclass(frozen=True)
+class Trend:
+    """One round in every `step`, and the last. The first series is the sensor's; its neighbours' follow."""
+
+    channel: str
+    step: int
+    rounds: list[int]
+    times: list[str]
+    series: list[Series]
+
+
+@dataclass(frozen=True)
+class Pin:
+    time: str
+    operator: str
+    comment: str
+
+
+@dataclass(frozen=True)
+class Watched:
+    """A sensor that is `pinned`, has an active outlier `alarm`, or is a `neighbour` of such a one."""
+
+    place: Place
+    channel: str
+    why: Literal["pinned", "alarm", "neighbour"]
+    pin: Pin | None
+
+
+@dataclass(frozen=True)
 class Absence:
     """The sensors numbered from `start` up to `stop` have been absent since `first_round`."""
 
@@ -453,3 +530,18 @@ class MeshHealth:
     single_parent_count: int
     single_parents: list[Place]
     batteries: Batteries | None = None
+
+
+@dataclass(frozen=True)
+class Overview:
+    """What a report tells besides rounds and alarms, as of the last round. A run keeps it in `site.json`."""
+
+    name: str
+    round_seconds: float
+    sensors: int
+    channels: list[ChannelInfo]
+    batteries: Batteries
+
+    @classmethod
+    def of(cls, site: SiteInfo, batteries: Batteries) -> "Overview":
+        return cls(site.name, site.round_seconds, site.sensors, site.channels, batteries)

@@ -13,6 +13,7 @@ from oddspan.api import models
 from oddspan.api.times import Times
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.record import Entry
+from oddspan.log.values import Value, values_of
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.net.health import (
     BUSIEST,
@@ -80,6 +81,25 @@ class Views:
             digest=entry.digest.hex(),
         )
         return msgspec.json.encode(view)
+
+    def values(self, entry: Entry) -> bytes:
+        """The JSON of a `models.RoundValues`."""
+        decision = Decision.decode(entry.body, explained=False)
+        channels = {channel.name: models.ChannelValues([], [], []) for channel in self._site.channels}
+        for saved in sorted(values_of(decision).values()):
+            channel, value, distance = self._in_units(saved)
+            channels[channel].sensors.append(self._flagged_name(saved.sensor))
+            channels[channel].values.append(value)
+            channels[channel].distances.append(distance)
+        time = self._times.of_record(entry.round, decision.time_ms)
+        return msgspec.json.encode(models.RoundValues(entry.round, time, channels))
+
+    def sensor_values(self, decision: Decision, sensors: Sequence[int]) -> list[models.SensorValue | None]:
+        saved, time = values_of(decision), self._times.of_record(decision.round, decision.time_ms)
+        return [
+            models.SensorValue(decision.round, time, *self._in_units(saved[each])) if each in saved else None
+            for each in sensors
+        ]
 
     def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
         site = self._site
@@ -228,6 +248,11 @@ class Views:
     def _load(self, load: SensorLoad, lasting_uc: float) -> models.Load:
         place, total_uc = self.places([load.sensor])[0], load.radio_uc + load.rest_uc
         return models.Load(place, load.radio_uc, total_uc, years_of(lasting_uc, self._site))
+
+    def _in_units(self, saved: Value) -> tuple[str, float, float | None]:
+        index = int(self._site.channel_of[saved.sensor])
+        distance = None if saved.distance is None else self._units(index, saved.distance)
+        return self._site.channels[index].name, self._units(index, saved.value), distance
 
     def _units(self, channel: int, steps: int) -> float:
         times, over = self._steps[channel]

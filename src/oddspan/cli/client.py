@@ -24,6 +24,7 @@ class TableName(StrEnum):
     flags = "flags"
     rounds = "rounds"
     missing = "missing"
+    values = "values"
     events = "events"
     alarms = "alarms"
 
@@ -81,7 +82,7 @@ def export(
     site: Annotated[Path | None, typer.Option(help="The site's folder, for a backup or a store.")] = None,
     token: Token = None,
 ) -> None:
-    """Write saved rounds or alarm events as CSV, JSON Lines or Parquet."""
+    """Write saved rounds, values or alarm events as CSV, JSON Lines or Parquet."""
     import msgspec
     from rich.console import Console
     from rich.progress import track

@@ -7,7 +7,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Final
 
-from oddspan.api.backend import Unavailable, WebOptions
+from oddspan.api.backend import Unavailable, Wanted, WebOptions
 from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.record import Entry, Note
@@ -81,6 +81,9 @@ class StationBackend:
             warning=status.warning,
             stalls={part: cause for part, cause in stalls.items() if cause},
         )
+
+    def set_wanted(self, wanted: Wanted) -> None:
+        self._desk.desk.set_wanted(wanted)
 
     def set_fit(self, fit: bool) -> None:
         self._replica_node.fit = fit and not self._desk_hung

@@ -11,6 +11,7 @@ from typing import Final, Generic, TypeVar
 
 from msgspec import structs
 
+from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.mesh.wire import Answer
@@ -41,7 +42,7 @@ class Desk(ABC, Generic[Report, Reply]):
         self.health: dict[int, HostHealth] = {}
         settings = settings_for(site, cluster.protocol)
         self._conductor = conductor_for(site, settings, cluster.lockstep)
-        self._round_slots = settings.round_slots
+        self._round_slots, self._lockstep = settings.round_slots, cluster.lockstep
         self._rounds = min(cluster.rounds or MAX_ROUNDS, site.rounds or MAX_ROUNDS)
         self._peers = len(cluster.peer_names)
         self._peer_of = peer_of(cluster, site)
@@ -60,6 +61,11 @@ class Desk(ABC, Generic[Report, Reply]):
     def standstill(self) -> str | None:
         """Why no round is made, if the peers are the cause. Any thread may ask."""
         return None
+
+    def set_wanted(self, wanted: Wanted) -> None:
+        """Any thread may call this. In lockstep the wall clock would decide in which round it counts."""
+        if self._conductor.watcher and not self._lockstep:
+            self._conductor.watcher.told = wanted
 
     @abstractmethod
     def lead(self, term: int | None, next_round: int) -> None:

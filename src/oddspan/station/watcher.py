@@ -8,8 +8,9 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Final
 
+from oddspan.alarms import watched
 from oddspan.alarms.rules import Tracker
-from oddspan.alarms.watched import Wanted, Watchlist
+from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
 from oddspan.detect.query import HIGHEST, Query
 from oddspan.detect.watch import Watch
@@ -26,7 +27,7 @@ class Watcher:
     def __init__(self, site: Site) -> None:
         self.told: Wanted | None = None
         """From the saved alarms and pins; any thread may set it. Without it, its own decisions say."""
-        self._site, self._watchlist, self._tracker = site, Watchlist(site), Tracker()
+        self._site, self._tracker = site, Tracker()
         self._watches: list[Watch] = [()] * len(site.channels)
         self._plan: Query | None = None
         """The plan with which the list last went out."""
@@ -47,7 +48,7 @@ class Watcher:
         """At the end of a round, with the plan that is about to go out."""
         if self.told is None and decision.round >= self._tracker.rounds:
             self._tracker.take(decision, self._site)
-        wanted = self.told or self._watchlist.wanted(self._tracker, ())
+        wanted = self.told or watched.wanted(self._site, self._tracker, ())
         held = {sensor for watch in self._watches for sensor, _ in watch}
         self._waited = 0 if held == set(wanted.sensors) else self._waited + 1
         self._rest -= 1

@@ -1,4 +1,4 @@
-"""Rounds, events and alarms as tables and files."""
+"""Rounds, values, events and alarms as tables and files."""
 
 import csv
 import os
@@ -8,13 +8,13 @@ from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
-from oddspan.api.models import Alarm, Change, Event, Round
+from oddspan.api.models import Alarm, Change, Event, Round, RoundValues
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
     import polars as pl
 
-Table = Literal["flags", "rounds", "missing", "events", "alarms"]
+Table = Literal["flags", "rounds", "missing", "values", "events", "alarms"]
 Row = tuple[str | int | float | None, ...]
 
 _ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
@@ -28,6 +28,7 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     | {"reason": str, "decided_after_s": float, "covered": int, "unreached": int, "no_reading": int}
     | {"outliers": int, "digest": str},
     "missing": _ROUND | {"sensor": str, "why": str},
+    "values": {"round": int, "time": str, "channel": str, "sensor": str, "value": float, "distance": float},
     "events": {"number": int, "round": int, "time": str, "change": str, "alarm": str}
     | _SUBJECT
     | {"escalated": bool, "shelved": bool, "operator": str, "comment": str},
@@ -52,6 +53,13 @@ def rows(rounds: Iterable[Round], table: Table) -> Iterator[Row]:
                     yield (*head, name, "threshold", rank, odd.sensor, odd.value, odd.distance, odd.certain)
                 for rank, top in enumerate(channel.top, 1):
                     yield (*head, name, "top", rank, top.sensor, top.value, top.distance, None)
+
+
+def value_rows(rounds: Iterable[RoundValues]) -> Iterator[Row]:
+    for each in rounds:
+        for name, channel in each.channels.items():
+            for columns in zip(channel.sensors, channel.values, channel.distances, strict=True):
+                yield each.round, each.time, name, *columns
 
 
 def event_row(event: Event) -> Row:

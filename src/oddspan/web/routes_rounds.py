@@ -32,7 +32,7 @@ async def status(station: Station) -> Response:
 async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Response:
     """Saved rounds, in order. A page may be short; only an empty one means that there are no more."""
     station.require_serving()
-    return _array(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
+    return array(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
 
 
 @router.get("/rounds/{number}", response_model=Round, responses=_NOT_SAVED)
@@ -55,7 +55,7 @@ async def timeline(
     station.require_serving()
     stop = station.watch.rounds if before is None else min(before, station.watch.rounds)
     first = max(0, stop - min(limit, MAX_PAGE))
-    return _array(await station.tallies.page(first, stop - first))
+    return array(await station.tallies.page(first, stop - first))
 
 
 @router.get("/stream", response_class=EventStream)
@@ -89,7 +89,7 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
                 break
         return bodies
 
-    return _array(await asyncio.to_thread(render))
+    return array(await asyncio.to_thread(render))
 
 
 async def _one(station: Service, feed: Feed, number: int) -> Response:
@@ -100,5 +100,5 @@ async def _one(station: Service, feed: Feed, number: int) -> Response:
     return answer(page[0])
 
 
-def _array(bodies: list[bytes]) -> Response:
+def array(bodies: list[bytes]) -> Response:
     return answer(b"[%b]" % b",".join(bodies))

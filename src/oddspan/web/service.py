@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import Annotated, Final, TypeVar
 
 import msgspec
@@ -17,6 +18,7 @@ from oddspan.alarms.webhook import Webhook
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
 from oddspan.api.times import Times
+from oddspan.api.trends import Trends
 from oddspan.api.watch import StatusWatch
 from oddspan.net.health import HostHealth
 from oddspan.web.feed import Feed
@@ -40,6 +42,8 @@ class Service:
         self.rounds = Feed(backend, self.watch, self.views.round)
         self.round_views = Feed(backend, self.watch, self.views.round_view)
         self.tallies = Feed(backend, self.watch, self.views.tally)
+        self.values = Feed(backend, self.watch, self.views.values)
+        self.trends = Trends(backend, self.views)
         self.indexer = AlarmIndexer(backend, self.watch, options.folder)
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
         self.webhook = None
@@ -54,6 +58,7 @@ class Service:
             tasks.create_task(self.indexer.run())
             tasks.create_task(self.stalls.run())
             tasks.create_task(self._sample_shares())
+            tasks.create_task(self._tell_wanted())
             if self.webhook:
                 tasks.create_task(self.webhook.run())
 
@@ -88,6 +93,19 @@ class Service:
         reports = self.backend.health()
         newest = max((report.round for report in reports), default=0)
         return [report for report in reports if report.round > newest - LAGGING_ROUNDS]
+
+    async def _tell_wanted(self) -> None:
+        """Every station keeps its desk told, so that a new leader watches the same sensors."""
+        told = None
+        while True:
+            if told == (saved := (self.watch.rounds, self.watch.status.notes)):
+                await self.watch.changed.wait()
+                continue
+            with suppress(Unavailable):
+                self.backend.set_wanted(await self.ask(AlarmIndex.wanted))
+                told = saved
+            if told != saved:
+                await self.watch.next_round_or_tick()
 
     async def _sample_shares(self) -> None:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""

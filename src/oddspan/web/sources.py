@@ -1,4 +1,4 @@
-"""Where saved rounds, events and alarms are read from. Each item is the JSON that a station would serve."""
+"""Where saved rounds, values, events and alarms are read from, each as the JSON that a station serves."""
 
 from collections.abc import Iterator
 from itertools import islice
@@ -9,7 +9,8 @@ from oddspan.errors import UserError
 from oddspan.site.write import written_whole
 from oddspan.web.export import write_lines
 
-RUN_FILES: Final = {"rounds": "rounds.jsonl", "events": "events.jsonl", "alarms": "alarms.jsonl"}
+RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms")}
+RUN_FILES["site"] = "site.json"
 
 
 class Source(Protocol):
@@ -20,10 +21,16 @@ class Source(Protocol):
 
     def rounds(self, wanted: range) -> Iterator[bytes]: ...
 
+    def values(self, wanted: range) -> Iterator[bytes]:
+        """Here `wanted` may have a step."""
+
     def events(self) -> Iterator[bytes]: ...
 
     def alarms(self) -> Iterator[bytes]:
         """Those that are listed after the last round."""
+
+    def overview(self) -> bytes:
+        """An `Overview`."""
 
 
 class RunSource:
@@ -38,11 +45,17 @@ class RunSource:
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return islice(self._lines("rounds"), wanted.start, wanted.stop)
 
+    def values(self, wanted: range) -> Iterator[bytes]:
+        return islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
+
     def events(self) -> Iterator[bytes]:
         return self._lines("events")
 
     def alarms(self) -> Iterator[bytes]:
         return self._lines("alarms")
+
+    def overview(self) -> bytes:
+        return b"".join(self._lines("site"))
 
     def _lines(self, what: str) -> Iterator[bytes]:
         path = self._folder / RUN_FILES[what]
@@ -56,8 +69,10 @@ class RunSource:
 def write_run(source: Source, folder: Path) -> None:
     items = {
         "rounds": source.rounds(range(source.saved())),
+        "values": source.values(range(source.saved())),
         "events": source.events(),
         "alarms": source.alarms(),
+        "site": iter([source.overview()]),
     }
     for what, lines in items.items():
         with written_whole(folder / RUN_FILES[what]) as path:

@@ -12,9 +12,11 @@ import msgspec
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.views import AlarmViews
+from oddspan.api.models import Overview
 from oddspan.api.times import Times
 from oddspan.errors import UserError
 from oddspan.log.decision import time_of
+from oddspan.log.record import Entry
 from oddspan.log.store import Reader, StoreError
 from oddspan.site.model import Site
 
@@ -40,9 +42,10 @@ class StoreSource:
         return self._tip.rounds
 
     def rounds(self, wanted: range) -> Iterator[bytes]:
-        with self._reading():
-            for first in wanted[::_PAGE]:
-                yield from map(self._views.round, self._reader.rounds(first, min(_PAGE, wanted.stop - first)))
+        return map(self._views.round, self._entries(wanted))
+
+    def values(self, wanted: range) -> Iterator[bytes]:
+        return map(self._views.values, self._entries(wanted))
 
     def events(self) -> Iterator[bytes]:
         with self._index() as index:
@@ -55,11 +58,21 @@ class StoreSource:
         with self._index() as index:
             yield from (msgspec.json.encode(self._views.alarm(e)) for e in index.listed(None, 0, sys.maxsize))
 
+    def overview(self) -> bytes:
+        with self._index() as index:
+            return msgspec.json.encode(Overview.of(self._views.site_info({}), self._views.batteries(index)))
+
     def start_time(self) -> datetime:
         return self._identity.start_time
 
     def time_ms(self, round: int) -> int | None:
         return time_of(self._reader.rounds(round, 1)[0].body)
+
+    def _entries(self, wanted: range) -> Iterator[Entry]:
+        with self._reading():
+            size = _PAGE if wanted.step == 1 else 1
+            for first in wanted[::size]:
+                yield from self._reader.rounds(first, min(size, wanted.stop - first))
 
     @contextmanager
     def _index(self) -> Iterator[AlarmIndex]:

@@ -1,0 +1,74 @@
+"""What operators' requests share: who signs them, the sensor that they name, and being saved once."""
+
+import asyncio
+import hashlib
+import secrets
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Annotated, Any, Final
+
+from fastapi import Header, HTTPException
+from pydantic import BaseModel, ConfigDict, Field, field_validator
+
+from oddspan.alarms.notes import Act, Pin, encode_note
+from oddspan.api.backend import Unavailable
+from oddspan.api.models import Problem
+from oddspan.web.service import Service
+
+SAVE_TIMEOUT_S: Final = 10.0
+UNKNOWN: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "No such name"}}
+Key = Annotated[
+    str | None,
+    Header(min_length=1, max_length=255, description="Requests with one key are saved once, at any stations"),
+]
+_NONCE_BYTES: Final = 16
+
+
+class Signed(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    operator: str = Field("", max_length=100)
+    comment: str = Field("", max_length=2000)
+
+    @field_validator("operator")
+    @classmethod
+    def _named(cls, operator: str) -> str:
+        if not any(char.isprintable() and not char.isspace() for char in operator):
+            raise ValueError("a name must not be blank")
+        return operator
+
+
+def nonce_for(key: str | None) -> bytes:
+    return hashlib.sha256(key.encode()).digest()[:_NONCE_BYTES] if key else secrets.token_bytes(_NONCE_BYTES)
+
+
+async def save_once(station: Service, note: Act | Pin, check: Callable[[], Awaitable[None]]) -> None:
+    """`check` may refuse a note that is not saved yet."""
+    if not (saved := await station.ask(lambda index: index.act(note.nonce))):
+        await check()
+        saved = await _save(station, note)
+    if saved != encode_note(note):
+        raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
+
+
+async def _save(station: Service, note: Act | Pin) -> bytes:
+    """Returns the first note that was saved with its nonce."""
+    if not station.watch.status.saving:
+        raise Unavailable("nothing was saved, because the cluster is not saving")
+    try:
+        async with asyncio.timeout(SAVE_TIMEOUT_S):
+            await station.backend.submit(encode_note(note))
+            # The station's status may trail its answer, and the operator must see the action in the list.
+            while not (saved := await station.ask(lambda index: index.act(note.nonce))):
+                await station.watch.next_round_or_tick()
+    except TimeoutError:
+        raise Unavailable("this was not saved in time; it may still be") from None
+    return saved
+
+
+def sensor_number(station: Service, name: str) -> int:
+    site = station.backend.site
+    with suppress(KeyError):
+        if (number := site.number(name)) < site.sensors:
+            return number
+    raise HTTPException(404, f"no sensor is named {name!r}")

@@ -1,0 +1,81 @@
+"""Saved values, by round and by sensor, and the sensors that are watched."""
+
+import asyncio
+from typing import Annotated, Final
+
+from fastapi import APIRouter, HTTPException, Query, Response
+
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.notes import Pin
+from oddspan.api.models import RoundValues, SensorValue, Trend, Watched
+from oddspan.api.trends import POINTS
+from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
+from oddspan.web.routes_rounds import MAX_PAGE, After, Limit, array
+from oddspan.web.service import Station, answer
+
+router = APIRouter(prefix="/api")
+
+MOST_VALUES: Final = 2880
+
+
+class Pinning(Signed):
+    name: str
+    pinned: bool = True
+
+
+@router.get("/values", response_model=list[RoundValues])
+async def values(station: Station, after: After = -1, limit: Limit = 100) -> Response:
+    """Every exact value that is saved, round by round. Only an empty page means that there are no more."""
+    station.require_serving()
+    return array(await station.values.page(after + 1, min(limit, MAX_PAGE)))
+
+
+@router.get("/sensor/values", response_model=list[SensorValue], responses=UNKNOWN)
+async def sensor_values(
+    station: Station,
+    name: str,
+    after: After = -1,
+    limit: Annotated[int, Query(ge=0, description="At most 2,880 are given")] = MOST_VALUES,
+) -> Response:
+    """One sensor's saved values, in order. Only an empty page means that there are no more."""
+    sensor = await asyncio.to_thread(sensor_number, station, name)
+    stretches = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
+    return answer(await asyncio.to_thread(station.trends.values, sensor, stretches, min(limit, MOST_VALUES)))
+
+
+@router.get("/sensor/trend", response_model=Trend, responses=UNKNOWN)
+async def trend(
+    station: Station,
+    name: str,
+    rounds: Annotated[int, Query(ge=1, description="How far back it goes")] = POINTS,
+    last: Annotated[int | None, Query(ge=0, description="Its last round; by default the newest")] = None,
+) -> Response:
+    """The values of a sensor and of its neighbours, in an even sample of rounds, for drawing."""
+    station.require_serving()
+    sensor = await asyncio.to_thread(sensor_number, station, name)
+    stop = station.watch.rounds if last is None else min(last + 1, station.watch.rounds)
+    return answer(await asyncio.to_thread(station.trends.trend, sensor, range(max(0, stop - rounds), stop)))
+
+
+@router.get("/watched", response_model=list[Watched])
+async def watched(station: Station) -> Response:
+    """The sensors whose exact values are to be fetched in every round, the most wanted first."""
+    return answer(await station.ask(station.views.watched))
+
+
+@router.post("/sensor/pin", response_model=list[Watched], responses=UNKNOWN)
+async def pin(station: Station, request: Pinning, idempotency_key: Key = None) -> Response:
+    """Pins a sensor to the watch list, or unpins it, and answers once that is saved."""
+    sensor = await asyncio.to_thread(sensor_number, station, request.name)
+    most = station.backend.site.alarms.watched_sensors
+
+    def others(index: AlarmIndex) -> int:
+        return len(index.wanted().pinned - {sensor})
+
+    async def require_room() -> None:
+        if request.pinned and await station.ask(others) >= most:
+            raise HTTPException(422, f"at most {most} sensors are watched, and all of them are pinned")
+
+    note = Pin(nonce_for(idempotency_key), sensor, request.pinned, request.operator, request.comment)
+    await save_once(station, note, require_room)
+    return await watched(station)
