@@ -38,6 +38,26 @@ checked pages also hold the events, and every returned alarm, which the tree did
 A page of history went from 9 to 37 ms over the same period, but its queries take 1.2 ms of that. The rest is reading
 each run's times from the log, at 0.45 ms a round.
 
+## Is there anything simpler?
+`alarms/checked_file.py` is 113 lines below SQLite. Of the options above, only one is both shorter and as safe: the database
+in memory, where no disk can damage a row, with a sealed snapshot at each commit. It takes ten lines, and was built as
+`benchmarks/alternatives/index_snapshots.py`. On the 313 MB file of `web_history`'s 3,200,000 rounds, in two runs on an
+EPYC at a load of 12:
+
+| | checked pages | snapshots |
+|---|---|---|
+| opening, with the file in the page cache | 0.20 s | 0.55 s |
+| a commit of one row takes | under 1 ms | 1.0 to 1.2 s, in which no alarm is served |
+| and writes | 8 KB | 313 MB |
+| the process's memory, and its peak | 21 MB, 21 MB | 327 MB, 938 MB |
+
+At a commit a minute, snapshots would write 450 GB a day. Rarer ones would cure that, but not the memory: a whole station
+otherwise needs about 100 MB. With no file at all, each start would serve no alarms for the 481 s that this rebuild took.
+So the checked pages stay.
+
+The hash tree's file has no seal, so it reads as damaged and is rebuilt from the log. `tests/upgrade` starts a cluster on
+three such files, and finds every alarm and action.
+
 ## No journal
 A journal on disk would have to be checked too, and a rollback after a crash would write pages that no seal covers. As
 the file is a cache, it has none: a torn commit breaks the seal, and is rebuilt. To make that rare, a transaction stays
