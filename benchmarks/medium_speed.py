@@ -1,4 +1,6 @@
-"""CPU a round for the medium alone, against its rival and the whole mesh: medium_speed.py SITE.
+"""CPU a round for the medium alone, against its rival and the whole mesh.
+
+    python -m benchmarks.medium_speed SITE
 
 The real firmware's steps are recorded once and then replayed, so that only the medium is timed.
 """
@@ -12,8 +14,8 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
-from alternatives import every_slot_medium
 
+from harness import every_slot_medium
 from oddspan.mesh.radio import SAMPLE, TELL, WAIT
 from oddspan.net.port import NEVER
 from oddspan.sim.installer import Installer

@@ -27,7 +27,7 @@ def _margins(factor):
 RIVALS = {
     "as built": nullcontext,
     "classic": nullcontext,
-    "no standing plan": partial(patch.object, plan.Planner, "observe", lambda self, scenes: None),
+    "no standing plan": partial(patch.object, plan.Planner, "observe", lambda *_: None),
     "always name at once": partial(patch.object, plan._Track, "two_pass", lambda self: []),
     **{f"always count, {parts} buckets to D": _survey_only(parts) for parts in (2, 4, 12, 24)},
     "counts do not saturate": _plan(blind=lambda query: replace(_blind(query), cap=MAX_CELLS)),
