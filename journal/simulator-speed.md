@@ -16,7 +16,7 @@ Both sites have the same 6,000 sensors (seed 73). The dense one links every pair
 | design | 16 links a node | 512 links a node |
 |---|---|---|
 | every node in every slot (`harness/every_slot_medium.py`) | 11.0 | 11.9 |
-| each sender asks all its neighbours (`alternatives/neighbour_scan_radios.py`) | 0.230 | 1.017 |
+| each sender asks all its neighbours (`alternatives/neighbour_scan_radios.py` at 8b68117) | 0.230 | 1.017 |
 | **an index from cell to listeners** | **0.168** | **0.221** |
 
 The index wins because a sender intersects two sets and can walk the smaller. The first design stays as the

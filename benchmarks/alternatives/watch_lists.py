@@ -10,9 +10,9 @@ from unittest.mock import patch
 
 import numpy as np
 
-from oddspan.api.views import YEAR_S
 from oddspan.detect import summary
 from oddspan.log.values import values_of
+from oddspan.net.life import YEAR_S
 from oddspan.sim.local import WARMUP_ROUNDS, play
 from oddspan.site.load import load_site
 from oddspan.station import watcher
