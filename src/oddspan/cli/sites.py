@@ -11,6 +11,7 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 
 if TYPE_CHECKING:
+    from oddspan.site.model import Site
     from oddspan.site.settings import Channel
     from oddspan.site.tune import Tuning
 
@@ -49,8 +50,13 @@ def new(
     print(f"Wrote {spans * sensors:,} sensors to {folder}: {files}")
 
 
-def check(folder: SiteFolder) -> None:
-    """Read a whole site, and describe it or name its first fault."""
+def check(
+    folder: SiteFolder,
+    quick: Annotated[
+        bool, typer.Option("--quick", help="Leave out the trial that predicts the costs.")
+    ] = False,
+) -> None:
+    """Read a whole site, describe it or name its first fault, and predict its batteries' life."""
     import numpy as np
     from rich.console import Console
 
@@ -82,7 +88,29 @@ def check(folder: SiteFolder) -> None:
             query.append(f"top = {channel.top}")
         print(f"  {channel.name}: {', '.join(query)}")
     for notice in notices:
-        print(f"Note: {notice}")
+        print(f"Note: {notice}", flush=True)
+    if not quick:
+        _predict(site)
+
+
+def _predict(site: "Site") -> None:
+    from rich.console import Console
+
+    from oddspan.net.life import life_words
+    from oddspan.sim.trial import trial_of
+
+    with Console(stderr=True).status("Playing a trial"):
+        trial = trial_of(site)
+    if trial is None:
+        return
+    mesh = trial.mesh
+    where = f" of {mesh.names[-1]}'s {mesh.sensors:,} sensors alone" * (site.gateways > 1)
+    readings = "the first readings" if site.rounds else "made-up readings that seldom pass a threshold"
+    print(f"Predicted from {mesh.rounds} rounds{where}, with the surveyed links, no events and {readings}:")
+    print(f"  worst battery: about {life_words(trial.worst_uc, site)}")
+    print(f"  radio bytes: {trial.share:.1%} of raw collection")
+    for warning in trial.warnings():
+        print(f"Note: {warning}")
 
 
 def tune(

@@ -1,0 +1,95 @@
+"""What `oddspan check` predicts: a short run of the real firmware, on the mesh that has the most to carry.
+
+A formula would be quicker, but it could not see a query's second pass, a deep mesh's late rounds or the
+planner's choices, and it would go stale with each change of the protocol.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from oddspan.net.life import life_words, projected_uc, years_of
+from oddspan.sim.local import play
+from oddspan.site.excerpt import Excerpt
+from oddspan.site.model import Site
+
+LEAST_YEARS: Final = 3
+MOST_SHARE: Final = 0.2
+LEAST_COVERAGE: Final = 0.99
+_FEWEST_ROUNDS: Final = 12
+_MOST_ROUNDS: Final = 100
+_ROUNDS_BY_ROOT: Final = 1900
+"""Over the root of the sensors: 24 rounds of 6,000. A small mesh is quicker, and needs more to even out."""
+_SETTLING_PART: Final = 3
+"""One part in so many of the trial is its warm-up."""
+_LONG_LIST: Final = 200
+"""Naming so many readings costs the relays more than all else that they carry."""
+
+
+@dataclass(frozen=True)
+class Trial:
+    mesh: Site
+    worst_uc: float
+    """The worst-off sensor's projected charge a round."""
+    rest_uc: float
+    """The most that a sensor spends on sampling and sleep."""
+    share: float
+    coverage: float
+    """The part of the sensors that exact verdicts account for."""
+    listed: float
+    """Readings in a verdict."""
+
+    def warnings(self) -> Iterator[str]:
+        shorter = f"a verdict lists {self.listed:,.0f} readings: raise the thresholds, or lower k or top"
+        shorter = shorter if self.listed >= _LONG_LIST else ""
+        if years_of(self.worst_uc, self.mesh) < LEAST_YEARS:
+            cure = shorter or "add a gateway, or links to this one, or make the rounds longer"
+            if years_of(self.rest_uc or 1e-9, self.mesh) < 2 * LEAST_YEARS and not shorter:
+                cure = f"sampling and sleep alone empty one in {life_words(self.rest_uc, self.mesh)}"
+            yield f"the worst battery will not last {LEAST_YEARS} years; {cure}"
+        if self.share > MOST_SHARE:
+            cause = (
+                shorter or "each sensor must be heard in every round, which is most of raw in a shallow mesh"
+            )
+            yield f"the radios will send over {MOST_SHARE:.0%} of raw collection's bytes; {cause}"
+        if self.coverage < LEAST_COVERAGE:
+            cure = shorter or "add a gateway, improve the links, or make the rounds longer"
+            yield f"exact verdicts covered only {self.coverage:.1%} of the sensors, with no fault; {cure}"
+
+
+def trial_of(site: Site) -> Trial | None:
+    """None if no sensor has a path to a gateway."""
+    if (row := _hardest(site)) is None:
+        return None
+    rounds = int(np.clip(_ROUNDS_BY_ROOT / len(site.members(row)) ** 0.5, _FEWEST_ROUNDS, _MOST_ROUNDS))
+    mesh, warmup = Excerpt(site, row, rounds), rounds // _SETTLING_PART
+    result = play(mesh, warmup=warmup)
+    decisions, loads = result.decisions[warmup:], result.meters.loads
+    exact = [each for each in decisions if each.status in ("complete", "partial")]
+    heard = sum(mesh.sensors - sum(stop - start for start, stop in each.unreached) for each in exact)
+    listed = sum(max(len(said.threshold), len(said.top)) for each in decisions for said in each.channels)
+    radio = result.radio[warmup:]
+    # Raw collection is of the covered sensors, if there are any.
+    raw_bytes = np.mean([each.raw_bytes for each in radio]) or mesh.raw_bytes(np.arange(mesh.sensors)).sum()
+    # A battery that ran out in the trial leaves no load behind.
+    emptied_uc = site.battery.capacity_uc / rounds if result.meters.empty else 0
+    return Trial(
+        mesh,
+        float(projected_uc(loads, result.meters.basis).max(initial=emptied_uc)),
+        float(loads.rest_uc.max(initial=0)),
+        float(np.mean([each.air_bytes for each in radio]) / raw_bytes),
+        heard / len(decisions) / mesh.sensors,
+        listed / len(decisions),
+    )
+
+
+def _hardest(site: Site) -> int | None:
+    """The gateway with the most sensors for each of its neighbours, who take turns to carry them all."""
+    nodes = site.typical_nodes()
+    homes = site.home_of(nodes[nodes < site.sensors])
+    rows, sensors = np.unique(homes[homes >= 0], return_counts=True)
+    links = site.links(site.sensors + rows)
+    ends = links.where(links.loss < 1).b - site.sensors
+    return int(rows[np.argmax(sensors / np.bincount(ends[ends >= 0])[rows])]) if len(rows) else None

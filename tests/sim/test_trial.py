@@ -1,0 +1,62 @@
+"""What `oddspan check` predicts."""
+
+import numpy as np
+import pytest
+
+from harness.scenes import played
+from harness.sites import random_site, write_site
+from oddspan.cli.sites import check
+from oddspan.net.life import projected_uc
+from oddspan.sim.trial import trial_of
+from oddspan.site.load import load_site
+
+
+def without_readings(site):
+    (site.folder / "readings.csv").unlink()
+    return load_site(site.folder, need_readings=False)
+
+
+def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_path):
+    site = random_site(tmp_path, "strip", 300, rounds=200, degree=14)
+    result, trial = played(site), trial_of(without_readings(site))
+    air_bytes, raw_bytes = np.sum([(row.air_bytes, row.raw_bytes) for row in result.radio[20:]], axis=0)
+    assert trial.worst_uc == pytest.approx(
+        projected_uc(result.meters.loads, result.meters.basis).max(), rel=0.3
+    )
+    assert trial.share == pytest.approx(air_bytes / raw_bytes, rel=0.2)
+    assert not list(trial.warnings())
+
+
+def test_a_query_that_lists_every_reading_is_named_as_the_cause_of_a_short_life(tmp_path):
+    options = {"rounds": 3, "degree": 14, "capacity_mah": 250}
+    usual = trial_of(random_site(tmp_path / "usual", "strip", 400, **options))
+    dear = trial_of(
+        random_site(tmp_path / "dear", "strip", 400, channels={"c": {"k": 3, "top": 400}}, **options)
+    )
+    assert dear.worst_uc > 1.15 * usual.worst_uc
+    assert "will not last 3 years; a verdict lists 400 readings" in next(dear.warnings())
+
+
+def test_check_warns_of_a_shallow_mesh_and_of_dear_sampling_before_there_are_readings(tmp_path, capsys):
+    channels = {"tilt": {"k": 2, "threshold": 9, "sample_uc": 3000}}
+    check(without_readings(random_site(tmp_path, "star", 20, channels=channels)).folder)
+    said = capsys.readouterr().out
+    assert "worst battery: about 2." in said
+    assert "sampling and sleep alone empty one in 2.2 years" in said
+    assert "over 20% of raw" in said
+
+
+def test_the_trial_takes_the_gateway_whose_neighbours_have_most_to_carry(tmp_path):
+    """G0 hears its five sensors itself. One sensor carries G1's three, and S8 has no path."""
+    links = [*((sensor, 9) for sensor in range(5)), (5, 10), (6, 5), (7, 5), (4, 7, 0.9)]
+    mesh = trial_of(write_site(tmp_path, np.zeros((2, 9)), links, gateways=2)).mesh
+    assert mesh.names == ["S5", "S6", "S7", "G1"]
+
+
+def test_a_site_in_which_no_sensor_has_a_path_has_no_trial(tmp_path):
+    assert trial_of(write_site(tmp_path, np.zeros((2, 2)), [(0, 1)])) is None
+
+
+def test_a_battery_that_runs_out_within_the_trial_is_warned_of(tmp_path):
+    trial = trial_of(random_site(tmp_path, "star", 5, capacity_mah=0.001))
+    assert "will not last 3 years" in next(trial.warnings())
