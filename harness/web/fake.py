@@ -17,6 +17,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from harness.sites import edit_site
 from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.models import Status
 from oddspan.detect import exact
@@ -36,6 +37,7 @@ from oddspan.log.record import Tip
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import encode_values
 from oddspan.site.history import History
+from oddspan.site.load import load_site
 from oddspan.web.server import serve
 
 START = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
@@ -67,7 +69,7 @@ def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), 
         status or ("partial" if unreached else "complete"),
         "the deadline came first" if status == "incomplete" else None,
         940,
-        site.sensors - sum(stop - start for start, stop in [*unreached, *no_reading]),
+        _count(site.roster) - _count([*unreached, *no_reading]),
         list(unreached),
         list(no_reading),
         channels,
@@ -75,6 +77,10 @@ def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), 
         charges=more.get("charges", []),
         values=encode_values(more.get("values", ())),
     )
+
+
+def _count(spans):
+    return sum(stop - start for start, stop in spans)
 
 
 def decide_exactly(site, number, steps, unreached=()):
@@ -116,6 +122,14 @@ class Log:
             for _, body in notes_of(revision):
                 self.save_note(body)
             return revision
+
+    def edit(self, comment="", **edits):
+        """Revises the site by the arguments of `edit_site`."""
+        with self.history.revisions[-1].files.unpacked() as paths:
+            folder = paths["site.toml"].parent
+            return self.revise(
+                load_site(edit_site(folder, folder, **edits), need_readings=False).files, comment
+            )
 
     def save(self, decision=None, *, times=1, **made_up):
         """Saves a decision, or `times` rounds made by `decide`."""

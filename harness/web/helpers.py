@@ -32,6 +32,23 @@ def small_site(folder, sensors=40, alarms=None, names=(), **more):
     return site
 
 
+def without(*names):
+    """The arguments of `edit_site` that retire these sensors."""
+
+    def rest(rows):
+        return [row for row in rows if not set(row.values()) & set(names)]
+
+    return {"sensors": rest, "links": rest}
+
+
+def with_sensor(name, channel="strain"):
+    """Those that add one, beside the gateway."""
+    return {
+        "sensors": lambda rows: [*rows, rows[0] | {"sensor": name, "channel": channel}],
+        "links": lambda rows: [*rows, {"a": name, "b": "G0", "loss": 0}],
+    }
+
+
 def bridge(folder, spans):
     """A generated site of 6,000 sensors a span."""
     from oddspan.site.settings import Bridge

@@ -146,7 +146,7 @@ def _open(source: Where, token: str | None, site: Where | None) -> Source:
         if not cluster_file.exists():
             raise UserError(f"{folder} holds its sensors by number: name the site's folder too, with --site")
         site = load_cluster(cluster_file).site
-    return StoreSource(folder, load_site(site, need_readings=False))
+    return StoreSource(folder, load_site(site, need_readings=False, lenient=True))
 
 
 def _moment(when: When, time_of_day: time) -> datetime:

@@ -51,7 +51,7 @@ def cut(data, older, rng):
 
 
 def catch_up(path, log):
-    with closing(AlarmIndex(path, log.site)) as index:
+    with closing(AlarmIndex(path, lambda: log.history)) as index:
         index.take(log.entries[index.rounds :], log.notes[index.progress.notes :])
     return path.read_bytes()
 
@@ -78,7 +78,7 @@ def made(tmp_path_factory):
     log.save_note(encode_note(Delivered(30)))
     busy_log(log, 2, 60)
     sound = catch_up(path, log)
-    with closing(AlarmIndex(path, log.site)) as index:
+    with closing(AlarmIndex(path, lambda: log.history)) as index:
         return log, older, sound, list(answers(index))
 
 
@@ -87,7 +87,7 @@ def refuses(made, path, damaged, running):
     log, _, sound, truth = made
     path.write_bytes(sound if running else damaged)
     try:
-        with closing(AlarmIndex(path, log.site)) as index:
+        with closing(AlarmIndex(path, lambda: log.history)) as index:
             path.write_bytes(damaged)
             index.take(log.entries[index.rounds :], log.notes[index.progress.notes :])
             for answer, true in zip(answers(index), truth, strict=True):

@@ -7,9 +7,12 @@ import apsw
 import msgspec
 from msgspec import Struct, field
 
+from oddspan.alarms.revised import Ending
 from oddspan.alarms.rules import Range, Rise, Run, RunKind, Tracker
 from oddspan.alarms.runs import blocks_holding
 from oddspan.api.models import AlarmState, ChangeKind, UnsavedKind
+from oddspan.site.history import History
+from oddspan.site.model import Site
 
 FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
@@ -31,6 +34,7 @@ CREATE TABLE alarms (
     escalation INTEGER,    -- the event that last raised it again
     acknowledged INTEGER,  -- the first act to acknowledge it since then
     shelf INTEGER,         -- the act that holds it now
+    ending BLOB,           -- its Ending, if a revision ended it
     replaced DEFAULT 0,    -- the next alarm took its place, so it awaits no acknowledgement
     state INTEGER AS (     -- a place in STATES
         CASE WHEN shelf NOT NULL THEN 2 WHEN cleared IS NULL THEN acknowledged NOT NULL
@@ -58,6 +62,7 @@ CREATE INDEX by_parts ON charges (parts DESC);
 """
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
 _RISE: Final = msgspec.msgpack.Decoder(Rise)
+_ENDING: Final = msgspec.msgpack.Decoder(Ending)
 
 
 class Deed(NamedTuple):
@@ -79,6 +84,7 @@ class Happening(NamedTuple):
     shelved: bool
     severity: int
     deed: Deed | None
+    ending: Ending | None = None
 
 
 class Episode(NamedTuple):
@@ -91,6 +97,9 @@ class Episode(NamedTuple):
     acknowledged: Deed | None
     shelved: Deed | None
     deeds: list[Deed]
+    ending: Ending | None
+    revision: int
+    """The last round's while it is active, and then the one under which it rose."""
 
 
 class Charge(NamedTuple):
@@ -123,10 +132,15 @@ class Progress(Struct):
 
 
 class Episodes:
-    def __init__(self, db: apsw.Connection, sensors: int, progress: Progress) -> None:
+    def __init__(self, db: apsw.Connection, history: History, progress: Progress) -> None:
         self._db = db
-        self._sensors = sensors
+        self._history = history
         self.progress = progress
+
+    @property
+    def site(self) -> Site:
+        """Under the last round's revision."""
+        return self._history.sites[self.progress.tracker.revision]
 
     @property
     def rounds(self) -> int:
@@ -161,7 +175,7 @@ class Episodes:
         """About `limit` runs that began before that round, the newest first, and whether more remain."""
         runs = [run for run in self.progress.tracker.open_runs(sensor) if run.first < before]
         query = "SELECT kind, first, more FROM runs WHERE block = ? AND first < ? ORDER BY first DESC LIMIT ?"
-        for block in blocks_holding(sensor, self._sensors):
+        for block in blocks_holding(sensor, self.site.sensors):
             for kind, first, more in self._db.execute(query, (block, before, limit + len(RUN_KINDS))):
                 runs.append(Run(RUN_KINDS[kind], sensor, sensor + 1, first, first + more))
         runs.sort(key=lambda run: (-run.first, run.kind))
@@ -230,10 +244,10 @@ class Episodes:
 
     def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
         active = self.progress.tracker.active()
-        query = "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf FROM alarms"
+        query = "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf, ending"
         actions = "SELECT act FROM events WHERE alarm = ? AND act NOT NULL ORDER BY number DESC LIMIT ?"
-        for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
-            alarm, body, state, cleared, severity, escalation, acknowledged, shelf = row
+        for row in self._db.execute(f"{query} FROM alarms WHERE {clauses}", bindings):
+            alarm, body, state, cleared, severity, escalation, acknowledged, shelf, ending = row
             origin = _RISE.decode(body)
             yield Episode(
                 origin,
@@ -245,19 +259,23 @@ class Episodes:
                 None if acknowledged is None else self._deed(acknowledged),
                 None if shelf is None else self._deed(shelf),
                 [self._deed(act) for (act,) in self._db.execute(actions, (alarm, SHOWN_ACTIONS))][::-1],
+                ending and _ENDING.decode(ending),
+                self.site.revision if cleared is None else origin.revision,
             )
 
     def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening]:
         query = """SELECT number, round, change, shelved, severity, act,
-            coalesce(escalation, (SELECT origin FROM alarms WHERE id = alarm)) FROM events"""
+            coalesce(escalation, (SELECT origin FROM alarms WHERE id = alarm)),
+            iif(change = 'cleared', (SELECT ending FROM alarms WHERE id = alarm), NULL) FROM events"""
         for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
-            number, round, change, shelved, severity, act, rise = row
+            number, round, change, shelved, severity, act, rise, ending = row
             deed = None if act is None else self._deed(act)
-            yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed)
+            ending = ending and _ENDING.decode(ending)
+            yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed, ending)
 
     def _deed(self, note: int) -> Deed:
         query = "SELECT round, operator, comment, rounds FROM acts WHERE note = ?"
         return Deed(*self._db.execute(query, (note,)).get)
 
     def _blocks(self, sensor: int) -> str:
-        return str(blocks_holding(sensor, self._sensors))
+        return str(blocks_holding(sensor, self.site.sensors))

@@ -5,11 +5,12 @@ same alarms and the same events. Rounds alone raise and clear an episode; notes 
 Each commit also stores the `Progress`, so a start takes only what came after it.
 """
 
+import sys
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, chain
 from pathlib import Path
 from typing import Final, Protocol, TypeVar
 
@@ -26,10 +27,10 @@ from oddspan.alarms.watched import wanted
 from oddspan.api.backend import Unavailable, Wanted
 from oddspan.api.models import ChangeKind
 from oddspan.errors import DecodeError
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, Ranges
 from oddspan.log.record import Entry, Note
 from oddspan.log.values import sensors_with_values
-from oddspan.site.load import Site
+from oddspan.site.history import History
 
 T = TypeVar("T")
 
@@ -38,7 +39,7 @@ COMMIT_S: Final = 60.0
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 5
+_VERSION: Final = 6
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
@@ -53,11 +54,9 @@ class Log(Protocol):
 class AlarmIndex(Episodes):
     """Use it from one thread. After an exception, close it and open it again."""
 
-    def __init__(self, path: Path, site: Site) -> None:
-        db, progress = (
-            checked_file.connect(path),
-            Progress(f"{_VERSION} {site.fingerprint!r} {site.alarms!r}"),
-        )
+    def __init__(self, path: Path, history: Callable[[], History]) -> None:
+        self._read_history, known = history, history()
+        db, progress = checked_file.connect(path), Progress(_basis(known))
         try:
             db.execute("BEGIN")
             if not db.table_exists("main", "progress"):
@@ -69,8 +68,7 @@ class AlarmIndex(Episodes):
         except BaseException:
             db.close(force=True)
             raise
-        super().__init__(db, site.sensors, msgspec.msgpack.decode(stored, type=Progress))
-        self._site = site
+        super().__init__(db, known, msgspec.msgpack.decode(stored, type=Progress))
         self._commit_s = 0.0
         """When the next commit is due. The first is due at once, to show whether the disk takes it."""
         self._whole = True
@@ -109,6 +107,9 @@ class AlarmIndex(Episodes):
 
     def take(self, entries: Sequence[Entry], notes: Sequence[Note]) -> None:
         """Takes the next records of the log. No note that is left out may come before one of the rounds."""
+        self._history = self._read_history()
+        if _basis(self._history) != self.progress.basis:
+            raise Untrusted("it was made before the log had its revision 0")
         progress, waiting, self._whole = self.progress, deque(notes), False
         for entry in (*entries, None):
             while waiting and waiting[0].rounds_before <= self.rounds:
@@ -132,7 +133,7 @@ class AlarmIndex(Episodes):
         return self.progress.sequence + (SPACING if self.progress.numbered else 1)
 
     def wanted(self) -> Wanted:
-        return wanted(self._site, self.progress.tracker, self.progress.pins)
+        return wanted(self.site, self.progress.tracker, self.progress.pins)
 
     def _commit(self) -> None:
         self._db.execute(
@@ -142,12 +143,16 @@ class AlarmIndex(Episodes):
 
     def _take_round(self, decision: Decision) -> None:
         round, shelves = decision.round, self.progress.shelves
-        step = self.progress.tracker.take(decision, self._site)
+        site = self._history.sites[decision.revision]
+        if decision.revision != self.progress.tracker.revision:
+            self._drop_charges_beyond(site.roster)
+        step = self.progress.tracker.take(decision, site)
         for tag in sorted(tag for tag, (_, until) in shelves.items() if until <= round):
             self._move_shelf(tag, None)
             self._record("unshelved", self._latest(tag), round)
         for alarm in map(str, step.cleared):
-            self._db.execute("UPDATE alarms SET cleared = ? WHERE id = ?", (round, alarm))
+            ending = msgspec.msgpack.encode(step.endings[alarm]) if alarm in step.endings else None
+            self._db.execute("UPDATE alarms SET cleared = ?, ending = ? WHERE id = ?", (round, ending, alarm))
             self._record("cleared", alarm, round)
         for rise in step.raised:
             if rise.escalated:
@@ -175,6 +180,12 @@ class AlarmIndex(Episodes):
         new = sensors_with_values(decision) - self._valued
         self._db.executemany("INSERT OR IGNORE INTO valued VALUES (?, ?)", ((each, block) for each in new))
         self._valued |= new
+
+    def _drop_charges_beyond(self, roster: Ranges) -> None:
+        edges = [0, *chain.from_iterable(roster), sys.maxsize]
+        for gap in zip(edges[::2], edges[1::2], strict=True):
+            self._db.execute("DELETE FROM charges WHERE sensor >= ? AND sensor < ?", gap)
+            self.progress.charged -= self._db.changes()
 
     def _raise(self, rise: Rise, replacing: bool) -> None:
         db, alarm, tag = self._db, str(rise.alarm), rise.alarm.tag
@@ -275,6 +286,11 @@ class AlarmIndex(Episodes):
             " FROM alarms WHERE id = ?",
             (self.progress.sequence, round, change, act, escalation, alarm),
         )
+
+
+def _basis(history: History) -> str:
+    """Later revisions are notes, for which the log's digests vouch."""
+    return f"{_VERSION} {history.sites[0].fingerprint!r} {history.sites[0].alarms!r}"
 
 
 def _some(records: Sequence[T]) -> Sequence[T]:

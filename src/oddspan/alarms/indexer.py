@@ -199,7 +199,7 @@ class AlarmIndexer:
         return await self._on_thread(use)
 
     def _open(self) -> None:
-        self._index = AlarmIndex(self._path, self._backend.site)
+        self._index = AlarmIndex(self._path, self._backend.history)
 
     def _close(self) -> None:
         if self._index:

@@ -15,10 +15,12 @@ time in proportion to its lists of ranges, however many sensors they hold.
 
 from collections.abc import Iterable, Iterator, Sequence
 from enum import Enum
+from itertools import compress
 from typing import Final, Literal, NamedTuple, TypeVar
 
 from msgspec import Struct, field
 
+from oddspan.alarms.revised import SETTLING_ROUNDS, Ending, Terms
 from oddspan.alarms.severity import Course, absence_severity, outlier_severity
 from oddspan.log.decision import Decision, Outlier, ranges
 from oddspan.mesh.battery import LOW_PARTS
@@ -87,12 +89,16 @@ class Rise(NamedTuple):
     reading: Outlier | None
     severity: int
     escalated: bool = False
+    revision: int = 0
+    """The one whose channel and steps its `reading` has."""
 
 
 class Step(NamedTuple):
     raised: list[Rise]
     cleared: list[AlarmId]
     ended: list[Run]
+    endings: dict[str, Ending]
+    """By id, for those of the cleared alarms that have ended through a revision."""
 
 
 class Tracker(Struct):
@@ -105,12 +111,17 @@ class Tracker(Struct):
     """The stretches whose runs have not ended, with the first and last round of each so far."""
     courses: dict[int, Course] = field(default_factory=dict)
     """By sensor, for the active outlier alarms."""
+    revision: int = 0
+    endings: dict[str, Ending] = field(default_factory=dict)
+    """By id, for the active alarms that a revision has put in doubt."""
 
     def take(self, decision: Decision, site: Site) -> Step:
-        """Rounds that are skipped count as unknown."""
+        """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
         assert decision.round >= self.rounds
         self.rounds = decision.round + 1
-        step, delays, evidence = Step([], [], []), site.alarms, self._evidence(decision, site)
+        step = Step([], [], [], {})
+        step.cleared.extend(self._revise(site, decision.round))
+        delays, evidence = site.alarms, self._evidence(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         readings = {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
         rules: list[tuple[Kind, _Evidence, Condition, int, int]] = [
@@ -132,9 +143,11 @@ class Tracker(Struct):
                     step.raised.extend(self._follow_outlier(alarm, outlier, decision, site))
                 elif alarm.raised == decision.round:
                     severity = absence_severity(sum(stop - start for start, stop in sensors))
-                    step.raised.append(Rise(alarm, sensors, None, severity))
+                    step.raised.append(Rise(alarm, sensors, None, severity, False, site.revision))
         for alarm in step.cleared:
             self.courses.pop(alarm.sensor, None)
+            if ending := self.endings.pop(str(alarm), None):
+                step.endings[str(alarm)] = ending
         for run_kind, said in evidence.items():
             step.ended.extend(self._follow_runs(run_kind, said, unlisted, decision.round))
         return step
@@ -155,10 +168,33 @@ class Tracker(Struct):
             if start <= sensor < stop
         ]
 
+    def _revise(self, site: Site, round: int) -> list[AlarmId]:
+        """Carries the alarms over to the site's revision, and returns those that have no sensor left."""
+        if site.previous is None or site.revision <= self.revision:
+            return []
+        # Rounds may skip a revision, but what it changed is still put down to it.
+        skipped = self._revise(site.previous, round)
+        before, terms = self.active(), Terms(site.previous, site)
+        self.revision = site.revision
+        roster = [(start, stop, True) for start, stop in site.roster]
+        for kind, timers in self.timers.items():
+            self.timers[kind] = _joined(
+                (a, b, timer) for a, b, timer, kept in overlay(timers, roster) if kept
+            )
+        after = self.active()
+        for alarm, sensors in before.items():
+            if after.get(alarm) != sensors:
+                retired = Ending(site.revision, "some_retired" if alarm in after else "retired", round)
+                self.endings[str(alarm)] = retired
+            elif alarm.kind == "outlier" and (changes := terms.changes(alarm.sensor)):
+                self.endings[str(alarm)] = Ending(site.revision, changes[0], round)
+                self.courses[alarm.sensor] = terms.carry(self.courses[alarm.sensor], alarm.sensor)
+        return skipped + [alarm for alarm in before if alarm not in after]
+
     def _evidence(self, decision: Decision, site: Site) -> dict[RunKind, _Evidence]:
         """For each list, the sensors that are in it, and those of which the round cannot tell."""
         channels = decision.channels
-        unreached = [(0, site.sensors)] if decision.status == "refused" else decision.unreached
+        unreached = site.roster if decision.status == "refused" else decision.unreached
         unjudged: list[int] = []
         if too_few := {index for index, channel in enumerate(channels) if channel.too_few}:
             followed: list[tuple[int, int, object]] = [
@@ -167,6 +203,7 @@ class Tracker(Struct):
             ]
             followed += self.runs.get("threshold", ())
             unjudged = [s for a, b, _ in followed for s in range(a, b) if site.channel_of[s] in too_few]
+            unjudged = list(compress(unjudged, site.in_use(unjudged)))
         unknown = ranges(unjudged, [*unreached, *decision.no_reading])
         # Outliers are never joined into ranges, as each has an alarm of its own.
         return {
@@ -178,7 +215,11 @@ class Tracker(Struct):
 
     def _follow_outlier(self, alarm: AlarmId, outlier: Outlier, decision: Decision, site: Site) -> list[Rise]:
         threshold = site.channels[site.channel_of[alarm.sensor]].threshold_steps or 1
+        doubt = self.endings.get(str(alarm))
+        if doubt and (outlier.certain or decision.round >= doubt.round + SETTLING_ROUNDS):
+            del self.endings[str(alarm)]
         if before := self.courses.get(alarm.sensor):
+            before = before.rebased(outlier, threshold)
             delay = None if has_first_rules(decision) else site.alarms.on_rounds
             course = before.after(outlier, decision.round, threshold, delay)
         else:
@@ -186,8 +227,8 @@ class Tracker(Struct):
         self.courses[alarm.sensor] = course
         if before and before.size == course.size:
             return []
-        sensors = [(alarm.sensor, alarm.sensor + 1)]
-        return [Rise(alarm, sensors, outlier, outlier_severity(course.size, threshold), before is not None)]
+        sensors, severity = [(alarm.sensor, alarm.sensor + 1)], outlier_severity(course.size, threshold)
+        return [Rise(alarm, sensors, outlier, severity, before is not None, site.revision)]
 
     def _follow_runs(self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int) -> list[Run]:
         ended, going = [], []

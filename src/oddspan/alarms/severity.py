@@ -6,7 +6,7 @@ other members' readings, and its distance then shrinks. Temperature moves all va
 is measured from a baseline that creeps after it.
 """
 
-from typing import Final, NamedTuple, Self
+from typing import Final, Literal, NamedTuple, Self
 
 from oddspan.log.decision import Outlier
 
@@ -24,10 +24,19 @@ class Course(NamedTuple):
     seen: int
     """The last round in which it was an outlier."""
     worse_rounds: int = 0
+    revised: Literal["distance", "value"] | None = None
+    """What a revision may have moved since it was last seen. A moved value moves the distance too."""
 
     @classmethod
     def starting(cls, outlier: Outlier, round: int) -> Self:
         return cls(outlier.distance, outlier.value, round)
+
+    def rebased(self, outlier: Outlier, threshold: int) -> "Course":
+        """What a revision has added to its value or distance is no growth, so known damage stays quiet."""
+        baseline = outlier.value if self.revised == "value" else self.baseline
+        if self.revised is None or abs(outlier.value - baseline) >= LEAST_GROWTH * threshold:
+            return self
+        return self._replace(size=max(self.size, outlier.distance), baseline=baseline)
 
     def after(self, outlier: Outlier, round: int, threshold: int, delay: int | None) -> "Course":
         """Its size changes once it has doubled in `delay` rounds running. With None it never does."""

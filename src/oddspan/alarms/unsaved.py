@@ -55,9 +55,9 @@ class UnsavedAlarms:
             return list(self._raised)
 
     def _take(self, tracker: Tracker, decisions: Sequence[Decision]) -> list[Change]:
-        changes = []
+        changes, sites = [], self._backend.history().sites
         for decision in decisions:
-            for rise in tracker.take(decision, self._backend.site).raised:
+            for rise in tracker.take(decision, sites[decision.revision]).raised:
                 _, until = self._shelves.get(rise.alarm.tag, (None, -1))
                 shelved = decision.round < until
                 event = Happening(0, decision.round, "unsaved_raised", rise, shelved, rise.severity, None)

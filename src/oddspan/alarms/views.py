@@ -20,8 +20,8 @@ LOWEST_BATTERIES: Final = 10
 
 class AlarmViews(Views):
     def alarm(self, episode: Episode) -> models.Alarm:
-        alarm = episode.origin.alarm
-        channel, reading = self._reading(episode.origin)
+        alarm, ending, views = episode.origin.alarm, episode.ending, self.under(episode.revision)
+        settings, reading = self._reading(episode.origin)
         return models.Alarm(
             id=str(alarm),
             kind=alarm.kind,
@@ -30,20 +30,23 @@ class AlarmViews(Views):
             raised=self.time(alarm.raised),
             cleared_round=episode.cleared,
             cleared=None if episode.cleared is None else self.time(episode.cleared),
-            sensors=self._set(episode.sensors, ALARM_RANGES),
-            place=self.places([alarm.sensor])[0] if reading else None,
-            channel=channel,
+            sensors=views._set(episode.sensors, ALARM_RANGES),
+            place=views.places([alarm.sensor])[0] if reading else None,
+            channel=settings.name if settings else None,
             reading=reading,
             severity=episode.severity,
             escalated=self._escalation(episode.escalation),
             acknowledged=self._action(episode.acknowledged) if episode.acknowledged else None,
             shelved=self._action(episode.shelved) if episode.shelved else None,
             actions=[self._action(deed) for deed in episode.deeds],
+            settings=settings,
+            ended_by_revision=ending.revision if ending else None,
+            reason=str(ending) if ending else None,
         )
 
     def change(self, happening: Happening) -> models.Change:
-        origin = happening.rise
-        channel, reading = self._reading(origin)
+        origin, ending = happening.rise, happening.ending
+        settings, reading = self._reading(origin)
         return models.Change(
             change=happening.change,
             alarm=str(origin.alarm),
@@ -53,22 +56,25 @@ class AlarmViews(Views):
             shelved=happening.shelved,
             severity=happening.severity,
             escalated=origin.escalated,
-            sensors=self._set(origin.sensors, ALARM_RANGES),
-            channel=channel,
+            sensors=self.under(origin.revision)._set(origin.sensors, ALARM_RANGES),
+            channel=settings.name if settings else None,
             reading=reading,
             action=self._action(happening.deed) if happening.deed else None,
-            reason=None,
+            reason=str(ending) if ending else None,
+            settings=settings,
+            ended_by_revision=ending.revision if ending else None,
         )
 
     def event(self, happening: Happening) -> models.Event:
         deed, reading = happening.deed, happening.rise.reading
-        around = nearest(self._site, reading.sensor) if reading and happening.change == "raised" else ()
+        site = self.under(happening.rise.revision)._site
+        around = nearest(site, reading.sensor) if reading and happening.change == "raised" else ()
         return models.Event(
             **vars(self.change(happening)),
             number=happening.number,
             operator=deed.operator if deed else None,
             comment=deed.comment if deed else None,
-            neighbours=[self._site.names[sensor] for sensor in around],
+            neighbours=[site.names[sensor] for sensor in around],
         )
 
     def notice(self, change: models.UnsavedKind, status: models.Status, name: str) -> models.Change:
@@ -81,7 +87,7 @@ class AlarmViews(Views):
             round=0 if status.last_saved is None else status.last_saved + 1,
             time=f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}",
             shelved=False,
-            severity=absence_severity(self._site.sensors),
+            severity=absence_severity(self.sensors),
             escalated=False,
             sensors=self._set([], 0),
             channel=None,
@@ -105,14 +111,15 @@ class AlarmViews(Views):
 
     def watched(self, index: AlarmIndex) -> list[models.Watched]:
         pins, alarmed = index.pins(), index.progress.tracker.courses
+        views = self.of(index.site)
         return [
             models.Watched(
                 place,
-                self.channel_name(place.number),
+                views.channel_name(place.number),
                 "pinned" if place.number in pins else "alarm" if place.number in alarmed else "neighbour",
                 self._pin(pins[place.number]) if place.number in pins else None,
             )
-            for place in self.places(index.wanted().sensors)
+            for place in views.places(index.wanted().sensors)
         ]
 
     def _pin(self, deed: Deed) -> models.Pin:
@@ -124,7 +131,7 @@ class AlarmViews(Views):
             reported=episodes.progress.charged,
             low=sum(stop - start for start, stop, _ in timers),
             low_share=(PARTS - LOW_PARTS) / PARTS,
-            lowest=[self.battery(charge) for charge in episodes.lowest_charges(LOWEST_BATTERIES)],
+            lowest=list(map(self.of(episodes.site).battery, episodes.lowest_charges(LOWEST_BATTERIES))),
         )
 
     def battery(self, charge: Charge) -> models.Battery:
@@ -133,18 +140,20 @@ class AlarmViews(Views):
         place = self.places([charge.sensor])[0]
         return models.Battery(place, share, left_mah, charge.round, self.time(charge.round))
 
-    def _reading(self, origin: Rise) -> tuple[str, models.Outlier] | tuple[None, None]:
+    def _reading(self, origin: Rise) -> tuple[models.ChannelInfo, models.Outlier] | tuple[None, None]:
         if origin.reading is None:
             return None, None
         sensor, value, distance, certain = origin.reading
-        index = int(self._site.channel_of[sensor])
-        units = self._units(index, value), self._units(index, distance)
-        return self.channel_name(sensor), models.Outlier(self._site.names[sensor], *units, certain)
+        then = self.under(origin.revision)
+        index = int(then._site.channel_of[sensor])
+        units = then._units(index, value), then._units(index, distance)
+        return then.channel_info(index), models.Outlier(then._site.names[sensor], *units, certain)
 
     def _escalation(self, event: Happening | None) -> models.Escalation | None:
-        if event is None or (reading := self._reading(event.rise)[1]) is None:
+        if event is None:
             return None
-        return models.Escalation(event.round, self.time(event.round), reading)
+        settings, reading = self._reading(event.rise)
+        return models.Escalation(event.round, self.time(event.round), reading, settings) if reading else None
 
     def _action(self, deed: Deed) -> models.Action:
         round, operator, comment, rounds = deed

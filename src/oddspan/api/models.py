@@ -1,7 +1,7 @@
 """The shape of every answer. FastAPI describes these classes, and msgspec writes and reads them.
 
 Values and distances are in the channel's unit, and times are ISO 8601 in UTC. A sensor's `number` is its
-place in the roster, from 0.
+place in the first roster, from 0. Later sensors get higher numbers, and no number is ever used again.
 """
 
 from dataclasses import dataclass, field
@@ -128,7 +128,7 @@ class ChannelInfo:
 
 @dataclass(frozen=True)
 class SiteInfo:
-    """What is fixed about the site. `stations` gives each station's URL by name."""
+    """The site under one `revision`. `stations` gives each station's URL by name."""
 
     name: str
     round_seconds: float
@@ -136,6 +136,7 @@ class SiteInfo:
     channels: list[ChannelInfo]
     gateways: list[Place]
     stations: dict[str, str]
+    revision: int = 0
 
 
 @dataclass(frozen=True)
@@ -203,6 +204,7 @@ class ChannelView:
     flagged: int
     flags: list[Flag]
     buckets: list[Bucket]
+    settings: ChannelInfo
 
 
 @dataclass(frozen=True)
@@ -254,6 +256,7 @@ class Escalation:
     round: int
     time: str
     reading: Outlier
+    settings: ChannelInfo | None = None
 
 
 @dataclass(frozen=True)
@@ -270,6 +273,9 @@ class Alarm:
     `severity` counts from 1, and `escalated` tells when it last rose. `acknowledged` is the first
     acknowledgement since then, and `shelved` is the shelving that holds the alarm now. `actions` has the last
     20 actions on it, the oldest first.
+
+    `settings` are the channel's when the reading was taken. An alarm that was `ended_by_revision` has the
+    `reason` in words.
     """
 
     id: str
@@ -288,6 +294,9 @@ class Alarm:
     acknowledged: Action | None
     shelved: Action | None
     actions: list[Action]
+    settings: ChannelInfo | None = None
+    ended_by_revision: int | None = None
+    reason: str | None = None
 
 
 @dataclass(frozen=True)
@@ -310,6 +319,9 @@ class Change:
     `escalated`: the alarm was `raised` before, and `reading` is the new one. Otherwise `reading` and
     `sensors` are those that first raised it. The changes `not_saving`, with its `reason`, and `saving_again`
     are about a station, and have the kind `saving`.
+
+    `settings` are the channel's when the reading was taken. A `cleared` that came about through a revision
+    names it in `ended_by_revision`, and has the `reason` in words.
     """
 
     change: Literal[ChangeKind, UnsavedKind]
@@ -325,6 +337,8 @@ class Change:
     reading: Outlier | None
     action: Action | None
     reason: str | None
+    settings: ChannelInfo | None = field(default=None, kw_only=True)
+    ended_by_revision: int | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -398,6 +412,7 @@ class SensorHistory:
     next: int | None
     alarms: list[Alarm]
     battery: Battery | None
+    retired: bool = False
 
 
 @dataclass(frozen=True)

@@ -45,11 +45,13 @@ class Trends:
         return found
 
     def trend(self, sensor: int, rounds: range) -> models.Trend:
-        sensors, samples = (sensor, *nearest(self._backend.site, sensor)), sampled(rounds, POINTS)
+        site = self._backend.history().site.last_with(sensor)
+        views = self._views.of(site)
+        sensors, samples = (sensor, *nearest(site, sensor)), sampled(rounds, POINTS)
         numbers = sorted({*samples, *rounds[-1:]})
         points = [self._point(number, sensors) for number in numbers]
-        channel, series = self._views.channel_name(sensor), []
-        for column, place in enumerate(self._views.places(sensors)):
+        channel, series = views.channel_name(sensor), []
+        for column, place in enumerate(views.places(sensors)):
             # Under another channel it measured something else.
             own = [each if (each := row[column]) and each.channel == channel else None for _, row in points]
             values = [each.value if each else None for each in own]

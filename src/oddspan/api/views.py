@@ -1,10 +1,10 @@
 """Turns sensor numbers, steps and round numbers into names, units and times."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from fractions import Fraction
 from functools import cached_property, lru_cache
-from itertools import islice
-from typing import Any, Final
+from itertools import compress, islice
+from typing import Any, Final, Self
 
 import msgspec
 import numpy as np
@@ -25,6 +25,7 @@ from oddspan.net.health import (
     projected_uc,
 )
 from oddspan.net.life import years_of
+from oddspan.site.history import History
 from oddspan.site.load import Site
 
 LAYOUT_SENSORS: Final = 100_000
@@ -33,27 +34,48 @@ VIEW_FLAGS: Final = 2_000
 NAMED: Final = 20
 _NAMES_AT_ONCE: Final = 20_000
 _CACHED_NAMES: Final = 8192
+_CACHED_REVISIONS: Final = 16
 _NO_NAMES: Final = msgspec.Raw(b"[]")
 
 
 class Views:
-    """Safe to use from several threads."""
+    """The site under one revision. Whatever has a revision of its own, as a round does, is shown under that.
 
-    def __init__(self, site: Site, times: Times) -> None:
+    Safe to use from several threads.
+    """
+
+    def __init__(
+        self,
+        site: Site,
+        times: Times,
+        history: Callable[[], History],
+        of: Callable[[Site], Self] | None = None,
+    ) -> None:
         self._site = site
         self._times = times
+        self._history = history
+        self.of: Callable[[Site], Self] = of or lru_cache(_CACHED_REVISIONS)(
+            lambda other: type(self)(other, times, history, self.of)
+        )
+        """The views of another revision's site."""
         # A generated site spells a name each time that it is asked, and the same few are flagged for hours.
         self._flagged_name: Callable[[int], str] = lru_cache(_CACHED_NAMES)(lambda n: site.names[n])
         # Through the decimal, so that 4026 steps of 0.1 are 402.6 and not 402.60000000000002.
         self._steps = [Fraction(str(channel.resolution)).as_integer_ratio() for channel in site.channels]
 
+    def under(self, revision: int = -1) -> Self:
+        """By default the latest. It may block."""
+        return self.of(self._history().sites[revision])
+
     def round(self, entry: Entry) -> bytes:
         """The JSON of a `models.Round`."""
         chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}
-        return msgspec.json.encode(self._record(Decision.decode(entry.body, explained=False)) | chain)
+        decision = Decision.decode(entry.body, explained=False)
+        return msgspec.json.encode(self.under(decision.revision)._record(decision) | chain)
 
     def pending(self, decision: Decision) -> bytes:
-        return msgspec.json.encode(self._record(decision) | {"time": self.pending_time(decision)})
+        record = self.under(decision.revision)._record(decision)
+        return msgspec.json.encode(record | {"time": self.pending_time(decision)})
 
     def pending_time(self, decision: Decision) -> str:
         if decision.time_ms is None:
@@ -63,13 +85,16 @@ class Views:
     def tally(self, entry: Entry) -> bytes:
         decision = Decision.decode(entry.body, explained=False)
         outliers = sum(len(channel.threshold) for channel in decision.channels)
-        unreached = _count(self._unreached(decision))
+        unreached = _count(self.under(decision.revision)._unreached(decision))
         time = self._times.of_record(entry.round, decision.time_ms)
         return msgspec.json.encode(models.Tally(entry.round, time, decision.status, outliers, unreached))
 
     def round_view(self, entry: Entry) -> bytes:
         decision = Decision.decode(entry.body)
-        view = models.RoundView(
+        return msgspec.json.encode(self.under(decision.revision)._round_view(decision, entry.digest))
+
+    def _round_view(self, decision: Decision, digest: bytes) -> models.RoundView:
+        return models.RoundView(
             **self._head(decision),
             unreached=self._set(self._unreached(decision), VIEW_RANGES),
             no_reading=self._set(decision.no_reading, VIEW_RANGES),
@@ -78,17 +103,17 @@ class Views:
                 channel.name: self._channel_view(decision, index)
                 for index, channel in enumerate(self._site.channels)
             },
-            digest=entry.digest.hex(),
+            digest=digest.hex(),
         )
-        return msgspec.json.encode(view)
 
     def values(self, entry: Entry) -> bytes:
         """The JSON of a `models.RoundValues`."""
         decision = Decision.decode(entry.body, explained=False)
-        channels = {channel.name: models.ChannelValues([], [], []) for channel in self._site.channels}
+        then = self.under(decision.revision)
+        channels = {channel.name: models.ChannelValues([], [], []) for channel in then._site.channels}
         for saved in sorted(values_of(decision).values()):
-            channel, value, distance = self._in_units(saved)
-            channels[channel].sensors.append(self._flagged_name(saved.sensor))
+            channel, value, distance = then._in_units(saved)
+            channels[channel].sensors.append(then._flagged_name(saved.sensor))
             channels[channel].values.append(value)
             channels[channel].distances.append(distance)
         time = self._times.of_record(entry.round, decision.time_ms)
@@ -96,33 +121,43 @@ class Views:
 
     def sensor_values(self, decision: Decision, sensors: Sequence[int]) -> list[models.SensorValue | None]:
         saved, time = values_of(decision), self._times.of_record(decision.round, decision.time_ms)
+        then = self.under(decision.revision)
         return [
-            models.SensorValue(decision.round, time, *self._in_units(saved[each])) if each in saved else None
+            models.SensorValue(decision.round, time, *then._in_units(saved[each])) if each in saved else None
             for each in sensors
         ]
 
     def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
         site = self._site
-        channels = []
-        for index, each in enumerate(site.channels):
-            threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
-            channels.append(
-                models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top)
-            )
-        gateways = self.places(range(site.sensors, site.sensors + site.gateways))
+        channels = [self.channel_info(index) for index in range(len(site.channels))]
+        rows = np.arange(site.sensors, site.sensors + site.gateways)
+        gateways = self.places(rows[site.in_use(rows)].tolist())
         return models.SiteInfo(
-            site.name, site.round_seconds, site.sensors, channels, gateways, dict(stations)
+            site.name, site.round_seconds, self.sensors, channels, gateways, dict(stations), site.revision
         )
+
+    def channel_info(self, index: int) -> models.ChannelInfo:
+        each = self._site.channels[index]
+        threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
+        return models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top)
+
+    @property
+    def sensors(self) -> int:
+        """How many the roster has."""
+        return _count(self._site.roster)
 
     @cached_property
     def layout(self) -> bytes:
         site = self._site
         numbers = _sample(site.sensors, LAYOUT_SENSORS)
+        numbers = list(compress(numbers, site.in_use(numbers)))
         names = [site.names[number] for number in numbers]
         x, y, z = site.positions(numbers).round(1).T.tolist()
         return msgspec.json.encode(models.Layout(numbers, names, site.channel_of[numbers].tolist(), x, y, z))
 
     def health(self, reports: Sequence[HostHealth], shares: list[tuple[int, float]]) -> models.MeshHealth:
+        # A host may have a revision before this station does.
+        reports = [report for report in reports if _last_named(report) < self._site.sensors]
         raw = sum(report.raw_bytes_total for report in reports)
         busiest = sorted(
             (load for report in reports for load in report.busiest), key=lambda load: -load.radio_uc
@@ -154,7 +189,9 @@ class Views:
         ]
 
     def channel_name(self, sensor: int) -> str:
-        return self._site.channels[int(self._site.channel_of[sensor])].name
+        """A retired sensor's is the last that it had."""
+        site = self._site.last_with(sensor)
+        return site.channels[int(site.channel_of[sensor])].name
 
     def time(self, round: int) -> str:
         return self._times.of_round(round)
@@ -202,7 +239,10 @@ class Views:
         """Encoded in pieces: millions of names at once would hold the interpreter, and gigabytes."""
         if not ranges:
             return _NO_NAMES
-        names = map(self._site.names.__getitem__, members(ranges))
+        sensors: Iterable[int] = members(ranges)
+        if (order := self._site.order) is not None:
+            sensors = sorted(sensors, key=order.__getitem__)
+        names = map(self._site.names.__getitem__, sensors)
         pieces = []
         while some := list(islice(names, _NAMES_AT_ONCE)):
             pieces.append(msgspec.json.encode(some)[1:-1])
@@ -222,7 +262,8 @@ class Views:
         certain = {outlier.sensor: outlier.certain for outlier in verdict.threshold}
         ranks = {outlier.sensor: rank for rank, outlier in enumerate(verdict.top, 1)}
         flagged = {outlier.sensor: outlier for outlier in (*verdict.threshold, *verdict.top)}
-        shown = sorted(flagged.values(), key=lambda outlier: (-outlier.distance, outlier.sensor))[:VIEW_FLAGS]
+        order = range(self._site.sensors) if self._site.order is None else self._site.order
+        shown = sorted(flagged.values(), key=lambda each: (-each.distance, order[each.sensor]))[:VIEW_FLAGS]
         flags = [
             models.Flag(
                 sensor=place.name,
@@ -243,7 +284,8 @@ class Views:
             models.Bucket(self._units(index, b.low), self._units(index, b.high), b.count, b.at_least, b.fate)
             for b in (histograms[index] if index < len(histograms) else [])
         ]
-        return models.ChannelView(verdict.too_few, len(verdict.threshold), len(flagged), flags, buckets)
+        counts = len(verdict.threshold), len(flagged)
+        return models.ChannelView(verdict.too_few, *counts, flags, buckets, self.channel_info(index))
 
     def _load(self, load: SensorLoad, lasting_uc: float) -> models.Load:
         place, total_uc = self.places([load.sensor])[0], load.radio_uc + load.rest_uc
@@ -261,6 +303,10 @@ class Views:
 
 def _verdict(decision: Decision, channel: int) -> ChannelVerdict:
     return decision.channels[channel] if decision.channels else ChannelVerdict(False, [], [])
+
+
+def _last_named(report: HostHealth) -> int:
+    return max([0, *report.single_parents, *(load.sensor for load in (*report.busiest, *report.worst))])
 
 
 def _count(ranges: Ranges) -> int:

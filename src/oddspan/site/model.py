@@ -134,6 +134,10 @@ class Site(ABC):
     def in_use(self, nodes: ArrayLike) -> NDArray[np.bool_]:
         return np.ones(len(np.asarray(nodes)), bool)
 
+    def last_with(self, sensor: int) -> "Site":
+        """This site or, if the sensor is retired, the last revision's that had it."""
+        return self.previous.last_with(sensor) if self.previous and not self.in_use([sensor])[0] else self
+
     def addresses(self, nodes: ArrayLike) -> NDArray[np.int64]:
         """What the radios call these nodes. A sensor's address is its number."""
         return np.asarray(nodes, np.int64)

@@ -67,7 +67,8 @@ async def _save(station: Service, note: Act | Pin) -> bytes:
 
 
 def sensor_number(station: Service, name: str) -> int:
-    site = station.backend.site
+    """For worker threads. A retired sensor is found too."""
+    site = station.backend.history().site
     with suppress(KeyError):
         if (number := site.number(name)) < site.sensors:
             return number

@@ -51,7 +51,8 @@ async def exposition(station: Service) -> bytes:
     scrape.gauge("last_saved_round", "The last saved round's number", status.last_saved)
     scrape.gauge("pending_rounds", "Rounds decided but not saved", status.pending)
     scrape.gauge("round_seconds", "The length of a round", site.round_seconds)
-    scrape.gauge("sensors", "Sensors in the roster", site.sensors)
+    scrape.gauge("sensors", "Sensors in the roster", station.views.sensors)
+    scrape.gauge("revision", "The latest saved revision of the site", site.revision)
     scrape.gauge("stream_clients", "Open streams", station.rounds.clients + station.round_views.clients)
     if status.serving and status.last_saved is not None:
         with suppress(Unavailable, StoreError):

@@ -93,10 +93,10 @@ async def pending_alarms(station: Station) -> Response:
 @router.get("/sensor", response_model=SensorHistory, responses=UNKNOWN)
 async def sensor(station: Station, name: str, before: Number = 2**62, limit: Limit = 100) -> Response:
     """When one sensor was flagged or absent, and its alarms."""
-    views = station.views
 
     def history(index: AlarmIndex) -> Response:
-        number = sensor_number(station, name)
+        number, site = sensor_number(station, name), station.backend.site
+        views = station.views.of(site)
         runs, more = index.runs_of(number, before, limit)
         return answer(
             SensorHistory(
@@ -107,6 +107,7 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
                 runs[-1].first if more else None,
                 [views.alarm(episode) for episode in index.alarms_of(number, _SENSOR_ALARMS)],
                 views.battery(charge) if (charge := index.charge_of(number)) else None,
+                not site.in_use([number])[0],
             )
         )
 

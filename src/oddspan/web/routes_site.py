@@ -3,28 +3,35 @@
 import asyncio
 from contextlib import suppress
 from dataclasses import replace
+from typing import Annotated
 
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, HTTPException, Query, Response
 from fastapi.responses import PlainTextResponse
 
+from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Absences, Layout, MeshHealth, SiteInfo
+from oddspan.log.store import StoreError
 from oddspan.web.metrics import CONTENT_TYPE, exposition
-from oddspan.web.service import Station, answer
+from oddspan.web.service import Service, Station, answer
 
 router = APIRouter()
 
+Revision = Annotated[int | None, Query(ge=0, description="By default the latest")]
+
 
 @router.get("/api/site", response_model=SiteInfo)
-async def site(station: Station) -> Response:
+async def site(station: Station, revision: Revision = None) -> Response:
     """The site's queries, gateways and stations."""
-    return answer(await asyncio.to_thread(station.views.site_info, station.options.stations))
+    views = await _under(station, revision)
+    return answer(await asyncio.to_thread(views.site_info, station.options.stations))
 
 
 @router.get("/api/layout", response_model=Layout)
-async def layout(station: Station) -> Response:
+async def layout(station: Station, revision: Revision = None) -> Response:
     """Where the sensors are."""
-    return answer(await asyncio.to_thread(lambda: station.views.layout))
+    views = await _under(station, revision)
+    return answer(await asyncio.to_thread(lambda: views.layout))
 
 
 @router.get("/api/absences", response_model=Absences)
@@ -46,3 +53,17 @@ async def health(station: Station) -> Response:
 async def metrics(station: Station) -> Response:
     """Prometheus metrics."""
     return Response(await exposition(station), media_type=CONTENT_TYPE)
+
+
+async def _under(station: Service, revision: int | None) -> AlarmViews:
+    if revision is None:
+        # A station whose store cannot be read still serves the page that says so.
+        with suppress(StoreError):
+            await asyncio.to_thread(station.backend.history)
+        return station.views
+    if revision >= len((await asyncio.to_thread(station.backend.history)).sites):
+        await station.catch_up()
+    try:
+        return await asyncio.to_thread(station.views.under, revision)
+    except IndexError:
+        raise HTTPException(404, f"revision {revision} is not saved") from None

@@ -38,7 +38,7 @@ class Service:
         self.backend = backend
         self.options = options
         self.watch = StatusWatch(backend)
-        self.views = AlarmViews(backend.site, Times(backend, lambda: self.watch.rounds))
+        self._views = AlarmViews(backend.site, Times(backend, lambda: self.watch.rounds), backend.history)
         self.rounds = Feed(backend, self.watch, self.views.round)
         self.round_views = Feed(backend, self.watch, self.views.round_view)
         self.tallies = Feed(backend, self.watch, self.views.tally)
@@ -51,6 +51,11 @@ class Service:
             self.webhook = Webhook(options, backend, self.watch, self.indexer, self.unsaved, self.views)
         self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
+
+    @property
+    def views(self) -> AlarmViews:
+        """Under the latest revision that the station has read."""
+        return self._views.of(self.backend.site)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

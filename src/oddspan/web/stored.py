@@ -17,26 +17,32 @@ from oddspan.api.times import Times
 from oddspan.errors import UserError
 from oddspan.log.decision import time_of
 from oddspan.log.record import Entry
+from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
+from oddspan.site.history import History
 from oddspan.site.model import Site
 
 _PAGE: Final = 1000
 
 
 class StoreSource:
-    """The log holds sensors by number, so `site` must be the one that it was made for."""
+    """The log's own revisions name its sensors. One that an earlier release made needs `site` for that."""
 
     def __init__(self, folder: Path, site: Site) -> None:
-        self.site = site
         self._reader = Reader(folder)
         with self._reading():
             identity, state = self._reader.head()
+            self._history = read_history(self._reader, site) or History.begin(site)
+        self.site = self._history.site
         if identity is None:
             raise UserError(f"{folder} holds no log: its station has not yet had a copy from another")
-        if fault := identity.mismatch(site.fingerprint, identity.stations):
+        if fault := identity.mismatch(self._history.sites[0].fingerprint, identity.stations):
             raise UserError(f"{folder} {fault}")
         self._identity, self._tip = identity, state.saved
-        self._views = AlarmViews(site, Times(self, self.saved))
+        self._views = AlarmViews(self.site, Times(self, self.saved), self.history)
+
+    def history(self) -> History:
+        return self._history
 
     def saved(self) -> int:
         return self._tip.rounds
@@ -81,7 +87,7 @@ class StoreSource:
         with (
             self._reading(),
             TemporaryDirectory() as scratch,
-            closing(AlarmIndex(Path(scratch, "derived.sqlite"), self.site)) as index,
+            closing(AlarmIndex(Path(scratch, "derived.sqlite"), self.history)) as index,
         ):
             while (index.rounds, index.progress.notes) != (tip.rounds, tip.notes):
                 index.advance(self._reader, tip.rounds, tip.notes)

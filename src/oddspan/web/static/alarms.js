@@ -4,7 +4,7 @@ import { roundLink, sensorLink } from "./address.js";
 import { h, note, pages, section, symbol } from "./dom.js";
 import { along, count, duration, moment, plural, secondsBetween } from "./format.js";
 import { shared } from "./roster.js";
-import { ABSENCES, alarmTitle, channelOf, outlierWords, remarks, severityTag } from "./wording.js";
+import { ABSENCES, alarmTitle, ending, outlierWords, remarks, severityTag } from "./wording.js";
 
 // For each state: its heading, what that means, and what can be done.
 const GROUPS = {
@@ -29,21 +29,28 @@ function ago(round, time, newest, key) {
   return Object.assign(link, { className: "when", title: `Round ${round}, ${moment(time)}` });
 }
 
-function aboutOutlier(alarm, { site, newest }) {
+/** Its sensor as an outlier of the newest round, in whichever channel it is now. */
+function latest({ place }, newest) {
+  for (const { flags, settings } of Object.values(newest?.channels ?? {})) {
+    const reading = flags.find(({ number, threshold }) => threshold && number === place.number);
+    if (reading) return { reading, settings };
+  }
+  return null;
+}
+
+function aboutOutlier(alarm, { newest }) {
   const { id, escalated } = alarm;
-  const words = (outlier) => outlierWords(outlier, channelOf(site, alarm));
-  const flags = alarm.cleared === null ? newest?.channels[alarm.channel]?.flags : null;
-  const now = flags?.find(({ number, threshold }) => threshold && number === alarm.place.number);
+  const now = alarm.cleared === null && latest(alarm, newest);
   return [
     sensorTitle(alarm, alarm.place),
-    now && `Latest ${words(now)}`,
+    now && `Latest ${outlierWords(now)}`,
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
     escalated && [
       h("strong", null, "Raised again"),
-      ` at ${words(escalated.reading)} · `,
+      ` at ${outlierWords(escalated)} · `,
       ago(escalated.round, escalated.time, newest, id),
     ],
-    [`Raised at ${words(alarm.reading)} · `, ago(alarm.raised_round, alarm.raised, newest, id)],
+    [`Raised at ${outlierWords(alarm)} · `, ago(alarm.raised_round, alarm.raised, newest, id)],
   ];
 }
 
@@ -63,7 +70,7 @@ function aboutAbsence(alarm, { newest }) {
   const some = still > 0 && still < sensors.count ? `${count(still)} of ` : "";
   const all = plural(sensors.count, "sensor");
   const over = kind === "low_battery" ? "with a new battery" : `back after being ${ABSENCES[kind]}`;
-  const title = still === 0 ? `${all} ${over}` : `${some}${all} ${ABSENCES[kind]}`;
+  const title = still === 0 && !alarm.reason ? `${all} ${over}` : `${some}${all} ${ABSENCES[kind]}`;
   const waiting = still === 0 && alarm.cleared === null && " · clears if they stay";
   const names = sensors.names.slice(0, MOST_NAMES);
   const more = sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`;
@@ -100,7 +107,7 @@ function item(alarm, context) {
     "li",
     { class: alarm.place && alarm.place.name === context.selected && "selected" },
     symbol(alarm.state),
-    h("div", null, lines(alarm, title, facts), remarks(alarm)),
+    h("div", null, lines(alarm, title, [...facts, ending(alarm)]), remarks(alarm)),
     h("div", { class: "actions" }, GROUPS[alarm.state][2].map(button)),
   );
 }
@@ -137,14 +144,14 @@ function group(state, context) {
   );
 }
 
-function unsavedGroup({ site, roster, unsaved, changed }) {
+function unsavedGroup({ roster, unsaved, changed }) {
   const line = (change) => {
     const { kind, reading, escalated, shelved, round, time } = change;
     const title =
       kind === "outlier"
         ? sensorTitle(change, roster.within(change.sensors)[0])
         : h("strong", null, alarmTitle(change));
-    const at = reading ? ` at ${outlierWords(reading, channelOf(site, change))}` : "";
+    const at = reading ? ` at ${outlierWords(change)}` : "";
     const raised = `${escalated ? "Raised again" : "Raised"}${shelved ? " while shelved" : ""}${at}`;
     return h(
       "li",

@@ -93,12 +93,8 @@ export class Elevation {
   #marks = {};
   #selected;
 
-  /** Sensors and gateways are places. `describe(place)` gives the words at the pointer; `pick` gets clicks. */
-  constructor(sensors, gateways, describe, pick) {
-    this.#sensors = sensors;
-    this.#gateways = gateways;
-    this.#view = chooseView(sensors, gateways);
-    byId("elevation-title").textContent = this.#view.title;
+  /** `describe(place)` gives the words at the pointer; `pick` gets clicks. Call `place` at once. */
+  constructor(describe, pick) {
     const frame = byId("elevation");
     whenLookChanges(frame, () => this.#paintStructure());
     frame.addEventListener("pointermove", (event) => this.#point(this.#under(event), describe));
@@ -107,6 +103,15 @@ export class Elevation {
       const place = this.#under(event);
       if (place) pick(place);
     });
+  }
+
+  /** Sensors and gateways are places. */
+  place(sensors, gateways) {
+    this.#sensors = sensors;
+    this.#gateways = gateways;
+    this.#view = chooseView(sensors, gateways);
+    byId("elevation-title").textContent = this.#view.title;
+    if (this.#structure) this.#paintStructure();
   }
 
   /** `marks` has a list of places for any of LAYERS. `selected` is a place, if there is one. */

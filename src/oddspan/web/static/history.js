@@ -3,7 +3,7 @@
 import { link, roundLink } from "./address.js";
 import { byId, fill, h, note, row, symbol, table } from "./dom.js";
 import { count, duration, moment, percent, secondsBetween } from "./format.js";
-import { remarks, severityTag } from "./wording.js";
+import { ending, remarks, severityTag } from "./wording.js";
 
 const KINDS = {
   threshold: "Outlier",
@@ -96,6 +96,7 @@ function episode(alarm) {
       company,
       " ",
       severityTag(alarm),
+      alarm.reason && h("div", { class: "remark" }, ending(alarm)),
       remarks(alarm),
     ),
   );

@@ -3,7 +3,7 @@
 import { amend, roundLink, sensorLink } from "./address.js";
 import { byId, h, note, row, section, table } from "./dom.js";
 import { clock, day } from "./format.js";
-import { actionWords, alarmTitle, channelOf, outlierWords, severityTag } from "./wording.js";
+import { actionWords, alarmTitle, outlierWords, severityTag } from "./wording.js";
 
 const PAGE_EVENTS = 100;
 const NEWEST = Number.MAX_SAFE_INTEGER;
@@ -23,20 +23,20 @@ function logPath({ from, to, about }) {
   return `/api/events?${query}`;
 }
 
-function happened(event, site) {
+function happened(event) {
   if (event.action) return actionWords(event.action);
-  if (event.change === "cleared") return "Cleared";
+  if (event.change === "cleared") return event.reason ? `Cleared: ${event.reason}` : "Cleared";
   if (event.change === "unshelved") return "Its shelf ran out";
   return [
     event.escalated ? "Raised again" : "Raised",
     event.shelved && " while shelved",
-    event.reading && ` at ${outlierWords(event.reading, channelOf(site, event))}`,
+    event.reading && ` at ${outlierWords(event)}`,
     " ",
     severityTag(event),
   ];
 }
 
-export function logList({ site, chosen, events, changed }) {
+export function logList({ chosen, events, changed }) {
   const { value, missing } = events(logPath(chosen));
   if (missing) return note(`No sensor is called ${chosen.about}.`);
   if (!value) return note("Loading.");
@@ -53,7 +53,7 @@ export function logList({ site, chosen, events, changed }) {
     row([
       roundLink(event.round, clock(event.time), event.number),
       event.kind === "outlier" ? sensorLink(alarmTitle(event), event.number) : alarmTitle(event),
-      happened(event, site),
+      happened(event),
     ]);
   const headings = [
     ["UTC", "time"],

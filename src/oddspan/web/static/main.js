@@ -74,15 +74,25 @@ function describe(place) {
   return facts.filter(Boolean).join(" · ");
 }
 
-function setUp(site, layout) {
-  roster = new Roster(site, layout);
-  byId("site-name").textContent = site.name;
+function setUp() {
   fill(byId("elevation-legend"), legend([...Object.entries(MARK_NAMES), ["gateway", "Gateway"]]));
   byId("main").hidden = false;
-  elevation = new Elevation(roster.places, site.gateways, describe, ({ name }) => {
+  elevation = new Elevation(describe, ({ name }) => {
     go({ sensor: name });
     revealSensor();
   });
+}
+
+/** Draws the site under this revision, once that has loaded. */
+function wantRoster(revision) {
+  if (roster?.site.revision === revision) return;
+  const site = want("the round’s site", `/api/site?revision=${revision}`).value;
+  const layout = want("the layout", `/api/layout?revision=${revision}`).value;
+  if (!site || !layout) return;
+  if (!roster) setUp();
+  roster = new Roster(site, layout);
+  byId("site-name").textContent = site.name;
+  elevation.place(roster.places, site.gateways);
 }
 
 /** The round that the address names, and the one before it. */
@@ -104,13 +114,17 @@ function suggest() {
 
 function renderSensor(site, name, version) {
   const { value: history, missing } = name ? want("the sensor’s history", historyPath(name), version) : {};
-  const channel = site.channels.find((each) => each.name === history?.channel);
-  const place = scene?.flags.get(name) ?? (history && { ...history.place, channel });
+  const channel = roster.site.channels.find((each) => each.name === history?.channel);
+  // The history is of now, and the roster of the round shown.
+  const listed = history && (roster.sampled ? channel && { ...history.place, channel } : roster.find(name));
+  const place = scene?.flags.get(name) ?? listed;
   const instead = missing
     ? `No sensor is called ${name}.`
-    : name
-      ? "Loading."
-      : "Choose a sensor to see more of it.";
+    : history
+      ? `${name} is not in this round’s roster${history.retired ? ", and is retired now" : ""}.`
+      : name
+        ? "Loading."
+        : "Choose a sensor to see more of it.";
   showWhy(scene, place, instead);
   showHistory(history, site.round_seconds, changed);
   return place;
@@ -146,8 +160,10 @@ function renderSite(site, chosen, stale) {
   const marked = round === null ? alarms : null;
   // While a round loads, the last one stays on the page under its own number.
   if (missing) scene = undefined;
-  if (view && (scene?.view !== view || scene.before !== before || scene.alarms !== marked)) {
-    scene = new Scene(site, roster, view, before, marked);
+  if (view) wantRoster(view.revision);
+  const drawable = view?.revision === roster.site.revision;
+  if (drawable && (scene?.view !== view || scene.before !== before || scene.alarms !== marked)) {
+    scene = new Scene(roster.site, roster, view, before, marked);
   }
 
   const selected = sensor ?? (scene && suggest());
@@ -161,9 +177,9 @@ function renderSite(site, chosen, stale) {
     .filter(Boolean)
     .join("; ");
   const held = round !== null;
-  showSummary(site, scene, alarms, { held, stale, unsaved: unsavedNews(alarms, unsaved) });
+  showSummary(roster.site, scene, alarms, { held, stale, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
-    ...{ site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
+    ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
     ...{ chosen, selected, held, act, changed },
     // These are asked for only while their tab is open.
     absences: () => want("the absences", "/api/absences", saved),
@@ -177,16 +193,16 @@ function renderSite(site, chosen, stale) {
 function render() {
   failures.clear();
   const chosen = address();
-  const site = stations.status || roster ? want("the site", "/api/site").value : undefined;
+  const asking = stations.status || roster;
+  const site = asking ? want("the site", "/api/site", stream.newest?.revision ?? 0).value : undefined;
   if (site) stations.add(site.stations);
-  const layout = site && want("the layout", "/api/layout").value;
-  if (layout && !roster) setUp(site, layout);
+  if (site && !roster) wantRoster(site.revision);
   const stale = staleness(stations, stream, site);
   const shown = roster ? renderSite(site, chosen, stale) : {};
   if (roster && stations.status?.serving) becomeReady();
   showControls(chosen.round, newestRound());
   showStations(stations);
-  showBanners({ ...shown, stations, site, failures, stale, round: chosen.round, newest: stream.newest });
+  showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, round: chosen.round, newest: stream.newest });
 }
 
 watchControls(newestRound, ready);

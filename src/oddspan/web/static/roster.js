@@ -1,10 +1,11 @@
-// The sensors that the page can draw: all of them, or an even sample of a very large site.
+// The sensors that the page can draw, under one revision: all of them, or an even sample of a very large site.
 
 export class Roster {
   /** Places (name, number, position), by rising number, each with its channel. */
   places;
 
   constructor(site, { numbers, names, channel, x, y, z }) {
+    this.site = site;
     this.places = numbers.map((number, at) => ({
       name: names[at],
       number,
@@ -23,6 +24,10 @@ export class Roster {
       while (this.places[at]?.number < end) found.push(this.places[at++]);
     }
     return found;
+  }
+
+  find(wanted) {
+    return this.places.find(({ name }) => name === wanted);
   }
 
   /** The names that hold these letters, in any case. */

@@ -54,7 +54,7 @@ function covered(site, { view, thin }) {
 }
 
 function roundFigures(site, scene, stale) {
-  const { round, time, status, decided_after_s } = scene.view;
+  const { round, time, status, decided_after_s, revision } = scene.view;
   const show = (label, [value, detail, warning]) =>
     // A stale round's figures would be read as those of now.
     stale
@@ -65,7 +65,7 @@ function roundFigures(site, scene, stale) {
     show("Outliers", outliers(site, scene)),
     show("Verdict", verdict(site, scene)),
     show("Coverage", covered(site, scene)),
-    figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided),
+    figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided + (revision ? ` · revision ${revision}` : "")),
   ];
 }
 

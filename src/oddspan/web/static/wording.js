@@ -22,12 +22,13 @@ export function severityTag({ kind, severity }) {
   return h("span", { class: "severity", title: scale }, `Severity ${severity}`);
 }
 
-export const channelOf = (site, { channel }) => site.channels.find(({ name }) => name === channel);
-
-export function outlierWords({ value, distance }, channel) {
+/** `settings` are the channel's when the reading was taken. */
+export function outlierWords({ reading: { value, distance }, settings: channel }) {
   const times = channel.threshold > 0 ? ` (${(distance / channel.threshold).toFixed(1)} × d)` : "";
   return `${measure(value, channel)}, distance ${reading(distance, channel)}${times}`;
 }
+
+export const ending = ({ reason }) => reason && [h("strong", null, "Ended through a revision"), `: ${reason}`];
 
 const ACTIONS = { acknowledged: "Acknowledged", shelved: "Shelved", unshelved: "Unshelved" };
 

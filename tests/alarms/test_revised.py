@@ -1,0 +1,143 @@
+"""Alarms across revisions of the site."""
+
+import pytest
+
+from harness.sites import with_cells
+from harness.web.fake import served
+from harness.web.helpers import answered, get, http, small_site, without
+from oddspan.mesh.battery import LOW_PARTS
+
+ON, OFF, GONE = 3, 10, 10
+MILD = {4: (1000, 50)}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        yield cluster
+
+
+def alarms(cluster):
+    return answered(f"{cluster.urls[0]}/api/alarms")["alarms"]
+
+
+def events(cluster):
+    return answered(f"{cluster.urls[0]}/api/events")
+
+
+def acknowledge(cluster):
+    body = {"alarms": [alarm["id"] for alarm in alarms(cluster)], "operator": "day shift"}
+    http.post(f"{cluster.urls[0]}/api/alarms/acknowledge", json=body).raise_for_status()
+
+
+@pytest.mark.parametrize(
+    ("edit", "then"),
+    [
+        ({"toml": {"threshold = 4.0": "threshold = 4.5"}}, (1000, 50)),
+        ({"toml": {"resolution = 0.1": "resolution = 0.001"}}, (100_000, 5000)),
+        ({"toml": {"k = 3": "k = 9"}}, (1000, 900)),
+        ({"sensors": with_cells("zero", S4="-500")}, (6000, 5050)),
+        ({"sensors": with_cells("channel", S4="vibration")}, (10_000, 7000)),
+        (without("S2", "S6"), (1000, 900)),
+    ],
+)
+def test_known_damage_stays_acknowledged_through_a_revision(cluster, edit, then):
+    cluster.save(outliers=MILD, times=ON)
+    acknowledge(cluster)
+    cluster.edit(**edit)
+    cluster.save(outliers={4: then}, times=2 * OFF)
+    assert [(alarm["id"], alarm["state"]) for alarm in alarms(cluster)] == [("outlier-4-2", "standing")]
+    assert [event["change"] for event in events(cluster)] == ["raised", "acknowledged"]
+
+
+def test_damage_that_worsens_just_as_its_peers_are_revised_is_raised_again(cluster):
+    cluster.save(outliers=MILD, times=ON)
+    acknowledge(cluster)
+    cluster.edit(**without("S2"), toml={"resolution = 0.1": 'resolution = 0.01\nunit = "mm"'})
+    cluster.save(outliers={4: (50_000, 40_500)}, times=ON)
+    (alarm,) = alarms(cluster)
+    assert alarm["state"] == "new"
+    first, again = (
+        (each["reading"]["value"], each["settings"]["unit"]) for each in (alarm, alarm["escalated"])
+    )
+    assert (first, again) == ((100, ""), (500, "mm"))
+
+
+@pytest.mark.parametrize(
+    ("edit", "changed"),
+    [
+        ({"toml": {"threshold = 4.0": "threshold = 9"}}, "the threshold"),
+        ({"toml": {"threshold = 4.0": ""}}, "the threshold"),
+        ({"toml": {"k = 3": "k = 1"}}, "k"),
+        ({"sensors": with_cells("zero", S4="100")}, "its zero"),
+        ({"sensors": with_cells("channel", S4="vibration")}, "its channel"),
+        ({"sensors": with_cells("zero", S6="-100")}, "other sensors of its channel"),
+    ],
+)
+def test_an_outlier_alarm_that_ends_through_a_revision_says_so(cluster, edit, changed):
+    cluster.save(outliers=MILD, times=ON)
+    cluster.edit(**edit)
+    cluster.save(unreached=[(4, 5)], times=2)
+    cluster.save(times=OFF)
+    said = 1, f"no longer an outlier since revision 1 changed {changed}"
+    (alarm,), (_, cleared) = alarms(cluster), events(cluster)
+    assert (alarm["state"], cleared["change"], cleared["round"]) == ("returned", "cleared", ON + 1 + OFF)
+    assert [(each["ended_by_revision"], each["reason"]) for each in (alarm, cleared)] == [said, said]
+    assert (cleared["channel"], cleared["settings"]["threshold"]) == ("strain", 4)
+
+
+@pytest.mark.parametrize(
+    ("toml", "seen", "certain", "blamed"),
+    [
+        ({"threshold = 0.5": "threshold = 9"}, 0, True, None),
+        ({"threshold = 4.0": "threshold = 4.5"}, 1, True, None),
+        ({"threshold = 4.0": "threshold = 4.5"}, 1, False, 1),
+        ({"threshold = 4.0": "threshold = 4.5"}, 11, False, None),
+    ],
+)
+def test_a_revision_is_not_blamed_for_an_alarm_that_it_spared(cluster, toml, seen, certain, blamed):
+    cluster.save(outliers=MILD, times=ON)
+    cluster.edit(toml=toml)
+    cluster.save(outliers=MILD, certain=certain, times=seen)
+    cluster.save(times=OFF)
+    assert [event["ended_by_revision"] for event in events(cluster)] == [None, blamed]
+
+
+def test_retiring_sensors_ends_their_alarms_of_every_kind_and_says_so(cluster):
+    trouble = {"outliers": MILD, "unreached": [(7, 9)], "no_reading": [(9, 10)], "charges": [(5, LOW_PARTS)]}
+    cluster.save(**trouble, times=GONE)
+    cluster.edit(**without("S4", "S5", "S7", "S9"))
+    # No round is judged under the revision that retired them.
+    cluster.edit(toml={"top = 5": "top = 6"})
+    cluster.save(unreached=[(8, 9)])
+    (active,) = (alarm for alarm in alarms(cluster) if alarm["cleared"] is None)
+    assert active["sensors"]["names"] == ["S8"]
+    cluster.save(times=OFF)
+    cleared = {each["kind"]: (each["round"], each["reason"]) for each in events(cluster) if each["reason"]}
+    assert cleared == {
+        **dict.fromkeys(["outlier", "no_reading", "low_battery"], (GONE, "retired by revision 1")),
+        "unreached": (GONE + OFF, "revision 1 retired some of its sensors, and the rest have recovered"),
+    }
+    batteries = get(f"{cluster.urls[0]}/api/health")["batteries"]
+    assert (batteries["reported"], batteries["low"], batteries["lowest"]) == (0, 0, [])
+    history = get(f"{cluster.urls[0]}/api/sensor", name="S7")
+    assert (history["retired"], history["channel"]) == (True, "vibration")
+    assert [(run["kind"], run["last_round"]) for run in history["runs"]] == [("unreached", GONE - 1)]
+
+
+def test_refused_rounds_raise_no_alarm_for_retired_sensors(cluster):
+    cluster.edit(**without("S1", "S7"))
+    cluster.save(status="refused", times=GONE)
+    assert [alarm["sensors"]["ranges"] for alarm in alarms(cluster)] == [[[0, 1], [2, 7], [8, 40]]]
+
+
+def test_revised_delays_hold_from_their_first_round_and_leave_older_alarms_alone(cluster):
+    cluster.save(outliers=MILD, times=ON)
+    cluster.edit(toml={"[alarms]": "[alarms]\non_rounds = 1"})
+    cluster.save(outliers=[4, 6])
+    listed = alarms(cluster)
+    assert [alarm["id"] for alarm in listed] == ["outlier-6-3", "outlier-4-2"]
+    cluster.stop(0)
+    (cluster.options[0].folder / "derived.sqlite").unlink()
+    cluster.start(0)
+    assert alarms(cluster) == listed
