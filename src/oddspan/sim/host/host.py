@@ -18,6 +18,7 @@ from oddspan.net.hostlink import Heard, HostToStation, Outage, StationToHost
 from oddspan.net.port import NEVER
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.sim.border import Border, Crossing
+from oddspan.sim.host.pages import gather_pages
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import rare_collections
 from oddspan.sim.medium import Medium
@@ -33,6 +34,8 @@ log = logging.getLogger(__name__)
 SLICE_SLOTS: Final = 50
 SLICE_S: Final = 0.05
 """The medium gives the sockets a turn about this often."""
+GROWN_ROUND: Final = 1
+"""By the end of this round the heap has about its full size."""
 
 
 class Host(ABC):
@@ -199,6 +202,8 @@ class LockstepHost(Host):
         while not self._medium.finished:
             more = self._advance(NEVER)
             report, closed = self._news(eager=True)
+            if any(each.round == GROWN_ROUND for each in closed):
+                gather_pages()
             airtime += closed
             if report:
                 self._report(report)
