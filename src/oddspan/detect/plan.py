@@ -73,7 +73,12 @@ def sparse(values: Ints, fewer: int, reach: int) -> Spans:
     if len(values) < fewer:
         return spans.EVERYTHING
     lows, highs = values[fewer - 1 :] - reach + 1, values[: len(values) - fewer + 1] + reach - 1
-    return spans.outside(spans.between(lows, highs))
+    lows, highs = lows[lows <= highs], highs[lows <= highs]
+    # Both rise already, so the thousands of spans can be joined without sorting them.
+    ends = np.flatnonzero(lows[1:] > highs[:-1])
+    return spans.outside(
+        spans.between(np.append(lows[:1], lows[ends + 1]), np.append(highs[ends], highs[-1:]))
+    )
 
 
 class Need(NamedTuple):

@@ -18,7 +18,7 @@ from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import Duty, Memory, Reach
 from oddspan.mesh.mac import frames, uplink
 from oddspan.mesh.mac.frames import STANDING_PASS
-from oddspan.mesh.mac.hopping import frequency
+from oddspan.mesh.mac.hopping import cells_at
 from oddspan.mesh.mac.jobs import Jobs
 from oddspan.mesh.mac.link import Link, Route, Standing
 from oddspan.mesh.mac.uplink import Feed
@@ -182,11 +182,12 @@ class Sensor:
         link = self.link
         parent, windows = link.route.parent, link.timeline.windows
         first = link.origin + link.timeline.lag(link.route.parent_slot)
-        while ahead := [start for start in windows if link.now <= first + start < link.end]:
-            cells = [start * FREQUENCIES + frequency(parent, first + start) for start in ahead]
-            frame = yield LISTEN, first, cells
-            link.now = (frame[0] if frame else first + ahead[-1]) + 1
-            if frame and (wave := (yield from waves.read(link, frame))):
+        while cells := cells_at(parent, first, windows, link.now, link.end):
+            if not (frame := (yield LISTEN, first, cells)):
+                link.now = first + cells[-1] // FREQUENCIES + 1
+                break
+            link.now = frame[0] + 1
+            if wave := (yield from waves.read(link, frame)):
                 return windows.index(frame[0] - first), wave
         return None
 
@@ -208,8 +209,7 @@ class Sensor:
         calling = self._calling >= number and not self.misses and self._misses_a_child()
         if errand and errand.means == Means.PARENTS_BEACONS:  # The next round's errand may be lost.
             self._calling = max(self._calling, number + 1)
-        start = link.base + timeline.train()
-        if (calling or errand) and start >= link.now and self._may_train():
+        if (calling or errand) and (start := link.base + timeline.train()) >= link.now and self._may_train():
             target = errand.target if errand and errand.means == Means.BEACONS else None
             yield from beacons.train(link, start, self.memory.around.links, target)
 

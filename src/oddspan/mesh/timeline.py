@@ -4,8 +4,9 @@ Slots here count from the start of the round. A node's *slot* is when it first r
 Whatever goes down the tree reaches a node `lag(slot)` after it leaves the gateway.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property, lru_cache
 from math import ceil
 from typing import Final, Self
 
@@ -133,12 +134,12 @@ class Timeline:
             shift_rounds=max(SHIFT_ROUNDS, ceil(steps / pace) + 4),
         )
 
-    @property
+    @cached_property
     def deadline(self) -> int:
         """The gateway stops collecting here, which leaves time for its last Answer and the verdict."""
         return self.round_slots - min(6 * EXCHANGE_SLOTS, self.round_slots // 6)
 
-    @property
+    @cached_property
     def restart(self) -> range:
         """In round 0, the steps that grow a tree at once if need be. The round starts again at their stop."""
         start = self.top + (PATIENCE_PERIODS + 6) * self.period
@@ -146,8 +147,9 @@ class Timeline:
         stop = start + self.restart_steps * length
         return range(start, stop if stop + 3 * self.top < self.round_slots else start, length)
 
-    def lag(self, slot: int) -> int:
-        return _hurry(max(0, self.top - slot), self.gap)
+    @cached_property
+    def lag(self) -> Callable[[int], int]:
+        return cache(lambda slot: _hurry(max(0, self.top - slot), self.gap))
 
     def child_slot(self, parent_slot: int, port: int, on_spine: bool) -> int:
         """Where time runs out, children share the first period, and their parents wait."""
@@ -157,11 +159,11 @@ class Timeline:
             slot = parent_slot - self.gap - port - on_spine * (self.gap + (SPINE_STRIDE - 1) * MOST_PORTS + 3)
         return slot if slot >= 0 else port % max(self.period, parent_slot)
 
-    @property
+    @cached_property
     def join_slots(self) -> int:
         return self.ports + RETRY_SLOTS
 
-    @property
+    @cached_property
     def step_slots(self) -> int:
         """Offers, then the requests to join."""
         return self.offer_slots + self.join_slots
@@ -173,7 +175,7 @@ class Timeline:
         """Few nodes reply, and briefly, so they need narrower gaps."""
         return self.rescue_step(window, 1) + self.ports + _hurry(slot, self.gap)
 
-    @property
+    @cached_property
     def train_slots(self) -> int:
         return 2 * self.beacon_slots + self.join_slots
 
@@ -205,9 +207,10 @@ class Timeline:
         """After this step of growth a sensor this far out must not tarry, or the tree would miss its edge."""
         return self.growth_steps - _SPARE_STEPS - 2 * max(0, self.hops - hops)
 
-    def growth(self, number: int) -> list[tuple[int, int]]:
-        """The steps of growth that fall in this round, each with its slot."""
-        return self._growth_by_rounds_left.get(self.rounds_left(number), [])
+    @cached_property
+    def growth(self) -> Callable[[int], list[tuple[int, int]]]:
+        """The steps of growth that fall in a round, each with its slot."""
+        return lru_cache(2)(lambda number: self._growth_by_rounds_left.get(self.rounds_left(number), []))
 
     @cached_property
     def _growth_by_rounds_left(self) -> dict[int, list[tuple[int, int]]]:
@@ -221,8 +224,9 @@ class Timeline:
             for place in range(rounds)
         }
 
-    def opens_shift(self, number: int) -> bool:
-        return not self.rounds_left(number - 1)
+    @cached_property
+    def opens_shift(self) -> Callable[[int], bool]:
+        return lru_cache(2)(lambda number: not self.rounds_left(number - 1))
 
     def rounds_left(self, number: int) -> int:
         """In this shift, after this round. The first shift ends early, as its tree is only the survey's."""

@@ -307,6 +307,8 @@ class Radios:
         """Whether it listens or scans in this cell, which is in the present slot."""
         if node.kind == SCAN:
             return bool(node.step[3] == cell & 15)
+        if self._next_cells[node.row] >> 4 == cell >> 4:
+            return self._next_cells[node.row] == cell
         cells, start = node.step[2], node.base * FREQUENCIES
         own: int = cells[node.passed]
         while start + own < cell & ~15:

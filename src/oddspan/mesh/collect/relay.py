@@ -103,7 +103,8 @@ class Relay:
     def open(self, own: Values) -> list[Feed]:
         """Begin a round. Returns the children to await."""
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
-        self.current, base = set(), self.link.origin
+        self.current.clear()
+        base = self.link.origin
         return [
             Feed(node, child.port, base + child.slot, _POLLS[child.standing], child.aggregator)
             for node, child in self.link.route.children.items()

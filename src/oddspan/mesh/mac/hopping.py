@@ -23,6 +23,14 @@ def cells(node: int, first: int, count: int, stride: int = 1) -> tuple[int, ...]
     return tuple([at * FREQUENCIES + frequency(node, first + at) for at in range(0, count * stride, stride)])
 
 
+@lru_cache(maxsize=256)
+def cells_at(node: int, first: int, offsets: tuple[int, ...], now: int, end: int) -> tuple[int, ...]:
+    """The same for these offsets from `first`, as far as they fall from `now` to before `end`."""
+    return tuple(
+        [at * FREQUENCIES + frequency(node, first + at) for at in offsets if now <= first + at < end]
+    )
+
+
 def beacon_frequencies(node: int) -> tuple[int, int]:
     """They cannot hop, as a scanner does not know the slot. They lie far apart, as jammers take bands."""
     first = frequency(node, 0)

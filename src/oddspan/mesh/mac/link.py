@@ -1,6 +1,7 @@
 """A node's place in its tree, and its place in time."""
 
 from enum import IntEnum
+from functools import lru_cache
 
 from msgspec import Struct
 
@@ -59,24 +60,27 @@ class Route(Struct, array_like=True):
             child.standing = min(child.standing, Standing.NEW)
 
 
+@lru_cache(maxsize=4)
+def _round_of(slot: int, round_slots: int) -> tuple[int, int, int]:
+    """Its number, start and end. Simulated sensors share these objects, which keeps them in a cache."""
+    number = slot // round_slots
+    return number, number * round_slots, (number + 1) * round_slots
+
+
 class Link:
     """What all of a node's exchanges share. Slots here count from round 0."""
 
-    __slots__ = ("base", "end", "keeps", "node", "now", "origin", "route", "synced", "timeline")
+    __slots__ = ("base", "end", "keeps", "node", "now", "origin", "round", "route", "synced", "timeline")
 
     def __init__(self, node: int, route: Route, timeline: Timeline) -> None:
         self.node, self.route, self.timeline = node, route, timeline
-        self.now = self.base = self.end = 0
+        self.now = self.round = self.base = self.end = 0
         self.origin = 0
         """Where first slots and windows count from: the round's `base`, unless it has started again."""
         self.keeps = False
         """The gateway has called off the next change of tree."""
         self.synced = 0
         """When it last took the time."""
-
-    @property
-    def round(self) -> int:
-        return self.base // self.timeline.round_slots
 
     @property
     def limit(self) -> int:
@@ -86,8 +90,8 @@ class Link:
     def enter(self, slot: int) -> None:
         """Move to this slot, and to its round."""
         self.now = slot
-        self.base = self.origin = slot - slot % self.timeline.round_slots
-        self.end = self.base + self.timeline.round_slots
+        self.round, self.base, self.end = _round_of(slot, self.timeline.round_slots)
+        self.origin = self.base
 
     def next_cell(self, first: int, stride: int) -> int:
         """The earliest of `first`, `first + stride`... that has not passed."""
