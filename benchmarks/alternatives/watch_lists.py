@@ -29,7 +29,7 @@ def read_named(source, watch, named):
     return {sensor: code // 2 * (1 - code % 2 * 2) for sensor, code in zip(sensors, codes, strict=True)}
 
 
-NO_GUESSES = watcher, "_with_guesses", lambda sensors, scene: tuple((sensor, 0) for sensor in sensors)
+NO_GUESSES = watcher, "_with_guesses", lambda sensors, *_: tuple((sensor, 0) for sensor in sensors)
 NAMED = (summary, "write_watched", write_named), (summary, "read_watched", read_named)
 DESIGNS = {
     "none": [(watcher.Watcher, "review", lambda *_: None)],

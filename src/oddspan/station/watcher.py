@@ -12,7 +12,7 @@ from oddspan.alarms import watched
 from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
-from oddspan.detect.query import HIGHEST, Query
+from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision
 from oddspan.site.model import Site
@@ -59,14 +59,19 @@ class Watcher:
         self._plan, self._waited, sensors = plan, 0, sorted(wanted.sensors)
         channels = self._site.channels_of(sensors).tolist()
         self._watches = [
-            _with_guesses([s for s, own in zip(sensors, channels, strict=True) if own == row], scene)
-            for row, scene in enumerate(scenes)
+            _with_guesses([s for s, own in zip(sensors, channels, strict=True) if own == row], *pair)
+            for row, pair in enumerate(zip(scenes, plan.lanes, strict=True))
         ]
 
 
-def _with_guesses(sensors: list[int], scene: Scene) -> Watch:
-    """The last reading, about as coarse as the deciding distance. None for a sensor that came by name."""
-    picture, unit = scene.finding.picture, scene.bar
-    last = {sensor: value for sensor, value in picture.watched.items() if sensor not in picture.named}
-    guesses = (round(last.get(sensor, 0) / unit) * unit for sensor in sensors)
-    return tuple(zip(sensors, (guess * (abs(guess) <= HIGHEST) for guess in guesses), strict=True))
+def _with_guesses(sensors: list[int], scene: Scene, lane: Lane) -> Watch:
+    """The last reading, about as coarse as the deciding distance. None for one that the lane would name."""
+    picture, unit, naming = scene.finding.picture, scene.bar, lane.scale(NAMES).zones
+
+    def guess(reading: int) -> int:
+        rounded = round(reading / unit) * unit
+        needless = abs(rounded) > HIGHEST or any(zone.low <= reading <= zone.high for zone in naming)
+        return 0 if needless else rounded
+
+    last = picture.named | picture.watched
+    return tuple((sensor, guess(last.get(sensor, 0))) for sensor in sensors)
