@@ -3,6 +3,7 @@
 import os
 from contextlib import contextmanager
 from dataclasses import replace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -12,11 +13,13 @@ from harness.sites import write_site
 from harness.web import fake
 from harness.web.browser import CHROMIUM, chromium
 from harness.web.helpers import eventually
+from oddspan.api.watch import StatusWatch
 from oddspan.net.health import Gauge
 from oddspan.site.load import load_site
 
 SENSORS = 40
 ALARM_ROUNDS = 3
+UNHURRIED_S = 3600
 CHANNELS = {"strain": {"unit": "microstrain", "resolution": 0.1, "k": 3, "threshold": 4.0, "top": 5}}
 
 # Generous, so that a slow machine fails nothing. No test here measures time.
@@ -40,10 +43,24 @@ def small_site(folder, **more):
 
 @contextmanager
 def served(*args, **options):
-    """Stations that are up before any round is saved, so that they know how old the newest is."""
-    with fake.served(*args, **options) as cluster:
+    """Stations that are up before any round is saved, so that they know how old the newest is.
+
+    They give the cluster's `pace_s` as their own. Rounds that a test saves in a burst would set a pace at
+    which the page turns stale after 10 s, whenever the machine is slow.
+    """
+    timed = StatusWatch.timed_status
+    with (
+        patch.object(StatusWatch, "timed_status", lambda watch: replace(timed(watch), pace_s=cluster.pace_s)),
+        fake.served(*args, **options) as cluster,
+    ):
+        cluster.pace_s = UNHURRIED_S
         eventually(lambda: len(cluster.listeners) >= len(cluster.backends))
         yield cluster
+
+
+def expect_fresh_again(cluster, page):
+    """At a quick pace a round keeps the page fresh for only 10 s, so rounds come until that has been seen."""
+    eventually(lambda: cluster.save() or page.wait_for_timeout(200) or not page.inner_text("#banners"))
 
 
 def one_station(tmp_path):

@@ -3,6 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
+from harness.web.helpers import eventually
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, amend_status, expect_round, figure, served
 
@@ -21,6 +22,14 @@ def expect_values(page, outliers, verdict, coverage):
     expect(figure(page, "Coverage").locator(".value")).to_have_text(coverage)
 
 
+def next_banner_but(page, words):
+    """In one look, as a slow answer may bring those words back."""
+    look = (
+        "(words) => (text => !text.includes(words) && [text])(document.getElementById('banners').innerText)"
+    )
+    return eventually(lambda: page.evaluate(look, words))[0]
+
+
 def test_with_every_host_dead_the_page_gives_the_cause_and_no_verdict_for_now(cluster, visit):
     cluster.save()
     amend_status(cluster.backends[1], reason=NO_HOSTS)
@@ -37,6 +46,7 @@ def test_with_every_host_dead_the_page_gives_the_cause_and_no_verdict_for_now(cl
 
 def test_a_stations_restart_does_not_make_an_old_round_look_fresh(tmp_path, visit):
     with served(dashboard.small_site(tmp_path, round_seconds=4), tmp_path) as cluster:
+        cluster.pace_s = None
         cluster.save()
         page = visit(cluster.urls[0])
         expect(page.locator("#banners")).to_contain_text("Stale. No new round for over")
@@ -48,12 +58,10 @@ def test_a_stations_restart_does_not_make_an_old_round_look_fresh(tmp_path, visi
         amend_status(cluster.backends[0])
         newcomer = visit(cluster.urls[0])
         expect_round(newcomer, 0)
-        assert "Stale." in newcomer.inner_text("#banners")
-        expect(page.locator("#banners")).not_to_contain_text("No station")
-        assert "Stale. No new round for over" in page.inner_text("#banners")
-        cluster.save()
+        for each, words in (newcomer, "Stale."), (page, "Stale. No new round for over"):
+            assert words in next_banner_but(each, "No station")
         for each in page, newcomer:
-            expect(each.locator("#banners")).to_be_empty()
+            dashboard.expect_fresh_again(cluster, each)
 
 
 def test_a_round_that_covers_few_sensors_is_a_warning(cluster, visit):

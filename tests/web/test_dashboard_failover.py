@@ -1,5 +1,6 @@
 """The dashboard while stations die, hang, fall behind or want a token."""
 
+import re
 import threading
 from contextlib import contextmanager
 
@@ -133,14 +134,15 @@ def test_pending_rounds_are_shown_apart_until_they_are_saved(cluster, visit):
     expect(page.locator("#banners")).to_be_empty()
 
 
-def test_the_page_turns_stale_when_rounds_stop(tmp_path, visit):
-    with served(dashboard.small_site(tmp_path, round_seconds=4), tmp_path) as cluster:
+@pytest.mark.parametrize(("round_seconds", "pace_s"), [(4, None), (30, 1)])
+def test_the_page_turns_stale_when_rounds_stop(tmp_path, visit, round_seconds, pace_s):
+    with served(dashboard.small_site(tmp_path, round_seconds=round_seconds), tmp_path) as cluster:
+        cluster.pace_s = pace_s
         page = visit(cluster.urls[0])
         expect(page.locator("#banners")).to_contain_text("Waiting for the first round")
         cluster.save()
-        expect(page.locator("#banners")).to_contain_text("Stale. No new round for over 10 s")
-        cluster.save()
-        expect(page.locator("#banners")).to_be_empty()
+        expect(page.locator("#banners")).to_contain_text(re.compile(r"Stale\. No new round for over \d0 s"))
+        dashboard.expect_fresh_again(cluster, page)
 
 
 def test_a_stream_that_goes_quiet_is_called_stale_and_opened_anew(cluster, visit):

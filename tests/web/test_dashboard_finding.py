@@ -93,6 +93,16 @@ def test_on_a_phone_a_tapped_mark_brings_its_explanation_into_view_with_clock_ti
     expect(page.locator("#history")).to_contain_text("raised in round 2 (2027-03-02 08:31:00 UTC)")
 
 
+def test_on_a_phone_a_chosen_sensors_panel_comes_to_the_top_before_it_has_loaded(cluster, visit):
+    cluster.save(unreached=[(4, 5)])
+    page = visit("about:blank", width=390, height=700)
+    hold(page, "**/api/sensor?*")
+    page.goto(f"{cluster.urls[0]}/#tab=absent")
+    page.locator("#list").get_by_role("link", name="S4").click()
+    expect(page.locator("#why")).to_have_text("Loading.")
+    assert page.locator("#sensor").bounding_box()["y"] < 100
+
+
 def test_on_a_phone_a_change_of_tab_keeps_the_list_in_view(cluster, visit):
     cluster.save(outliers=[4])
     page = visit(f"{cluster.urls[0]}/#tab=flagged", width=390, height=400)
