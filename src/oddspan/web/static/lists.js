@@ -1,4 +1,4 @@
-// The tabs beside the sensor panel, and the lists of a round: flagged, absent and pending.
+// The tabs beside the sensor panel, and the lists of flagged and watched sensors and of pending rounds.
 
 import { absentList } from "./absent.js";
 import { amend, sensorLink } from "./address.js";
@@ -7,6 +7,7 @@ import { byId, fill, h, note, pages, row, section, symbol, table } from "./dom.j
 import { along, count, measure, moment, nearest, plural, reading } from "./format.js";
 import { logList, showLogFilter } from "./log.js";
 import { MARK_NAMES } from "./scene.js";
+import { pinButton, whyWatched } from "./trend.js";
 
 const MOST_PENDING_NAMES = 20;
 
@@ -82,6 +83,22 @@ function pendingList({ pending, status }) {
   ];
 }
 
+function watchedList({ watched, selected, act, changed }) {
+  if (!watched) return note("Loading.");
+  if (watched.length === 0) return note("No sensor is watched. Pin one in its panel to follow its values.");
+  const line = (each) => {
+    const { name } = each.place;
+    const unpin = each.pin && pinButton(name, true, act, "list");
+    return row([sensorLink(name), each.channel, whyWatched(each), unpin], name === selected);
+  };
+  const [shown, turner] = pages("watched", watched, changed);
+  return [
+    note("The exact values of these sensors are fetched and saved in every round."),
+    turner,
+    table([["Sensor"], ["Channel", "spare"], ["Why", "words"], ["", "right"]], shown.map(line)),
+  ];
+}
+
 const ofRound = (list) => (context) => (context.scene ? list(context) : note("There is no round to show."));
 
 const TABS = [
@@ -103,6 +120,7 @@ const TABS = [
     size: ({ scene }) => scene && scene.view.unreached.count + scene.view.no_reading.count,
     content: ofRound(absentList),
   },
+  { title: "Watched", size: ({ watched }) => watched?.length, content: watchedList, ofNow: true },
   { title: "Log", size: () => null, content: logList },
   {
     title: "Pending",

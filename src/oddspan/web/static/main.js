@@ -24,6 +24,7 @@ import { Stations } from "./stations.js";
 import { Stream } from "./stream.js";
 import { showStations, showSummary } from "./summary.js";
 import { showTimeline, timelinePath } from "./timeline.js";
+import { showTrend, trendPath, watchTrendControls } from "./trend.js";
 import { showWhy } from "./why.js";
 
 const MOST_ALARMS = 1000;
@@ -38,7 +39,7 @@ const stream = new Stream(stations, changed);
 const resources = new Map();
 const failures = new Map();
 const notes = new Notes(stations, changed);
-const act = (verb, alarms) => notes.open(verb, alarms);
+const act = (verb, about) => notes.open(verb, about);
 const { promise: ready, resolve: becomeReady } = Promise.withResolvers();
 
 /** The status tells of a round before the stream brings it. */
@@ -169,7 +170,11 @@ function renderSite(site, chosen, stale) {
   const selected = sensor ?? (scene && suggest());
   // A suggestion depends on what this page has seen, so a link to a held round must name it.
   if (!sensor && selected && scene.view.round === round) amend({ sensor: selected });
-  elevation.show(scene?.marks, renderSensor(site, selected, version));
+  const place = renderSensor(site, selected, version);
+  const watched = want("the watch list", "/api/watched", version).value;
+  const trend = place && want("the trend", trendPath(place.name, chosen, site), saved).value;
+  elevation.show(scene?.marks, place);
+  showTrend(place, { trend, watched, chosen, act });
   byId("elevation-note").textContent = [
     ...(scene?.omissions ?? []),
     unsaved.length > 0 && "unsaved alarms are not marked",
@@ -180,7 +185,7 @@ function renderSite(site, chosen, stale) {
   showSummary(roster.site, scene, alarms, { held, stale, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
     ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
-    ...{ chosen, selected, held, act, changed },
+    ...{ chosen, selected, held, watched, act, changed },
     // These are asked for only while their tab is open.
     absences: () => want("the absences", "/api/absences", saved),
     events: (path) => want("the log", path, version),
@@ -209,6 +214,7 @@ watchControls(newestRound, ready);
 watchFind((letters) => roster.search(letters));
 watchTabs();
 watchLogFilter();
+watchTrendControls();
 addEventListener("hashchange", changed);
 addEventListener("pointerdown", ({ button, target }) => {
   pressing = button === 0 && target.closest("main a, main button") !== null;

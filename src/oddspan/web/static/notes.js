@@ -1,4 +1,4 @@
-// The dialog in which an operator acknowledges or shelves alarms.
+// The dialog in which an operator acknowledges or shelves alarms, or pins a sensor.
 //
 // A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
 // banner follows it to its end.
@@ -9,6 +9,14 @@ import { Refusal } from "./stations.js";
 import { alarmTitle } from "./wording.js";
 
 const OPERATOR_KEY = "oddspan operator";
+
+// Each gives what an action is about: in words, and as fields of its request.
+const ofAlarms = (alarms) => [
+  alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm"),
+  { alarms: alarms.map(({ id }) => id) },
+];
+const ofSensor = (pinned) => (name) => [name, { name, pinned }];
+
 const VERBS = {
   acknowledge: {
     word: "Acknowledge",
@@ -27,6 +35,18 @@ const VERBS = {
     effect: "The alarm comes back now.",
     path: "/api/alarms/shelve",
     seconds: () => 0,
+  },
+  pin: {
+    word: "Pin",
+    effect: "Its exact value and its neighbours’ are fetched in every round, at a small cost in battery.",
+    path: "/api/sensor/pin",
+    of: ofSensor(true),
+  },
+  unpin: {
+    word: "Unpin",
+    effect: "It is watched only while it or a neighbour is in alarm. Its saved values stay.",
+    path: "/api/sensor/pin",
+    of: ofSensor(false),
   },
 };
 
@@ -54,11 +74,14 @@ export class Notes {
     });
   }
 
-  open(verb, alarms) {
-    const { word, effect } = VERBS[verb];
-    const title = `${word} ${alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm")}`;
-    const opener = document.activeElement.dataset.key;
-    this.#subject = { ...VERBS[verb], title, opener, alarms: alarms.map(({ id }) => id) };
+  /** `about` is a list of alarms, or a sensor's name. */
+  open(verb, about) {
+    const { word, effect, of = ofAlarms } = VERBS[verb];
+    const [words, fields] = of(about);
+    const title = `${word} ${words}`;
+    const { activeElement } = document;
+    const opener = [activeElement.closest("#trend-pin") ?? byId("list"), activeElement.dataset.key];
+    this.#subject = { ...VERBS[verb], title, opener, fields };
     byId("note-form").reset();
     byId("note-title").textContent = title;
     byId("note-effect").textContent = effect;
@@ -71,10 +94,10 @@ export class Notes {
   }
 
   #submit() {
-    const { path, title, alarms, seconds, sent } = this.#subject;
+    const { path, title, fields, seconds, sent } = this.#subject;
     const [operator, comment] = [byId("note-operator").value.trim(), byId("note-comment").value.trim()];
     localStorage.setItem(OPERATOR_KEY, operator);
-    const body = JSON.stringify({ alarms, operator, comment, seconds: seconds?.() });
+    const body = JSON.stringify({ ...fields, operator, comment, seconds: seconds?.() });
     // The same words are the same action. Under the old key, new ones could be taken for a repeat and lost.
     if (sent?.body !== body) this.#subject.sent = { path, title, body, key: newKey() };
     this.#send(this.#subject.sent);
@@ -102,7 +125,7 @@ export class Notes {
     if (sent && sent.state !== "saved") this.#left.add(sent);
     this.#show();
     // The list may have been built anew meanwhile, without the button that the browser would go back to.
-    refocus(byId("list"), opener);
+    refocus(...opener);
   }
 
   #show() {

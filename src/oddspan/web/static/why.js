@@ -44,7 +44,7 @@ function unflagged(scene, place, verdict) {
   }
   if (status === "incomplete") return `Not proved an outlier in round ${round}, which is incomplete.`;
   const waiting = scene.kinds.has(place.name) ? " Its alarm clears after enough such rounds in a row." : "";
-  return `Covered and not flagged in round ${round}, so its value was not saved.${waiting}`;
+  return `Covered and not flagged in round ${round}.${waiting}`;
 }
 
 /** `place` has its `channel`. Without a place, `instead` says why there is none. */

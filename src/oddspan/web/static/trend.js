@@ -1,0 +1,147 @@
+// A sensor's value and distance over time, beside its neighbours', and the button that pins it.
+
+import { amend, sensorLink } from "./address.js";
+import { axis, chart, colour, line, scale, text, ticks } from "./canvas.js";
+import { byId, fill, h, note } from "./dom.js";
+import { clock, count, day, moment, number, reading } from "./format.js";
+
+const MARGIN = { left: 52, right: 10, top: 20, bottom: 22, between: 30 };
+const VALUE_SHARE = 0.6;
+const HOURS = { "2h": 2, day: 24, week: 168, month: 720, all: Infinity };
+const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440];
+// The same as `.stroke` in theme.css.
+const DASHES = [[], [], [6, 3], [2, 2], [8, 3, 2, 3], [12, 4], [1, 4]];
+
+/** `last` is the round that is held, if any. */
+export function trendPath(name, { span, round: last }, { round_seconds }) {
+  const rounds = Math.min(Number.MAX_SAFE_INTEGER, Math.ceil(((HOURS[span] ?? 2) * 3600) / round_seconds));
+  return `/api/sensor/trend?${new URLSearchParams({ name, rounds, ...(last !== null && { last }) })}`;
+}
+
+function timeAxis(pen, [first, last], toX, left, right, y) {
+  const most = Math.max(1, (right - left) / 90);
+  const step = TICK_MINUTES.map((each) => each * 60_000).find((each) => (last - first) / each <= most);
+  const [unit, many] = step ? [step, Infinity] : [86_400_000, most];
+  const [low, high] = [Math.ceil(first / unit), Math.floor(last / unit)];
+  const marks = low > high ? [] : ticks(low, high, Math.min(many, high - low)).map((each) => each * unit);
+  const label = (time) => (time % 86_400_000 ? clock(time).slice(0, 5) : day(time));
+  axis(pen, marks, toX, label, left, right, y);
+}
+
+/** A reading with none beside it is a dot, as it would make no line. */
+function stroke(pen, xs, ys, place) {
+  pen.strokeStyle = pen.fillStyle = colour(place ? "refined" : "ink");
+  pen.lineWidth = place ? 1.25 : 2;
+  pen.setLineDash(DASHES[place]);
+  pen.beginPath();
+  ys.forEach((y, at) => {
+    if (y === null) return;
+    if (ys[at - 1] != null) return pen.lineTo(xs[at], y);
+    pen.moveTo(xs[at], y);
+    if (ys[at + 1] == null) pen.fillRect(xs[at] - 1.5, y - 1.5, 3, 3);
+  });
+  pen.stroke();
+  pen.setLineDash([]);
+}
+
+/** Returns the map to heights. `also` are values that the scale must hold. */
+function lines(pen, xs, columns, { title, left, right, top, floor, also = [] }) {
+  const known = [...columns.flat(), ...also].filter((value) => value !== null);
+  const [low, high] = [Math.min(...known), Math.max(...known)];
+  const toY = scale(low, high, floor - 3, top + 3);
+  text(pen, colour("muted"), title, 0, top - 12, "left");
+  for (const value of ticks(low, high, (floor - top) / 22)) {
+    line(pen, colour("grid"), left, toY(value), right, toY(value));
+    text(pen, colour("muted"), number(value), left - 6, toY(value), "right");
+  }
+  for (const [place, column] of [...columns.entries()].reverse()) {
+    const ys = column.map((value) => (value === null ? null : toY(value)));
+    stroke(pen, xs, ys, place);
+  }
+  return toY;
+}
+
+/** Neighbours may read at very different levels, which would flatten every line. */
+function changes(values) {
+  const first = values.find((value) => value !== null);
+  return values.map((value) => (value === null ? null : value - first));
+}
+
+function draw(pen, width, height, { series, times, channel, asChange }) {
+  const [left, right, floor] = [MARGIN.left, width - MARGIN.right, height - MARGIN.bottom];
+  const moments = times.map(Date.parse);
+  const ends = [moments[0], moments.at(-1)];
+  const toX = scale(...ends, left, right);
+  const [xs, middle, d] = [moments.map(toX), floor * VALUE_SHARE, channel.threshold];
+  const [values, distances] = ["values", "distances"].map((name) => series.map((each) => each[name]));
+  const title = `${asChange ? "Change since each one’s first value" : "Value"}${channel.unit && `, in ${channel.unit}`}`;
+  lines(pen, xs, asChange ? values.map(changes) : values, { title, left, right, top: MARGIN.top, floor: middle });
+  const lower = { title: "Distance, where it is known", left, right, top: middle + MARGIN.between, floor };
+  const toY = lines(pen, xs, distances, { ...lower, also: [0, d] });
+  if (d !== null) {
+    line(pen, colour("warning"), left, toY(d), right, toY(d));
+    text(pen, colour("strong"), "d", right + 2, toY(d), "left");
+  }
+  timeAxis(pen, ends, toX, left, right, floor);
+}
+
+const show = chart(byId("trend-chart"), draw);
+
+/** Each series in words: its first and last value in the span. */
+function entry({ place, values }, at, channel) {
+  const known = values.filter((value) => value !== null).map((value) => reading(value, channel));
+  const course = known.length > 1 ? `${known[0]} → ${known.at(-1)}` : (known[0] ?? "no values");
+  const name = at ? sensorLink(place.name, "trend") : h("strong", { class: "name" }, place.name);
+  return h("li", null, h("span", { class: `stroke dash-${at}`, "aria-hidden": "true" }), name, " ", course);
+}
+
+/** Why a sensor is on the watch list. */
+export const whyWatched = ({ why, pin }) =>
+  pin
+    ? [
+        `Pinned at ${moment(pin.time)}`,
+        pin.operator !== "" && [" by ", h("bdi", null, pin.operator)],
+        pin.comment !== "" && [": ", h("q", null, pin.comment)],
+      ]
+    : { alarm: "In alarm", neighbour: "Near a sensor that is pinned or in alarm" }[why];
+
+export function pinButton(name, pinned, act, key = "") {
+  const [verb, word] = pinned ? ["unpin", "Unpin"] : ["pin", "Pin"];
+  const attributes = { "data-key": `pin ${key} ${name}`, "aria-label": `${word} ${name}` };
+  return h("button", { ...attributes, onclick: () => act(verb, name) }, word);
+}
+
+/** `trend` and `watched` are undefined until they have loaded. */
+export function showTrend(place, { trend, watched, chosen: { span, plot }, act }) {
+  byId("trend").hidden = !place;
+  if (!place) return;
+  const own = watched?.find((each) => each.place.name === place.name);
+  byId("trend-span").value = Object.hasOwn(HOURS, span) ? span : "2h";
+  byId("trend-change").checked = plot === "change";
+  fill(byId("trend-pin"), watched && pinButton(place.name, own?.why === "pinned", act));
+  const unwatched = "Not watched, so it has values only from rounds in which they came anyway.";
+  const drawn = trend?.series.some(({ values }) => values.some((value) => value !== null));
+  fill(
+    byId("trend-notes"),
+    drawn &&
+      h(
+        "ul",
+        { class: "legend" },
+        trend.series.map((each, at) => entry(each, at, place.channel)),
+      ),
+    !drawn && note(trend ? "No values are saved in this span." : "Loading."),
+    watched && note(own ? ["Watched in every round. ", whyWatched(own)] : unwatched),
+    drawn && trend.step > 1 && note(`One round in ${count(trend.step)} is drawn.`),
+  );
+  byId("trend-chart").hidden = !drawn;
+  if (drawn) show({ ...trend, channel: place.channel, asChange: plot === "change" });
+}
+
+export function watchTrendControls() {
+  byId("trend-change").addEventListener("change", ({ target }) =>
+    amend({ plot: target.checked ? "change" : null }),
+  );
+  byId("trend-span").addEventListener("change", ({ target }) =>
+    amend({ span: target.value === "2h" ? null : target.value }),
+  );
+}
