@@ -175,11 +175,12 @@ class FakeBackend:
     async def revise(self, files, base, comment):
         while not self.status().saving:
             await asyncio.sleep(0.01)
-        if base != self.site.revision:
-            raise Conflict(f"someone else has saved revision {base + 1}")
-        if not self.log.history.draft(files).changes:
-            raise UserError(f"nothing differs from revision {base}")
-        return self.log.revise(files, comment)
+        with self.log._lock:
+            if base != self.site.revision:
+                raise Conflict(f"someone else has saved revision {base + 1}")
+            if not self.log.history.draft(files).changes:
+                raise UserError(f"nothing differs from revision {base}")
+            return self.log.revise(files, comment)
 
     def status(self):
         log = self.log

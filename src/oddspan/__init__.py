@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
-    from oddspan.api.models import Alarm, Event, Round, SensorValue
+    from oddspan.api.models import Alarm, Event, Revision, Round, SensorValue
     from oddspan.client import ArrayVerdict, follow, verdict
     from oddspan.results import Results, run
 
@@ -15,6 +15,7 @@ __all__ = [
     "ArrayVerdict",
     "Event",
     "Results",
+    "Revision",
     "Round",
     "SensorValue",
     "UserError",

@@ -173,6 +173,10 @@ class StationSource:
                 yield from map(msgspec.json.encode, page)
                 offset += len(page)
 
+    def revisions(self) -> Iterator[bytes]:
+        with self._reading() as client:
+            return map(bytes, self._page(client, "revisions", list[msgspec.Raw]))
+
     def overview(self) -> bytes:
         with self._reading() as client:
             # The health of the mesh lacks its batteries until the alarms can be served.
@@ -190,8 +194,11 @@ class StationSource:
                 after, count = after + len(page), count - len(page)
 
     def _page(self, client: httpx.Client, path: str, kind: type[T], **query: int) -> T:
+        return self._send(client, client.build_request("GET", f"{self._url}/api/{path}", params=query), kind)
+
+    def _send(self, client: httpx.Client, request: httpx.Request, kind: type[T]) -> T:
         until_s = time.monotonic() + self._patience_s
-        while (response := client.get(f"{self._url}/api/{path}", params=query)).is_server_error:
+        while (response := client.send(request)).is_server_error:
             if time.monotonic() >= until_s:
                 break
             time.sleep(_RETRY_S)
@@ -199,12 +206,12 @@ class StationSource:
         return msgspec.json.decode(response.content, type=kind)
 
     @contextmanager
-    def _reading(self) -> Iterator[httpx.Client]:
+    def _reading(self, failure: str = "cannot read from") -> Iterator[httpx.Client]:
         try:
             with _client(self._token, _PAGE_TIMEOUT_S) as client:
                 yield client
         except (httpx.HTTPError, msgspec.DecodeError) as error:
-            raise UserError(f"cannot read from {self._url}: {error}") from None
+            raise UserError(f"{failure} {self._url}: {error}") from None
 
 
 def decode(body: bytes, kind: type[T]) -> T:

@@ -11,7 +11,7 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
-from oddspan.api.models import Alarm, Event, Overview, Round, RoundValues, SensorValue
+from oddspan.api.models import Alarm, Event, Overview, Revision, Round, RoundValues, SensorValue
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
 from oddspan.log import store
@@ -31,7 +31,7 @@ When = str | date
 class Results:
     """`source` is the folder of a run, a station's URL, a station's folder or a backup.
 
-    The last two need the `site`'s folder, unless a cluster file lies beside them, as it does after `up`.
+    If version 0.1.0 wrote the last two, they need the `site`'s folder, or a cluster file beside them.
     Where a method takes `rounds`, that is a range of round numbers, such as `select` gives.
     """
 
@@ -82,6 +82,15 @@ class Results:
         alarms = (decode(body, Alarm) for body in self._source.alarms())
         return (each for each in alarms if rounds is None or each.raised_round in rounds)
 
+    def revisions(self, rounds: range | None = None) -> list[Revision]:
+        """The site's revisions, by number. With `rounds`, only those under which that stretch was judged."""
+        revisions = [decode(body, Revision) for body in self._source.revisions()]
+        if rounds is None:
+            return revisions
+        within = self._within(rounds)
+        ends = [each.revision for n in (*within[:1], *within[-1:]) for each in self.rounds(range(n, n + 1))]
+        return [each for each in revisions[ends[0] : ends[-1] + 1] if each.round is not None] if ends else []
+
     def overview(self) -> Overview:
         """The site's name and channels, and its batteries."""
         return decode(self._source.overview(), Overview)
@@ -96,6 +105,8 @@ class Results:
             raise UserError(f"the tables are {', '.join(export.COLUMNS)}; there is no {table!r}")
         if table == "values":
             return export.value_rows(self.round_values(rounds))
+        if table == "revisions":
+            return export.revision_rows(self.revisions(rounds))
         if table == "events":
             return map(export.event_row, self.events(rounds))
         if table == "alarms":
@@ -141,12 +152,9 @@ def _open(source: Where, token: str | None, site: Where | None) -> Source:
         raise UserError(
             f"{folder} has neither a run's {RUN_FILES['rounds']} nor a station's or backup's {store.FILE}"
         )
-    if site is None:
-        cluster_file = folder.absolute().parent / "cluster.toml"
-        if not cluster_file.exists():
-            raise UserError(f"{folder} holds its sensors by number: name the site's folder too, with --site")
+    if site is None and (cluster_file := folder.absolute().parent / "cluster.toml").exists():
         site = load_cluster(cluster_file).site
-    return StoreSource(folder, load_site(site, need_readings=False, lenient=True))
+    return StoreSource(folder, None if site is None else load_site(site, need_readings=False, lenient=True))
 
 
 def _moment(when: When, time_of_day: time) -> datetime:

@@ -14,6 +14,7 @@ FILES = [
     "events.jsonl",
     "meters.csv",
     "radio.csv",
+    "revisions.jsonl",
     "rounds.jsonl",
     "site.json",
     "values.jsonl",

@@ -42,3 +42,15 @@ def test_an_alarm_that_a_revision_ended_says_so_in_the_list_and_the_log(cluster,
     expect(page.locator("#why")).to_contain_text("is retired now")
     page.get_by_role("tab", name="Log").click()
     expect(page.locator("#list td.words").first).to_have_text("Cleared: retired by revision 1")
+
+
+def test_the_revisions_are_listed_as_they_are_saved_and_take_effect(cluster, visit):
+    cluster.save()
+    page = visit(f"{cluster.urls[0]}/#tab=revisions")
+    expect(page.locator("#list .change")).to_have_text("The site as it began: 40 sensors in 1 channel")
+    cluster.edit("Winter", toml={"4.0": "6.5"})
+    newest = page.locator("#list .group").first
+    expect(newest).to_contain_text("not yet in force")
+    cluster.save()
+    expect(newest.locator("h3")).to_contain_text("Revision 1 from round 1")
+    expect(newest.locator("p")).to_have_text(["Winter", "channel strain, threshold: from 4 to 6.5"])

@@ -55,13 +55,13 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 18
+    assert checked == 19
 
 
 def test_the_manual_names_every_route_and_metric(url):
     manual = (ROOT / "docs/interface.md").read_text()
     for path in get(f"{url}/openapi.json")["paths"]:
-        assert path.replace("{number}", "N") in manual
+        assert path.replace("{number}", "N").replace("{file}", "FILE") in manual
     for family in text_string_to_metric_families(http.get(f"{url}/metrics").text):
         assert family.name.removeprefix("oddspan_") in manual
 

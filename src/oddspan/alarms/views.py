@@ -147,7 +147,7 @@ class AlarmViews(Views):
         then = self.under(origin.revision)
         index = int(then._site.channel_of[sensor])
         units = then._units(index, value), then._units(index, distance)
-        return then.channel_info(index), models.Outlier(then._site.names[sensor], *units, certain)
+        return then.channels[index], models.Outlier(then._site.names[sensor], *units, certain)
 
     def _escalation(self, event: Happening | None) -> models.Escalation | None:
         if event is None:

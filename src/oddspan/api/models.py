@@ -140,6 +140,32 @@ class SiteInfo:
 
 
 @dataclass(frozen=True)
+class Revision:
+    """A saved state of the site, with its `changes` from the one before in plain words.
+
+    `round` is the first that was judged under it, and `time` is that round's. Both are null until there is
+    one, and stay so if the next revision came first.
+    """
+
+    revision: int
+    round: int | None
+    time: str | None
+    changes: list[str]
+    comment: str
+    sensors: int
+    channels: list[ChannelInfo]
+
+
+@dataclass(frozen=True)
+class Preview:
+    """How some files differ from the latest revision, which is `base` and has this `comment`."""
+
+    base: int
+    comment: str
+    changes: list[str]
+
+
+@dataclass(frozen=True)
 class Layout:
     """The sensors in columns, rounded to 0.1 m. `channel` is an index into the site's channels.
 

@@ -129,17 +129,27 @@ class Views:
 
     def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
         site = self._site
-        channels = [self.channel_info(index) for index in range(len(site.channels))]
         rows = np.arange(site.sensors, site.sensors + site.gateways)
         gateways = self.places(rows[site.in_use(rows)].tolist())
         return models.SiteInfo(
-            site.name, site.round_seconds, self.sensors, channels, gateways, dict(stations), site.revision
+            site.name,
+            site.round_seconds,
+            self.sensors,
+            self.channels,
+            gateways,
+            dict(stations),
+            site.revision,
         )
 
-    def channel_info(self, index: int) -> models.ChannelInfo:
-        each = self._site.channels[index]
-        threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
-        return models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top)
+    @cached_property
+    def channels(self) -> list[models.ChannelInfo]:
+        channels = []
+        for index, each in enumerate(self._site.channels):
+            threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
+            channels.append(
+                models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top)
+            )
+        return channels
 
     @property
     def sensors(self) -> int:
@@ -285,7 +295,7 @@ class Views:
             for b in (histograms[index] if index < len(histograms) else [])
         ]
         counts = len(verdict.threshold), len(flagged)
-        return models.ChannelView(verdict.too_few, *counts, flags, buckets, self.channel_info(index))
+        return models.ChannelView(verdict.too_few, *counts, flags, buckets, self.channels[index])
 
     def _load(self, load: SensorLoad, lasting_uc: float) -> models.Load:
         place, total_uc = self.places([load.sensor])[0], load.radio_uc + load.rest_uc

@@ -27,6 +27,7 @@ class TableName(StrEnum):
     values = "values"
     events = "events"
     alarms = "alarms"
+    revisions = "revisions"
 
 
 class Format(StrEnum):

@@ -9,12 +9,12 @@ from typing import Annotated, Final
 
 import typer
 
-from oddspan.cli import client, cluster, host, sites, store
+from oddspan.cli import client, cluster, host, operate, sites, store
 from oddspan.errors import UserError
 from oddspan.launch import lifeline
 
 COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
-    "Play a site": [cluster.demo, cluster.run, cluster.up],
+    "Play a site": [cluster.demo, cluster.run, cluster.up, operate.revise],
     "Prepare a site": [sites.new, sites.check, sites.tune, sites.import_toa5],
     "Read results": [client.watch, client.export],
     "Several machines": [cluster.keys, cluster.init, cluster.station, host.host],

@@ -21,6 +21,7 @@ Key = Annotated[
     str | None,
     Header(min_length=1, max_length=255, description="Requests with one key are saved once, at any stations"),
 ]
+Comment = Annotated[str, Field(max_length=2000)]
 _NONCE_BYTES: Final = 16
 
 
@@ -28,7 +29,7 @@ class Signed(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
     operator: str = Field("", max_length=100)
-    comment: str = Field("", max_length=2000)
+    comment: Comment = ""
 
     @field_validator("operator")
     @classmethod
@@ -51,10 +52,14 @@ async def save_once(station: Service, note: Act | Pin, check: Callable[[], Await
         raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
 
 
-async def _save(station: Service, note: Act | Pin) -> bytes:
-    """Returns the first note that was saved with its nonce."""
+def require_saving(station: Service) -> None:
     if not station.watch.status.saving:
         raise Unavailable("nothing was saved, because the cluster is not saving")
+
+
+async def _save(station: Service, note: Act | Pin) -> bytes:
+    """Returns the first note that was saved with its nonce."""
+    require_saving(station)
     try:
         async with asyncio.timeout(SAVE_TIMEOUT_S):
             await station.backend.submit(encode_note(note))

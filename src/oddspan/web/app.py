@@ -14,8 +14,9 @@ from fastapi.staticfiles import StaticFiles
 
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
+from oddspan.errors import UserError
 from oddspan.log.store import StoreError
-from oddspan.web import routes_alarms, routes_rounds, routes_site, routes_trends
+from oddspan.web import routes_alarms, routes_revisions, routes_rounds, routes_site, routes_trends
 from oddspan.web.guard import Guard, origins
 from oddspan.web.service import Service, answer, unavailable
 from oddspan.web.stopping import Stopping
@@ -52,7 +53,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
         },
     )
     app.state.service = service
-    for routes in (routes_rounds, routes_alarms, routes_trends, routes_site):
+    for routes in (routes_rounds, routes_alarms, routes_trends, routes_revisions, routes_site):
         app.include_router(routes.router)
     app.mount("/static", StaticFiles(directory=STATIC))
 
@@ -64,6 +65,10 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
     @app.exception_handler(StoreError)
     async def unable(_: Request, error: Exception) -> Response:
         return unavailable(str(error))
+
+    @app.exception_handler(UserError)
+    async def unfit(_: Request, error: UserError) -> Response:
+        return answer(Problem(str(error)), 422)
 
     @app.exception_handler(RequestValidationError)
     async def invalid(_: Request, error: RequestValidationError) -> Response:

@@ -4,22 +4,23 @@ import csv
 import os
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import astuple
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
-from oddspan.api.models import Alarm, Change, Event, Round, RoundValues
+from oddspan.api.models import Alarm, Change, Event, Revision, Round, RoundValues
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
     import polars as pl
 
-Table = Literal["flags", "rounds", "missing", "values", "events", "alarms"]
+Table = Literal["flags", "rounds", "missing", "values", "events", "alarms", "revisions"]
 Row = tuple[str | int | float | None, ...]
 
 _ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
 _SUBJECT: Final[dict[str, type]] = {"kind": str, "severity": int, "sensors": int, "sensor": str}
-_SUBJECT.update(channel=str, value=float, distance=float)
+_SUBJECT.update(channel=str, value=float, distance=float, unit=str, threshold=float, reason=str)
 COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "flags": _ROUND
     | {"channel": str, "query": str, "rank": int, "sensor": str}
@@ -33,6 +34,8 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     | _SUBJECT
     | {"escalated": bool, "shelved": bool, "operator": str, "comment": str},
     "alarms": {"alarm": str, "round": int, "time": str, "state": str, "cleared_round": int} | _SUBJECT,
+    "revisions": {"revision": int, "round": int, "time": str, "changes": str, "comment": str, "channel": str}
+    | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int},
 }
 _PART_ROWS: Final = 200_000
 
@@ -71,10 +74,17 @@ def alarm_row(alarm: Alarm) -> Row:
     return alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round, *_subject(alarm)
 
 
+def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
+    for each in revisions:
+        head = each.revision, each.round, each.time, "; ".join(each.changes), each.comment
+        yield from ((*head, *astuple(channel)) for channel in each.channels)
+
+
 def _subject(of: Alarm | Change) -> Row:
     sensor = of.sensors.names[0] if of.sensors.count == 1 else None
     reading = (of.reading.value, of.reading.distance) if of.reading else (None, None)
-    return of.kind, of.severity, of.sensors.count, sensor, of.channel, *reading
+    settings = (of.settings.unit, of.settings.threshold) if of.settings else (None, None)
+    return of.kind, of.severity, of.sensors.count, sensor, of.channel, *reading, *settings, of.reason
 
 
 def frame(columns: dict[str, type], table: list[Row]) -> "pl.DataFrame":

@@ -17,6 +17,7 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 MAX_BODY_BYTES = 64 * 1024
+LARGER_BODIES = dict.fromkeys(("/api/revisions", "/api/revisions/preview"), 256 * 2**20)
 
 
 def is_loopback(host: str) -> bool:
@@ -81,8 +82,8 @@ class Guard:
         length = headers.get("content-length", "")
         if not length.isdecimal() or "transfer-encoding" in headers:
             return _refuse(411, "the request needs a Content-Length")
-        if int(length) > MAX_BODY_BYTES:
-            return _refuse(413, f"the body must be at most {MAX_BODY_BYTES:,} bytes")
+        if int(length) > (most := LARGER_BODIES.get(request.scope["path"], MAX_BODY_BYTES)):
+            return _refuse(413, f"the body must be at most {most:,} bytes")
         return None
 
     @staticmethod

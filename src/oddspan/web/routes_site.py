@@ -5,7 +5,7 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import Annotated
 
-from fastapi import APIRouter, HTTPException, Query, Response
+from fastapi import APIRouter, Query, Response
 from fastapi.responses import PlainTextResponse
 
 from oddspan.alarms.views import AlarmViews
@@ -61,9 +61,4 @@ async def _under(station: Service, revision: int | None) -> AlarmViews:
         with suppress(StoreError):
             await asyncio.to_thread(station.backend.history)
         return station.views
-    if revision >= len((await asyncio.to_thread(station.backend.history)).sites):
-        await station.catch_up()
-    try:
-        return await asyncio.to_thread(station.views.under, revision)
-    except IndexError:
-        raise HTTPException(404, f"revision {revision} is not saved") from None
+    return station.views.of((await station.history_with(revision)).sites[revision])

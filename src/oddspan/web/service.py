@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Annotated, Final, TypeVar
 
 import msgspec
-from fastapi import Depends, Request, Response
+from fastapi import Depends, HTTPException, Request, Response
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer
@@ -17,10 +17,12 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.alarms.webhook import Webhook
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
+from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import Trends
 from oddspan.api.watch import StatusWatch
 from oddspan.net.health import HostHealth
+from oddspan.site.history import History
 from oddspan.web.feed import Feed
 from oddspan.web.stalls import Stalls
 
@@ -44,6 +46,7 @@ class Service:
         self.tallies = Feed(backend, self.watch, self.views.tally)
         self.values = Feed(backend, self.watch, self.views.values)
         self.trends = Trends(backend, self.views)
+        self.revisions = RevisionViews(self.views, backend.rounds)
         self.indexer = AlarmIndexer(backend, self.watch, options.folder)
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
         self.webhook = None
@@ -89,6 +92,16 @@ class Service:
         except TimeoutError:
             raise Unavailable("this station may be behind the others, and could not catch up") from None
         self.require_serving()
+
+    async def history_with(self, revision: int) -> History:
+        """Raises 404 if there is no such revision."""
+        history = await asyncio.to_thread(self.backend.history)
+        if revision >= len(history.revisions):
+            await self.catch_up()
+            history = await asyncio.to_thread(self.backend.history)
+        if not 0 <= revision < len(history.revisions):
+            raise HTTPException(404, f"revision {revision} is not saved")
+        return history
 
     async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
         self.require_serving()

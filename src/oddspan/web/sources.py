@@ -9,7 +9,7 @@ from oddspan.errors import UserError
 from oddspan.site.write import written_whole
 from oddspan.web.export import write_lines
 
-RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms")}
+RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
 RUN_FILES["site"] = "site.json"
 
 
@@ -28,6 +28,8 @@ class Source(Protocol):
 
     def alarms(self) -> Iterator[bytes]:
         """Those that are listed after the last round."""
+
+    def revisions(self) -> Iterator[bytes]: ...
 
     def overview(self) -> bytes:
         """An `Overview`."""
@@ -54,6 +56,9 @@ class RunSource:
     def alarms(self) -> Iterator[bytes]:
         return self._lines("alarms")
 
+    def revisions(self) -> Iterator[bytes]:
+        return self._lines("revisions")
+
     def overview(self) -> bytes:
         return b"".join(self._lines("site"))
 
@@ -72,6 +77,7 @@ def write_run(source: Source, folder: Path) -> None:
         "values": source.values(range(source.saved())),
         "events": source.events(),
         "alarms": source.alarms(),
+        "revisions": source.revisions(),
         "site": iter([source.overview()]),
     }
     for what, lines in items.items():

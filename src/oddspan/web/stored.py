@@ -13,13 +13,15 @@ import msgspec
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.models import Overview
+from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.errors import UserError
 from oddspan.log.decision import time_of
 from oddspan.log.record import Entry
-from oddspan.log.revisions import read_history
+from oddspan.log.revisions import read_history, read_revisions
 from oddspan.log.store import Reader, StoreError
 from oddspan.site.history import History
+from oddspan.site.load import open_files
 from oddspan.site.model import Site
 
 _PAGE: Final = 1000
@@ -28,10 +30,16 @@ _PAGE: Final = 1000
 class StoreSource:
     """The log's own revisions name its sensors. One that an earlier release made needs `site` for that."""
 
-    def __init__(self, folder: Path, site: Site) -> None:
+    def __init__(self, folder: Path, site: Site | None) -> None:
         self._reader = Reader(folder)
         with self._reading():
             identity, state = self._reader.head()
+            if site is None:
+                if (first := next(read_revisions(self._reader), None)) is None:
+                    raise UserError(
+                        f"{folder} holds its sensors by number: name the site's folder too, with --site"
+                    )
+                site = open_files(first.files)
             self._history = read_history(self._reader, site) or History.begin(site)
         self.site = self._history.site
         if identity is None:
@@ -63,6 +71,11 @@ class StoreSource:
     def alarms(self) -> Iterator[bytes]:
         with self._index() as index:
             yield from (msgspec.json.encode(self._views.alarm(e)) for e in index.listed(None, 0, sys.maxsize))
+
+    def revisions(self) -> Iterator[bytes]:
+        show = RevisionViews(self._views, self._reader.rounds).revision
+        with self._reading():
+            yield from (msgspec.json.encode(show(each, self.saved())) for each in self._history.revisions)
 
     def overview(self) -> bytes:
         with self._index() as index:

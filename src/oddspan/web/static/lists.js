@@ -6,6 +6,7 @@ import { alarmList, unsavedNews } from "./alarms.js";
 import { byId, fill, h, note, pages, row, section, symbol, table } from "./dom.js";
 import { along, count, measure, moment, nearest, plural, reading } from "./format.js";
 import { logList, showLogFilter } from "./log.js";
+import { revisionList } from "./revisions.js";
 import { MARK_NAMES } from "./scene.js";
 import { pinButton, whyWatched } from "./trend.js";
 
@@ -122,6 +123,7 @@ const TABS = [
   },
   { title: "Watched", size: ({ watched }) => watched?.length, content: watchedList, ofNow: true },
   { title: "Log", size: () => null, content: logList },
+  { title: "Revisions", size: () => null, content: revisionList },
   {
     title: "Pending",
     size: ({ status }) => status?.pending,

@@ -189,6 +189,7 @@ function renderSite(site, chosen, stale) {
     // These are asked for only while their tab is open.
     absences: () => want("the absences", "/api/absences", saved),
     events: (path) => want("the log", path, version),
+    revisions: () => want("the revisions", "/api/revisions", `${status?.notes} ${stream.newest?.revision}`),
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
   showHealth(want("mesh health", "/api/health", saved).value, site);

@@ -1,0 +1,38 @@
+"""What an operator saves at a running cluster."""
+
+import secrets
+from typing import Final, TypeVar
+
+import msgspec
+
+from oddspan.api.models import Preview, Revision
+from oddspan.client import StationSource
+from oddspan.site.files import SiteFiles
+
+T = TypeVar("T")
+
+PATIENCE_S: Final = 20.0
+"""Long enough for a change of leader."""
+
+
+class Remote(StationSource):
+    """Any one station. Each request is safe to repeat, and is repeated while the station answers 503."""
+
+    def __init__(self, url: str, token: str | None = None) -> None:
+        super().__init__(url, token, PATIENCE_S)
+
+    def preview(self, files: SiteFiles) -> Preview:
+        return self._post("revisions/preview", Preview, folder=files.folder_name, files=files.packed)
+
+    def revise(self, files: SiteFiles, base: int, comment: str) -> Revision:
+        body = {"folder": files.folder_name, "files": files.packed, "base": base, "comment": comment}
+        return self._post("revisions", Revision, **body)
+
+    def _post(self, path: str, kind: type[T], **body: object) -> T:
+        headers = {"Content-Type": "application/json", "Idempotency-Key": secrets.token_hex(16)}
+        with self._reading("no confirmation from") as client:
+            content = msgspec.json.encode(body)
+            request = client.build_request(
+                "POST", f"{self._url}/api/{path}", content=content, headers=headers
+            )
+            return self._send(client, request, kind)

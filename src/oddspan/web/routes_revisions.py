@@ -1,0 +1,95 @@
+"""The site's revisions: reading them, and saving the next."""
+
+import asyncio
+from typing import Any, Final
+
+from fastapi import APIRouter, HTTPException, Response
+from pydantic import Base64Bytes, BaseModel, ConfigDict, Field
+
+from oddspan.api.backend import Conflict, Unavailable
+from oddspan.api.models import Preview, Problem, Revision
+from oddspan.site.files import FileName, SiteFiles
+from oddspan.site.history import History
+from oddspan.web.actions import UNKNOWN, Comment, require_saving
+from oddspan.web.service import Service, Station, answer
+
+router = APIRouter(prefix="/api/revisions")
+
+SAVE_TIMEOUT_S: Final = 50.0
+"""A large site takes a while to check, and its files go through the log in many pieces."""
+_TAKEN: Final[dict[int | str, dict[str, Any]]] = {
+    409: {"model": Problem, "description": "`base` is outdated"}
+}
+
+
+class Download(Response):
+    media_type = "application/octet-stream"
+
+
+class Folder(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    folder: str = Field(max_length=255, description="The folder's name, for a site that gives itself none")
+    files: dict[FileName, Base64Bytes] = Field(description="Each compressed with zlib")
+
+    @property
+    def site_files(self) -> SiteFiles:
+        return SiteFiles(self.folder, self.files)
+
+
+class Proposal(Folder):
+    base: int = Field(ge=0, description="The revision that these files were compared with")
+    comment: Comment = ""
+
+
+@router.get("", response_model=list[Revision])
+async def revisions(station: Station) -> Response:
+    """Every saved revision, from 0."""
+    saved = (await _history(station)).revisions
+    show, rounds = station.revisions.revision, station.watch.rounds
+    return answer(await asyncio.to_thread(lambda: [show(each, rounds) for each in saved]))
+
+
+@router.get("/{number}/{file}", response_class=Download, responses=UNKNOWN)
+async def revision_file(station: Station, number: int, file: FileName) -> Response:
+    """One file of a revision, as it was given."""
+    files = (await station.history_with(number)).revisions[number].files
+    if file not in files.packed:
+        raise HTTPException(404, f"revision {number} has no {file}")
+    return Download(await asyncio.to_thread(files.content, file))
+
+
+@router.post("/preview", response_model=Preview)
+async def preview(station: Station, request: Folder) -> Response:
+    """How these files differ from the latest revision. Nothing is saved."""
+    await station.catch_up()
+    history = await _history(station)
+    draft, base = await asyncio.to_thread(history.draft, request.site_files), history.revisions[-1]
+    return answer(Preview(base.number, base.comment, list(draft.changes)))
+
+
+@router.post("", response_model=Revision, responses=_TAKEN)
+async def revise(station: Station, request: Proposal) -> Response:
+    """Saves the files as the revision after `base`, unless there is one. It is safe to send again."""
+
+    async def repeated() -> bool:
+        after = (await _history(station)).revisions[request.base + 1 :]
+        return bool(after) and (after[0].files, after[0].comment) == (request.site_files, request.comment)
+
+    if not await repeated():
+        require_saving(station)
+        try:
+            async with asyncio.timeout(SAVE_TIMEOUT_S):
+                await station.backend.revise(request.site_files, request.base, request.comment)
+        except TimeoutError:
+            raise Unavailable("this was not saved in time; it may still be") from None
+        except Conflict as error:
+            if not await repeated():
+                raise HTTPException(409, f"nothing was saved, because {error}") from None
+    saved = (await station.history_with(request.base + 1)).revisions[request.base + 1]
+    return answer(await asyncio.to_thread(station.revisions.revision, saved, station.watch.rounds))
+
+
+async def _history(station: Service) -> History:
+    station.require_serving()
+    return await asyncio.to_thread(station.backend.history)

@@ -1,0 +1,26 @@
+// The site's revisions, the newest first.
+
+import { roundLink } from "./address.js";
+import { h, note, pages, section } from "./dom.js";
+import { moment, plural } from "./format.js";
+
+export function revisionList({ revisions, scene, changed }) {
+  const { value: all } = revisions();
+  if (!all) return note("Loading.");
+  const since = ({ revision, round, time }) => {
+    if (round !== null) return ["from ", roundLink(round, `round ${round}`, revision), `, ${moment(time)}`];
+    const overtaken = all.some((later) => later.revision > revision && later.round !== null);
+    return overtaken ? "revised again before any round" : "saved, and not yet in force";
+  };
+  const item = (each) => {
+    const first = `The site as it began: ${plural(each.sensors, "sensor")} in ${plural(each.channels.length, "channel")}`;
+    return section(
+      `Revision ${each.revision}`,
+      [since(each), each.revision === scene?.view.revision && " · that of the round shown"],
+      each.comment && h("p", { class: "remark" }, h("q", null, each.comment)),
+      (each.revision === 0 ? [first] : each.changes).map((change) => h("p", { class: "change" }, change)),
+    );
+  };
+  const [shown, turner] = pages("revisions", all.toReversed(), changed);
+  return [turner, shown.map(item), note("To change the site, edit its files and run “oddspan revise”.")];
+}
