@@ -28,7 +28,6 @@ from oddspan.sim.host.paced import next_turn_s
 from oddspan.site.load import load_site
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.setup import settings_for
-from oddspan.station.zeros import fingerprint_with_zeros
 
 
 class StandIn:
@@ -40,7 +39,7 @@ class StandIn:
         self._started = asyncio.get_running_loop().create_future()
         self._words = asyncio.Queue()
         handler = Handler(StationToHost, self._hear)
-        self._endpoint = Endpoint(cluster, host_name(row), fingerprint_with_zeros(site), {"station": handler})
+        self._endpoint = Endpoint(cluster, host_name(row), site.round_slots, {"station": handler})
 
     async def live(self, seconds):
         for station in self._stations:

@@ -26,33 +26,33 @@ from harness.soak.scenario import Scenario  # noqa: E402
 from harness.soak.simulation import simulate  # noqa: E402
 
 
-def attempt(seed):
+def attempt(seed, revisions=0):
     """A Result, or what went wrong and where."""
     try:
-        return simulate(seed)
+        return simulate(seed, revisions=revisions)
     except Exception as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         return f"{type(error).__name__} in {Path(place.filename).name}:{place.lineno}: {error}"
 
 
-def results(pool, jobs, first_seed):
+def results(pool, jobs, first_seed, revisions):
     """In the order of the seeds, so that a run covers the same ones whatever the number of jobs."""
     running = deque()
     for seed in count(first_seed):
-        running.append((seed, pool.submit(attempt, seed)))
+        running.append((seed, pool.submit(attempt, seed, revisions)))
         if len(running) > 8 * jobs:
             oldest, future = running.popleft()
             yield oldest, future.result()
 
 
-def soak(rounds, first_seed, jobs):
+def soak(rounds, first_seed, jobs, revisions):
     started_s, passed, failed, played = time.monotonic(), [], [], 0
     with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
-        for seed, result in results(pool, jobs, first_seed):
+        for seed, result in results(pool, jobs, first_seed, revisions):
             if isinstance(result, str):
                 failed.append(seed)
                 played += Scenario(seed).stormy_rounds
-                print(f"FAILED {Scenario(seed)}\n    {result[:500]}", flush=True)
+                print(f"FAILED {Scenario(seed, revisions=revisions)}\n    {result[:500]}", flush=True)
             else:
                 passed.append(result)
                 played += result.statuses.total()
@@ -103,10 +103,11 @@ if __name__ == "__main__":
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seed", type=int)
     parser.add_argument("--planted", type=int, metavar="SEEDS")
+    parser.add_argument("--revisions", type=int, default=0, help="of each site, during its faults")
     options = parser.parse_args()
     if options.seed is not None:
-        describe([simulate(options.seed, tell=print)])
+        describe([simulate(options.seed, tell=print, revisions=options.revisions)])
     elif options.planted:
         planted(range(options.first_seed, options.first_seed + options.planted), options.jobs)
     else:
-        sys.exit(soak(options.rounds, options.first_seed, options.jobs))
+        sys.exit(soak(options.rounds, options.first_seed, options.jobs, options.revisions))

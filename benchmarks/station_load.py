@@ -63,7 +63,7 @@ def usage(pid):
 async def measure(cluster, site, empty_hosts, clients, pid, status, log):
     drops, arrivals, began = [], defaultdict(list), time.monotonic()
     handler = Handler(StationToHost, lambda *_: None, down=drops.append)
-    endpoints = [Endpoint(cluster, name, site.fingerprint, {"station": handler}) for name in empty_hosts]
+    endpoints = [Endpoint(cluster, name, site.round_slots, {"station": handler}) for name in empty_hosts]
     for endpoint in endpoints:
         endpoint.dial("a")
 

@@ -13,7 +13,9 @@ def simulate(world):
     """Returns the trace as (absolute slot, node, action, frequency, peer, payload size, ack) tuples."""
     links, running, steps, trace = world.links, {}, {}, []
     events, errors = list(world.events), dict.fromkeys(world.nodes, 0.0)
-    drifts = {node: world.drift_ppm(node) / 1e6 for node in world.nodes if node < world.first_gateway}
+    drifts = {
+        node: world.drift_ppm(node) / 1e6 for node in world.nodes if node not in world.gateways.values()
+    }
 
     def resume(node, result, earliest, heard_error=None):
         step = running[node].send(result)
@@ -37,7 +39,7 @@ def simulate(world):
             elif action.endswith("_off"):
                 steps.pop(a, None)
             elif action.endswith("_on") and a not in steps:
-                boot(a, slot, slot if a >= world.first_gateway else None)
+                boot(a, slot, slot if a not in drifts else None)
         if slot % world.round_slots == 0:
             readings = world.readings(slot // world.round_slots)
             for node in steps:

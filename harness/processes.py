@@ -49,13 +49,16 @@ def assert_refused(done, cause):
     assert cause in done.stderr.splitlines()[-1]
 
 
-def assert_exact(site, rounds):
-    """Numbered and chained without a gap, and each exact round equal to the centralized verdict."""
+def assert_exact(site, rounds, revision=None):
+    """Numbered and chained without a gap, and each exact round equal to the centralized verdict.
+
+    With `revision`, `site` is that revision's, and only its rounds are compared.
+    """
     readings, (channel,) = site.readings(np.arange(site.sensors)), site.channels
     assert [each["round"] for each in rounds] == list(range(len(rounds)))
     assert [each["previous"] for each in rounds[1:]] == [each["digest"] for each in rounds[:-1]]
     for each in rounds:
-        if each["status"] in ("complete", "partial"):
+        if each["status"] in ("complete", "partial") and revision in (None, each["revision"]):
             values = readings(each["round"]).copy()
             values[[site.number(name) for name in each["unreached"]]] = np.nan
             true = verdict(values, channel.k, threshold=channel.threshold_steps, top=channel.top)

@@ -56,14 +56,17 @@ class SimulatedHost(paced.PacedHost):
     """Its real main loop runs as a coroutine that `turn` resumes."""
 
     def __init__(self, cluster, site, index, shelf, network):
-        with patch.object(paced, "Checkpoints", lambda folder, identity: shelf):
-            super().__init__(cluster, site, index, Path())
-        self._lives = {}
+        self._lives, self._shelf = {}, shelf
+        super().__init__(cluster, site, index, Path())
         self._endpoint = network.attach(host_name(index), self._handlers())
         for peer in (*self._stations, *(host_name(each) for each in self._border.neighbours if each > index)):
             self._endpoint.dial(peer)
         self._loop = self._play()
         self._due_s = 0.0
+
+    def _furnish(self, number):
+        with patch.object(paced, "Checkpoints", lambda *_: self._shelf):
+            super()._furnish(number)
 
     @property
     def slot(self):

@@ -8,11 +8,13 @@ import numpy as np
 
 from harness.sites import random_mesh, write_site
 from harness.soak.mesh_faults import MeshFaults
+from harness.soak.revisions import KINDS, Revisions
 from oddspan.detect import cost, plan, refine
 from oddspan.mesh import timeline
 from oddspan.mesh.collect import relay
 from oddspan.mesh.gateway import absence
 from oddspan.mesh.routing import commission
+from oddspan.site.load import load_site
 
 RECOVERY_ROUNDS = 150
 """After the last fault, rounds must be complete again within this many."""
@@ -54,12 +56,17 @@ class Scenario:
         self.capacity_mah = rng.choice([None] * 9 + [0.03])
         self.restless = rng.random() < 0.4
         """The stations change the plan whenever another is at all cheaper."""
+        self.revisions, self.revision_kinds = 0, KINDS
         vars(self).update(fixed)
+        if self.revisions:
+            # A revision may take away the very links that lasting faults have left sound.
+            self.protocol, self.lasting = "detector", False
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
         self.positions, self.links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
         self.readings = _readings(self)
         self.faults = MeshFaults(self)
+        self.script = Revisions(self)
 
     def __str__(self):
         return (
@@ -70,11 +77,12 @@ class Scenario:
             f"restless {self.restless}, stations {self.stations}, "
             f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
             f"{self.mesh_faults} mesh and {self.process_faults} cluster faults each"
+            + "".join(f"; in round {plan.round} {' '.join(plan.kinds)}" for plan in self.script.plans[1:])
         )
 
     def write(self, folder):
         round_slots = 100 * self.round_seconds
-        return write_site(
+        site = write_site(
             folder,
             self.readings,
             self.links,
@@ -89,6 +97,10 @@ class Scenario:
             burst_slots=self.burst_slots,
             capacity_mah=self.capacity_mah,
         )
+        if not self.revisions:
+            return site
+        self.script.write(folder)
+        return load_site(folder)
 
     @contextmanager
     def as_if_large(self):

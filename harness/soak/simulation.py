@@ -24,6 +24,8 @@ from harness.soak.network import Network
 from harness.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulated_time
 from harness.soak.scenario import RECOVERY_ROUNDS, Scenario
 from oddspan.log.decision import Decision
+from oddspan.log.record import Note
+from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
@@ -78,6 +80,8 @@ class World:
         self._processes = {}
         self._tell = lambda line: tell(f"{self.now_s():8.1f} s  {line}")
         self._faults = []
+        self._proposed, self._mourned = {revision_id(0)}, {}
+        self.deaths_in_revisions = 0
 
     def now_s(self):
         return self.stations.now_s
@@ -114,6 +118,7 @@ class World:
 
     def step(self):
         self.stations.step()
+        self._kill_in_mid_revision()
         self._follow_replica_nodes()
         self.network.upkeep()
         now_s = self.now_s()
@@ -130,7 +135,26 @@ class World:
         for entry in self.stations.rounds[len(self.saved) :]:
             self.saved.append(decision := Decision.decode(entry.body))
             check_round(self.scenario, decision)
+            require(decision.revision >= self.saved[-2:][0].revision, "a round went back to an old revision")
             self._tell(f"saved {_gist(decision)}")
+
+    def _kill_in_mid_revision(self):
+        """Half of the leaders die once they have synced a revision's proposal. They are soon back."""
+        stations = self.stations
+        for name in [name for name, back_s in self._mourned.items() if back_s <= self.now_s()]:
+            del self._mourned[name]
+            stations.start(name)
+        if not (self.scenario.revisions and self.scenario.process_faults and (leader := stations.leader())):
+            return
+        proposal = stations.machines[leader].disk.synced.state.proposal
+        for note in (each for each in (proposal.records if proposal else ()) if isinstance(each, Note)):
+            if note.id.startswith("revision") and note.id not in self._proposed:
+                self._proposed.add(note.id)
+                if stations.random.random() < 0.5:
+                    self._tell(f"{leader} dies while it saves {note.id}")
+                    stations.kill(leader)
+                    self._mourned[leader] = self.now_s() + stations.random.choice([0, 2, 10])
+                    self.deaths_in_revisions += 1
 
     def storm(self):
         """Returns how many faults of each kind there were."""
@@ -172,7 +196,8 @@ class World:
 
     def _complete_since(self, first):
         last = self.saved[max(first, len(self.saved) - COMPLETE_ROUNDS) :]
-        return [decision.status for decision in last] == ["complete"] * COMPLETE_ROUNDS
+        wanted = [("complete", self.scenario.revisions)] * COMPLETE_ROUNDS
+        return [(decision.status, decision.revision) for decision in last] == wanted
 
     def _follow_replica_nodes(self):
         """A station's desk and connections live, pause and die with its replica node."""
@@ -204,7 +229,7 @@ def _gist(decision):
     unreached = " ".join(
         f"{start}-{stop - 1}" if stop > start + 1 else str(start) for start, stop in decision.unreached
     )
-    outcome = f"{decision.status} at slot {decision.decided_slot}"
+    outcome = f"{decision.status} under {decision.revision} at slot {decision.decided_slot}"
     return f"{decision.round} {outcome}, unreached [{unreached}] {decision.reason or ''}"
 
 
@@ -264,6 +289,8 @@ def simulate(seed, tell=lambda line: None, **fixed):
             try:
                 faults = world.storm()
                 recovery_rounds = world.recover()
+                faults += Counter(kind for plan in scenario.script.plans for kind in plan.kinds)
+                faults += Counter(death_in_a_revision=world.deaths_in_revisions)
             finally:
                 world.close()
         timeline = Timeline.of(settings_for(site, scenario.protocol), site.extent)

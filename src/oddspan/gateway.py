@@ -16,11 +16,11 @@ from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import load_cluster
 from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.net.revisions import Follower
 from oddspan.net.transport import Endpoint, Handler, stretch
 from oddspan.site.load import load_site
-from oddspan.site.model import to_steps
+from oddspan.site.model import Site, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
-from oddspan.station.zeros import fingerprint_with_zeros
 
 __all__ = ["Answer", "Ask", "Finish", "Port"]
 
@@ -33,10 +33,8 @@ class Port:
         if not 0 <= row < cluster.gateways:
             raise UserError(f"{cluster_file} has gateways = {cluster.gateways}, so no gateway in row {row}")
         self.row = row
-        self.site = site = load_site(cluster.site, need_readings=False, live=True)
-        self.sensors = {site.names[sensor]: sensor for sensor in range(site.sensors)}
-        """Each sensor's number, by name."""
-        self._own = set(site.members(row).tolist())
+        self._follower = Follower(load_site(cluster.site, need_readings=False, live=True))
+        self._adopt(self._follower.history.site)
         self._zero_s: float | None = None
         """The monotonic time of slot 0, once a station has told the clock."""
         self._next_round = 0
@@ -46,10 +44,17 @@ class Port:
         """The last of each station, until it is heard."""
         self._news = asyncio.Event()
 
+    def _adopt(self, site: Site) -> None:
+        self.site = site
+        """Under the revision that is in force. It changes only as a round begins."""
+        self.sensors = {site.names[sensor]: sensor for span in site.roster for sensor in range(*span)}
+        """Each sensor's number, by name."""
+        self._own = set(site.members(self.row).tolist())
+
     async def __aenter__(self) -> Self:
         handler = Handler(StationToGateway, self._receive, lambda _: self._report(self._told), self._forget)
-        name, fingerprint = self._cluster.peer_names[self.row], fingerprint_with_zeros(self.site)
-        self._endpoint = Endpoint(self._cluster, name, fingerprint, {"station": handler})
+        name = self._cluster.peer_names[self.row]
+        self._endpoint = Endpoint(self._cluster, name, self.site.round_slots, {"station": handler})
         for station in self._cluster.station_names:
             self._endpoint.dial(station)
         self._reporting = asyncio.create_task(self._keep_reporting())
@@ -71,17 +76,23 @@ class Port:
                 await self._wait(self._next_round)
             round = self.slot // self.site.round_slots
             self._next_round = round + 1
+            if (site := self._follower.in_force(round)) is not self.site:
+                self._adopt(site)
             yield round
 
     def answer(self, round: int, readings: Mapping[str, float], ask: Ask | None = None) -> Answer:
-        """From the round's readings, by sensor name and in their channels' units. NaN is no reading."""
+        """From the round's readings, by sensor name and in their channels' units. NaN is no reading.
+
+        A name that is not in the roster is passed over: a revision may retire it, or add it later.
+        """
         site, queries = self.site, ask.queries if ask else []
-        values = {self.sensors[name]: value for name, value in readings.items()}
+        values = {self.sensors[name]: value for name, value in readings.items() if name in self.sensors}
         heard = np.array(sorted(values.keys() - set(ask.exclude if ask else ())), np.int64)
-        channel, resolution = site.channels_of(heard), np.array([each.resolution for each in site.channels])
-        steps = to_steps(np.array([values[each] for each in heard]), site.zero[heard], resolution[channel])
+        steps = to_steps(
+            np.array([values[each] for each in heard]), site.zeros(heard), site.resolutions(heard)
+        )
         known = ~np.isnan(steps)
-        triples = np.column_stack([heard, channel, steps])[known].astype(np.int64).tolist()
+        triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
         decoded = map(Query.decode, queries)
         return Answer(
             gateway=self.row,
@@ -94,6 +105,7 @@ class Port:
             no_reading=heard[~known].tolist(),
             branches=0,
             pass_slots=0,
+            revision=site.revision,
         )
 
     def tell(self, answer: Answer) -> None:
@@ -125,12 +137,15 @@ class Port:
 
     def _report(self, told: list[Answer]) -> None:
         report = GatewayToStation(self.slot, self._zero_s is not None, told)
+        history = self._follower.history
+        report.revision, report.digest = history.site.revision, history.digests[-1]
         if report.running:
             age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
             report.began = age_ms, round(1000 * time.time()) - age_ms
         self._endpoint.send_all(self._cluster.station_names, report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
+        self._follower.take(reply.revisions)
         if reply.clock is not None and (self._zero_s is None or reply.clock > self.slot):
             if self._zero_s is None:
                 self._next_round = -(-reply.clock // self.site.round_slots)

@@ -7,50 +7,60 @@ import msgspec
 import numpy as np
 import pytest
 
-from harness.processes import assert_exact, assert_refused, oddspan
-from harness.sites import random_readings, random_site, write_site
-from oddspan.errors import UserError
+from harness.processes import assert_exact, assert_refused, oddspan, until
+from harness.sites import edit_site, random_readings, random_site, with_cells, write_site
 from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.port import Notice
 from oddspan.sim import installer
-from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.host.paced import PacedHost
+from oddspan.site.history import Revision
 from oddspan.site.load import load_site
-from oddspan.station.zeros import FILE, fingerprint_with_zeros, record_zeros, require_same_zeros
 
 
-def with_zeros(site, **zeros):
-    path = site.folder / "sensors.csv"
-    rows = [row.split(",")[:5] for row in path.read_text().splitlines()]
-    cells = {"sensor": "zero", **zeros}
-    path.write_text("".join(f"{','.join(row)},{cells.get(row[0], '')}\n" for row in rows))
-    return load_site(site.folder)
-
-
-def test_a_changed_zero_is_refused_and_named_until_it_is_put_back(tmp_path, processes):
-    site, data = with_zeros(random_site(tmp_path / "site", "star", 10, rounds=900), S3=1.5), tmp_path / "data"
-    launcher, cluster = processes.up(site, data, "--speed", 60)
-    before = processes.rounds(cluster["a"]["url"], at_least=2)
+def stop(launcher):
     launcher.terminate()
     launcher.wait(60)
 
-    with_zeros(site, S3=900, S4=-2)
-    change = "changes the zero of S3 from 1.5 to 900.0, S4 from 0.0 to -2.0"
-    assert_refused(oddspan("up", site.folder, "--data", data), change)
-    assert_refused(oddspan("station", "--cluster", data / "cluster.toml", "--name", "b"), change)
 
-    _, cluster = processes.up(with_zeros(site, S3="1.50", S4=0), data, "--speed", 60)
-    assert processes.rounds(cluster["a"]["url"], at_least=len(before) + 1)[: len(before)] == before
+def rounds_under(processes, url, revision, complete=2):
+    """All rounds, once the last few are complete under this revision."""
+
+    def settled():
+        rounds = processes.rounds(url)
+        last = [(each["status"], each["revision"]) for each in rounds[-complete:]]
+        return rounds if last == [("complete", revision)] * complete else None
+
+    return until(settled)
 
 
-def test_processes_with_other_zeros_disagree_and_a_damaged_record_is_written_again(tmp_path):
-    plain = random_site(tmp_path / "site", "star", 10)
-    one, other = with_zeros(plain, S0=1), with_zeros(plain, S0=2)
-    assert len({fingerprint_with_zeros(site) for site in (plain, one, other)}) == 3
-    (tmp_path / FILE).write_bytes(bytes(100))
-    require_same_zeros(one, tmp_path)
-    record_zeros(one, tmp_path)
-    with pytest.raises(UserError, match=r"S0 from 1\.0 to 0\.0"):
-        require_same_zeros(plain, tmp_path)
+def test_up_saves_an_edited_site_as_a_revision_and_an_earlier_one_changes_nothing(tmp_path, processes):
+    site, data = random_site(tmp_path / "site", "star", 10, rounds=2000), tmp_path / "data"
+    first = edit_site(site.folder, tmp_path / "first")
+    launcher, cluster = processes.up(site, data, "--speed", 60)
+    before = processes.rounds(cluster["a"]["url"], at_least=2)
+    stop(launcher)
+
+    edit_site(first, site.folder, toml={"k = 3": "k = 2"}, sensors=with_cells("zero", S3=900))
+    launcher, cluster = processes.up(site, data, "--speed", 60)
+    rounds = rounds_under(processes, cluster["b"]["url"], 1)
+    assert "k: from 3 to 2" in processes.log.read_text() and "S3 from 0 to 900" in processes.log.read_text()
+    assert rounds[: len(before)] == before
+    assert_exact(load_site(site.folder), rounds, revision=1)
+    stop(launcher)
+
+    edit_site(first, site.folder)
+    _, cluster = processes.up(site, data, "--speed", 60)
+    later = processes.rounds(cluster["c"]["url"], at_least=len(processes.rounds(cluster["c"]["url"])) + 3)
+    assert {each["revision"] for each in later[len(rounds) :]} == {1}
+
+
+def test_up_refuses_another_length_of_round(tmp_path, processes):
+    site, data = random_site(tmp_path / "site", "star", 10, rounds=900), tmp_path / "data"
+    launcher, cluster = processes.up(site, data, "--no-spare", "--speed", 60)
+    processes.rounds(cluster["a"]["url"], at_least=1)
+    stop(launcher)
+    edit_site(site.folder, site.folder, toml={"round_seconds = 30": "round_seconds = 20"})
+    assert_refused(oddspan("up", site.folder, "--data", data), "round_seconds cannot change from 30 to 20")
 
 
 def chain(folder, order, gateways=1, cut=0):
@@ -65,8 +75,7 @@ def test_after_links_are_replaced_the_mesh_starts_from_the_new_survey(tmp_path, 
     site, data = random_site(tmp_path / "site", "disc", 60, rounds=900, seed=1), tmp_path / "data"
     launcher, cluster = processes.up(site, data, "--no-spare", "--speed", 60)
     processes.rounds(cluster["a"]["url"], at_least=3)
-    launcher.terminate()
-    launcher.wait(60)
+    stop(launcher)
 
     shutil.copy(random_site(tmp_path / "other", "disc", 60, seed=2).folder / "links.csv", site.folder)
     _, cluster = processes.up(site, data, "--no-spare", "--speed", 60)
@@ -89,7 +98,7 @@ def leave_checkpoint(host):
     """Every node's flash says "used", and sensor n has spent 100 + n."""
     meters, nodes = host._world.meters, host._world.nodes
     meters.rounds, meters.radio[:] = 7, [100 + node for node in nodes[: len(meters.radio)]]
-    checkpoint = Checkpoint.of(host._medium, host._survey)
+    checkpoint = host._snapshot()
     checkpoint = msgspec.structs.replace(checkpoint, slot=21_000, flash=dict.fromkeys(nodes, b"used"))
     host._checkpoints.save(checkpoint)
 
@@ -98,13 +107,25 @@ def kept(host):
     return b"used" in host._world.flash.values(), host._world.meters.radio.tolist()
 
 
-@pytest.mark.parametrize("edit", ["none", "links", "firmware"])
-def test_flash_is_kept_only_for_the_same_survey_and_firmware_and_meters_always(tmp_path, monkeypatch, edit):
-    leave_checkpoint(host_of(chain(tmp_path / "site", [0, 1, 2]), tmp_path))
-    monkeypatch.setattr(installer, "FLASH_VERSION", installer.FLASH_VERSION + (edit == "firmware"))
-    host = host_of(chain(tmp_path / "site", [2, 1, 0] if edit == "links" else [0, 1, 2]), tmp_path)
-    assert kept(host) == (edit == "none", [100, 101, 102])
+@pytest.mark.parametrize("firmware", [0, 1])
+def test_flash_is_kept_only_for_the_same_firmware_and_meters_always(tmp_path, monkeypatch, firmware):
+    site = chain(tmp_path / "site", [0, 1, 2])
+    leave_checkpoint(host_of(site, tmp_path))
+    monkeypatch.setattr(installer, "FLASH_VERSION", installer.FLASH_VERSION + firmware)
+    host = host_of(site, tmp_path)
+    assert kept(host) == (not firmware, [100, 101, 102])
     assert (host._world.meters.rounds, host._saved_slot) == (7, 21_000)
+
+
+def test_a_host_with_an_edited_folder_finds_its_checkpoint_once_it_is_told_revision_0(tmp_path):
+    site = chain(tmp_path / "site", [0, 1, 2])
+    leave_checkpoint(host_of(site, tmp_path))
+    first = Notice(Revision(0, site.files), 0)
+    host = host_of(chain(tmp_path / "site", [2, 1, 0]), tmp_path)
+    assert kept(host) == (False, [0, 0, 0])
+    assert host._follower.take([first])
+    host._furnish(0)
+    assert kept(host) == (True, [100, 101, 102])
 
 
 @pytest.mark.parametrize("version", [1, 2])
@@ -118,13 +139,3 @@ def test_a_checkpoint_of_the_first_release_holds_flash_of_version_1(tmp_path, mo
     (tmp_path / "host-0" / "checkpoint").write_bytes(seal.digest() + body)
     monkeypatch.setattr(installer, "FLASH_VERSION", version)
     assert kept(host_of(site, tmp_path)) == (version == 1, [100, 101, 102])
-
-
-@pytest.mark.parametrize(("other_host", "newcomers"), [("here", [103, 104]), ("elsewhere", [101, 101])])
-def test_sensors_that_new_links_move_to_another_host_bring_their_meters(tmp_path, other_host, newcomers):
-    site = chain(tmp_path / "site", range(6), gateways=2, cut=3)
-    index = int(site.owner(2, [0])[0])
-    for each in {index, 1 - index} if other_host == "here" else {index}:
-        leave_checkpoint(host_of(site, tmp_path, each, hosts=2))
-    site = chain(tmp_path / "site", range(6), gateways=2, cut=5)
-    assert kept(host_of(site, tmp_path, index, hosts=2)) == (False, [100, 101, 102, *newcomers])

@@ -94,6 +94,8 @@ def test_up_carries_on_from_its_folder_and_keeps_it_to_one_launcher_and_one_site
     until(lambda: all(gone(process["pid"]) for process in cluster.values()))
 
     other = random_site(tmp_path / "other", sensors=21)
+    for table in other.folder.glob("*.csv"):
+        table.write_text(table.read_text().replace("S", "T"))
     assert_refused(oddspan("up", other.folder, "--data", data), "another site")
     assert_refused(oddspan("up", site.folder, "--data", data, "--hosts", 2), "made with --hosts 1")
 

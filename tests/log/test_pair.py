@@ -12,7 +12,7 @@ from harness.log.workload import SENSORS, Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused
 from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
-from oddspan.log.node import NOBODY_DECIDED, ReplicaNode
+from oddspan.log.node import NOBODY_DECIDED
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, Tip
 from oddspan.log.store import StoreError
 
@@ -351,23 +351,6 @@ def test_a_store_that_cannot_even_be_read_is_named_and_is_no_answer(monkeypatch)
     assert stations.status("b").reason.endswith(": c cannot use its store")
     stations.heal()
     assert settles(stations, rounds)
-
-
-def test_stations_with_other_alarm_delays_are_named_and_go_on_saving():
-    delays = {"a": "on 3", "b": "on 3", "c": "on 2"}
-
-    def replica_node(store, name, *names, **site):
-        return ReplicaNode(store, name, *names, **site, delays=delays[name])
-
-    stations = Stations(replica_node=replica_node)
-    assert settles(stations, Rounds(stations, 1.0))
-    assert stations.status("a").warning.endswith("this one has on 3; c has on 2")
-    assert stations.status("c").warning.endswith("this one has on 2; a has on 3; b has on 3")
-    stations.kill("c")
-    delays["c"] = "on 3"
-    stations.start("c")
-    assert settles(stations)
-    assert [stations.status(name).warning for name in "abc"] == [None] * 3
 
 
 def test_an_old_disk_waits_while_the_only_other_holder_is_down():

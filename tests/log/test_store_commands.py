@@ -35,7 +35,7 @@ def replace(stations, folder, name, accept_loss=False):
         other: stations.machines[other].replica_node._beat(stations.names.index(name))
         for other in stations.running()
     }
-    return prepare_replacement(folder / name, "site", "abc", beats, accept_loss)
+    return prepare_replacement(folder / name, "abc", beats, accept_loss)
 
 
 def test_verify_prints_the_last_digest_or_exits_with_1(tmp_path, capsys):
@@ -143,14 +143,14 @@ def test_a_cluster_comes_back_from_one_backup_only_once_the_loss_is_accepted(run
     [
         ((None, None), "no station holds a log"),
         ((IDENTITY, msgspec.structs.replace(IDENTITY, log="other")), "initialised apart"),
-        ((None, msgspec.structs.replace(IDENTITY, site="other")), "another site"),
+        ((None, msgspec.structs.replace(IDENTITY, stations=("x", "y"))), "another cluster"),
     ],
 )
-def test_survivors_must_hold_one_log_of_this_site(tmp_path, identities, cause):
+def test_survivors_must_hold_one_log_of_this_cluster(tmp_path, identities, cause):
     report = ReplicaReport(State(), Role.FOLLOWER, 1, None)
     beats = {name: Beat(identity, report) for name, identity in zip("bc", identities, strict=True)}
     with pytest.raises(UserError, match=cause):
-        prepare_replacement(tmp_path, "site", "abc", beats, True)
+        prepare_replacement(tmp_path, "abc", beats, True)
 
 
 @pytest.mark.parametrize(
@@ -170,7 +170,7 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
             handler = Handler(
                 Message, lambda *_: None, lambda peer, name=name: endpoints[name].send(peer, beat)
             )
-            endpoints[name] = Endpoint(cluster, name, site.fingerprint, {"station": handler})
+            endpoints[name] = Endpoint(cluster, name, site.round_slots, {"station": handler})
             await endpoints[name].listen()
         try:
             await asyncio.to_thread(
@@ -201,4 +201,4 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
 def test_no_station_is_replaced_while_another_cannot_read_its_store(tmp_path):
     unread = Beat(None, ReplicaReport(State(lost=True), Role.RECOVERING, 0, None), stalled=True)
     with pytest.raises(UserError, match="b cannot use its store"):
-        prepare_replacement(tmp_path, "site", "abc", {"b": unread}, accept_loss=True)
+        prepare_replacement(tmp_path, "abc", {"b": unread}, accept_loss=True)

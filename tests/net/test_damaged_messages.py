@@ -50,12 +50,12 @@ def test_no_station_dies_of_damaged_messages_from_a_peer_with_the_key(tmp_path, 
 
     async def main():
         kill(described["c"])
-        station = Endpoint(cluster, "c", site.fingerprint, {"station": recorder, "host": recorder})
+        station = Endpoint(cluster, "c", site.round_slots, {"station": recorder, "host": recorder})
         await station.listen()
         while len(answers := [report for report in heard["host-0"] if report.get("told")]) < 4:
             await asyncio.sleep(0.05)
         kill(described["host-0"])
-        host = Endpoint(cluster, "host-0", site.fingerprint, {"station": Handler(object, lambda *_: None)})
+        host = Endpoint(cluster, "host-0", site.round_slots, {"station": Handler(object, lambda *_: None)})
         host.dial("a")
         host.dial("b")
         # Each in a fresh round, as a station pays no heed to answers for a round that is over.

@@ -201,7 +201,7 @@ def test_a_peer_with_another_site_is_refused_and_told_why(cluster, caplog):
     async def scenario(start):
         station = await start(cluster, "a")
         host = await start(cluster, "host-0", dial="a", site="another")
-        await until(lambda: "a has another site" in caplog.text)
+        await until(lambda: "a has another length of round" in caplog.text)
         assert station.events == host.events == []
 
     play(scenario)

@@ -133,7 +133,7 @@ def world_of(
     sensors = len(firmware) - gateways
     return World(
         nodes=range(len(firmware)),
-        first_gateway=sensors,
+        gateways={row: sensors + row for row in range(gateways)},
         links=Links(a.astype(int), b.astype(int), loss, seed, burst_slots),
         round_slots=ROUND_SLOTS,
         rounds=rounds,

@@ -202,16 +202,16 @@ def test_a_restart_applies_just_the_battery_changes_that_its_checkpoint_lacks(ch
     before = Medium(scanning_world((change_slot, "battery_change", 0))[1])
     before.advance(401)
     script, world = scanning_world((change_slot, "battery_change", 0))
-    Checkpoint.of(before).restore(world.meters)
+    Checkpoint.of(before).restore(world)
     Medium(world, start=600)
     assert script.boots == boots
 
 
 def test_a_checkpoint_from_before_batteries_could_be_changed_opens():
     charge = (5).to_bytes(8, "little")
-    old = msgspec.msgpack.encode({"slot": 9, "flash": {}, "rounds": 1, "radio": charge, "rest": charge})
-    meters = scanning_world()[1].meters
-    msgspec.msgpack.decode(old, type=Checkpoint).restore(meters)
+    old = msgspec.msgpack.encode({"slot": 9, "flash": {0: b""}, "rounds": 1, "radio": charge, "rest": charge})
+    msgspec.msgpack.decode(old, type=Checkpoint).restore(world := scanning_world()[1])
+    meters = world.meters
     assert (meters.radio + meters.rest - meters.earlier).tolist() == [10]
 
 
@@ -284,6 +284,7 @@ def test_a_medium_started_late_reboots_all_but_what_earlier_events_switched_off(
 def test_a_gateway_that_has_just_begun_to_wait_promises_its_neighbours_nothing_beyond_that_slot():
     nodes = [Script(listen(50)), Script((WAIT, 10, 50), send(50))]
     worlds = [replace(world_of(nodes, STAR[:1], gateways=1), nodes=[node]) for node in (0, 1)]
+    worlds[0] = replace(worlds[0], gateways={})
     worlds[1] = replace(worlds[1], meters=Meters(np.zeros(0), 30, Battery()))
     run_hosts(worlds, [{1: 1}, {0: 0}])
     assert [node.results[-1] for node in nodes] == [(50, 1, 0, b"hello"), True]

@@ -31,7 +31,7 @@ def test_the_status_says_when_time_stands_still_for_want_of_a_host(tmp_path, pro
 )
 def test_damage_and_threads_that_hang_are_stalls(disk_s, desk_s, damage, stalls, saving, fit):
     replica_node = SimpleNamespace(status=Status("a", pair=("a", "b"), serving=True, damage=damage))
-    revisions = SimpleNamespace(known=SimpleNamespace(site=SimpleNamespace(round_seconds=30)))
+    revisions = SimpleNamespace(warning=None, known=SimpleNamespace(site=SimpleNamespace(round_seconds=30)))
     backend = StationBackend(
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),
         SimpleNamespace(desk=SimpleNamespace(standstill=None), busy_s=desk_s),

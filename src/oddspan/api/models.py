@@ -35,7 +35,7 @@ class Status:
     `notes` counts the saved notes, and `pending` the rounds that are decided but not saved. By this
     station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
     `stalls` gives the cause for each part of this station that is stuck or damaged. `warning` repeats those
-    that `reason` does not give, and names the stations whose alarm delays differ from this one's.
+    that `reason` does not give, and says if this station's site folder has edits that no revision holds.
     """
 
     name: str

@@ -200,10 +200,12 @@ def _tell(line: str) -> None:
     print(printable(line), file=sys.stderr, flush=True)
 
 
-def _checked_site(folder: Path, need_readings: bool = True) -> "Site":
+def _checked_site(folder: Path, need_readings: bool = True, lenient: bool = False) -> "Site":
+    from oddspan.site.history import History
     from oddspan.site.load import load_site
 
-    site = load_site(folder, need_readings)
+    site = load_site(folder, need_readings, lenient=lenient)
+    History.played(site)
     for notice in site.check():
         _tell(f"Note: {notice}")
     return site
@@ -226,7 +228,7 @@ def _until_stopped() -> Iterator[None]:
 def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator["Cluster"]:
     from oddspan.launch.up import serving
 
-    site = _checked_site(site_folder)
+    site = _checked_site(site_folder, lenient=(folder / "site.txt").exists())
     pace_s = site.round_seconds / options.speed
     _tell(f"Starting {site.name}: {site.sensors:,} sensors, a round every {pace_s:g} s")
     with serving(site, folder, options, _tell) as cluster:

@@ -34,7 +34,7 @@ def host(
 
     async def main() -> None:
         kind = LockstepHost if config.lockstep else PacedHost
-        await kind(config, load_site(config.site), index, folder).serve(address)
+        await kind(config, load_site(config.site, lenient=True), index, folder).serve(address)
 
     with exclusive(folder):
         run_process(host_name(index), main)

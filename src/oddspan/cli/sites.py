@@ -61,12 +61,14 @@ def check(
     from rich.console import Console
 
     from oddspan.site.formats.roster import some
+    from oddspan.site.history import History
     from oddspan.site.load import load_site
     from oddspan.site.reach import reach_of
 
     with Console(stderr=True).status("Reading the site"):
         site = load_site(folder, need_readings=False)
         notices, reach = site.check(), reach_of(site)
+        scripted = History.played(site).revisions[1:]
     rounds = "endless" if site.endless else f"{site.rounds:,}" if site.rounds else "no readings yet"
     print(site.name)
     print(f"  sensors: {site.sensors:,}; gateways: {site.gateways:,}; events: {len(site.events):,}")
@@ -74,6 +76,8 @@ def check(
     if site.start is not None:
         last = site.time_of(site.rounds - 1)
         print(f"  times: {site.start:%F %T} to {last:%F %T} UTC, a round every {site.interval_s:,.10g} s")
+    for revision in scripted:
+        print(f"  from round {revision.scripted:,}: {'; '.join(revision.changes) or 'no change'}")
     among = f" (of the first {len(reach.hops):,} sensors)" * (len(reach.hops) < site.sensors)
     if len(hops := reach.hops[np.isfinite(reach.hops)]):
         print(f"  hops to a gateway{among}: at most {hops.max():.0f}, on average {hops.mean():.1f}")

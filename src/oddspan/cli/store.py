@@ -58,17 +58,13 @@ def replace_station(
     from oddspan.net.config import load_cluster
     from oddspan.net.files import exclusive
     from oddspan.site.load import load_site
-    from oddspan.station.zeros import fingerprint_with_zeros
 
     config = load_cluster(cluster, site=site, keys=keys)
     folder = data or config.folder(config.station(name).name)
-    loaded = load_site(Path(config.site), need_readings=False)
-    fingerprint = fingerprint_with_zeros(loaded)
+    round_slots = load_site(Path(config.site), need_readings=False).round_slots
     with exclusive(folder):
-        survivors = asyncio.run(_hear_survivors(config, config.station(name).name, fingerprint, wait))
-        accepted = prepare_replacement(
-            folder, loaded.fingerprint, config.station_names, survivors, accept_loss
-        )
+        survivors = asyncio.run(_hear_survivors(config, config.station(name).name, round_slots, wait))
+        accepted = prepare_replacement(folder, config.station_names, survivors, accept_loss)
     for survivor, beat in sorted(survivors.items()):
         print(f"{survivor} has saved {beat.report.state.saved.rounds:,} rounds.")
     if accepted:
@@ -83,7 +79,7 @@ def replace_station(
 
 
 async def _hear_survivors(
-    cluster: "Cluster", name: str, fingerprint: str, wait_s: float
+    cluster: "Cluster", name: str, round_slots: int, wait_s: float
 ) -> dict[str, "Beat"]:
     """Connects as the lost station and only listens, as stations tell their peers everything unasked."""
     import asyncio
@@ -104,7 +100,7 @@ async def _hear_survivors(
             if len(beats) == len(others) and not still_hear():
                 heard_all.set()
 
-    endpoint = Endpoint(cluster, name, fingerprint, {"station": Handler(Message, hear)})
+    endpoint = Endpoint(cluster, name, round_slots, {"station": Handler(Message, hear)})
     try:
         for other in others:
             endpoint.dial(other)

@@ -115,6 +115,7 @@ def _rank(picture: Picture, known: Mask, distance: Ints) -> tuple[list[int], lis
     sensor, value = np.array(list(picture.named.items()), np.int64).reshape(-1, 2).T
     piece = np.searchsorted(picture.high, value).clip(max=len(known) - 1)
     rows = np.flatnonzero(known[piece] & (picture.low[piece] == value))
-    rows = rows[np.lexsort((sensor[rows], -distance[piece[rows]]))]
+    place = sensor if picture.order is None else picture.order[sensor]
+    rows = rows[np.lexsort((place[rows], -distance[piece[rows]]))]
     columns = sensor[rows].tolist(), value[rows].tolist(), distance[piece[rows]].tolist()
     return piece[rows].tolist(), list(map(Outlier, *columns))

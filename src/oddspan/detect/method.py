@@ -9,6 +9,7 @@ from typing import NamedTuple
 from oddspan.detect import classic, refine
 from oddspan.detect.bounds import judge
 from oddspan.detect.cost import Mesh, Scene
+from oddspan.detect.exact import Ints
 from oddspan.detect.picture import Picture
 from oddspan.detect.plan import Planner
 from oddspan.detect.query import ChannelQuery, Query
@@ -33,14 +34,16 @@ def assess(
     unreached: Sequence[int],
     mesh: Mesh,
     unasked: Mapping[tuple[int, int], Spans] | None = None,
+    order: Ints | None = None,
 ) -> list[Scene]:
     """Judge each channel, given how many of its sensors are covered and how many unreached.
 
     `unasked` gives, by query and channel, where covered readings may lie that the query's summary lacks.
+    `order` is as in `Picture`.
     """
     scenes = []
     for row, channel in enumerate(channels):
-        picture = Picture.blank()
+        picture = Picture.blank(order)
         for place, (query, summary) in enumerate(answered):
             before, picture = picture, picture.overlay(query.lanes[row], summary[row])
             if unasked and (place, row) in unasked:

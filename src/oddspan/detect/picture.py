@@ -37,11 +37,13 @@ class Picture:
     queries: int = 0
     watched: dict[int, int] = field(default_factory=dict)
     """The readings of watched sensors. No verdict rests on them."""
+    order: Ints | None = None
+    """Each sensor's place in the roster, unless that is its number. Relays know only the numbers."""
 
     @staticmethod
-    def blank() -> "Picture":
+    def blank(order: Ints | None = None) -> "Picture":
         none = np.zeros(1, np.int64)
-        return Picture(none + LOWEST, none + HIGHEST, none, np.ones(1, bool), none)
+        return Picture(none + LOWEST, none + HIGHEST, none, np.ones(1, bool), none, order=order)
 
     @property
     def exact(self) -> Mask:
@@ -74,10 +76,10 @@ class Picture:
         if lane.first:
             named.update(summary.first)
             last = summary.first[-1][0] if len(summary.first) == lane.first else EVERYONE
-            horizons.append((spans.of(lane.among), last))
-        return Picture(
-            *_in_order(parts), named, tuple(horizons), self.queries + 1, self.watched | summary.watched
-        )
+            if self.order is None or last == EVERYONE:
+                horizons.append((spans.of(lane.among), last))
+        watched = self.watched | summary.watched
+        return Picture(*_in_order(parts), named, tuple(horizons), self.queries + 1, watched, self.order)
 
     def except_within(self, region: Spans, before: "Picture") -> "Picture":
         """Undo the overlay on `before` in this region, where the summary may have lacked some readings."""

@@ -138,6 +138,8 @@ def _pull(scene: Scene, doubt: Mask, rings: Mask) -> Lane:
 def _tied(scene: Scene, doubt: Mask) -> Mask:
     """Pieces whose readings at best tie with the n-th, if they are many. Only the first n can be listed."""
     finding, picture, query = scene.finding, scene.finding.picture, scene.query
+    if picture.order is not None:  # The relays' first n are not the roster's.
+        return np.zeros_like(doubt)
     tied: Mask = ~finding.threshold_doubt & (finding.lower == finding.cut) & (finding.upper == finding.cut)
     if query.threshold != 0:
         # A narrow, crowded piece most likely holds only such ties, at distance 0.

@@ -1,7 +1,7 @@
 """A whole cluster on this machine, in one folder.
 
     cluster.toml    the cluster file, rewritten at each start
-    site.txt        the fingerprint of the site that the folder belongs to
+    site.txt        the fingerprint of the site with which the folder began
     keys/  logs/    and a folder for each process
 
 The launcher only starts, watches and stops the processes. They are the same as on separate machines.
@@ -29,7 +29,6 @@ from oddspan.net.files import write_whole
 from oddspan.net.keys import make_keys, token_for
 from oddspan.site.model import Site
 from oddspan.site.write import written_whole
-from oddspan.station.zeros import require_same_zeros
 
 LOOPBACK: Final = "127.0.0.1"
 STATIONS: Final = ("a", "b", "c")
@@ -62,16 +61,9 @@ class Running:
         return msgspec.json.format(msgspec.json.encode({"processes": processes})) + b"\n"
 
 
-def earlier_cluster(folder: Path, site: Site) -> Cluster | None:
-    """What last ran in `folder`, which must have been the same site."""
+def earlier_cluster(folder: Path) -> Cluster | None:
+    """What last ran in `folder`."""
     marker = folder / "site.txt"
-    if marker.exists() and marker.read_bytes().strip() != site.fingerprint.encode():
-        raise UserError(
-            f"{folder} holds the rounds of another site: the roster, the queries or the length of a round"
-            " differ; name a new folder"
-        )
-    for station in STATIONS:
-        require_same_zeros(site, folder / station)
     if not (folder / "cluster.toml").exists():
         return None
     if not marker.exists():
@@ -100,7 +92,8 @@ def launched(folder: Path, site: Site, cluster: Cluster, start_time: datetime) -
         for store in stores:
             with written_whole(store) as draft:
                 initialise(draft, identity)
-    write_whole(folder / "site.txt", f"{site.fingerprint}\n".encode())
+    if not (folder / "site.txt").exists():
+        write_whole(folder / "site.txt", f"{site.fingerprint}\n".encode())
     make_keys(folder / cluster.keys, cluster.addresses)
     write_whole(cluster_file, msgspec.toml.encode(cluster))
     cluster = load_cluster(cluster_file)

@@ -20,6 +20,7 @@ from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
 from oddspan.net.files import exclusive
 from oddspan.sim.outputs import Part, merge, radio_rows, write_outputs
+from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.web.sources import write_run
 
@@ -49,6 +50,9 @@ def run_site(
         warmup = WARMUP_ROUNDS if rounds > WARMUP_ROUNDS else 0
     if warmup >= rounds:
         raise UserError(f"--warmup {warmup} leaves nothing to meter in a run of {rounds} rounds")
+    history = History.played(site)
+    if site.script and protocol != "detector":
+        raise UserError(f"only the detector follows revisions: play {protocol} without the site's revisions/")
     folder = out / ".cluster"
     with exclusive(out), Ports() as ports:
         if folder.exists():
@@ -67,7 +71,7 @@ def run_site(
             with launched(folder, site, cluster, START_TIME) as running:
                 parts = _await_end(running, rounds, progress)
                 write_run(StationSource(running.cluster.stations[0].local_url, patience_s=STALLED_S), out)
-            summary = _write_figures(site, running.cluster, merge(parts), out)
+            summary = _write_figures(history, running.cluster, merge(parts), out)
         except KeyboardInterrupt:
             shutil.rmtree(folder)
             raise
@@ -105,11 +109,11 @@ def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -
     raise UserError(f"the run is stuck after {saved} of {rounds} rounds: {reason}")
 
 
-def _write_figures(site: Site, cluster: Cluster, whole: Part, out: Path) -> str:
+def _write_figures(history: History, cluster: Cluster, whole: Part, out: Path) -> str:
     def decisions() -> Iterator[Decision]:
         entries = Reader(cluster.folder(cluster.stations[0].name)).records("round", 0, len(whole.airtime))
         return (Decision.decode(entry.body) for entry in entries)
 
-    radio = radio_rows(site, whole.airtime, decisions())
-    write_outputs(site, out, whole, radio)
-    return summarize(site, decisions(), radio[cluster.warmup :], whole)
+    radio = radio_rows(history, whole.airtime, decisions())
+    write_outputs(history, out, whole, radio)
+    return summarize(history, decisions(), radio[cluster.warmup :], whole)

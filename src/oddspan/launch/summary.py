@@ -9,19 +9,24 @@ import numpy as np
 from oddspan.log.decision import Decision
 from oddspan.net.life import life_words, projected_uc
 from oddspan.sim.outputs import Part, RadioRow
+from oddspan.site.history import History
 from oddspan.site.model import Site
 
 NAMED: Final = 3
 
 
-def summarize(site: Site, decisions: Iterable[Decision], radio: Sequence[RadioRow], meters: Part) -> str:
+def summarize(
+    history: History, decisions: Iterable[Decision], radio: Sequence[RadioRow], meters: Part
+) -> str:
     """`radio` and `meters` leave out the warm-up."""
+    site = history.site
     statuses: Counter[str] = Counter()
     flagged: Counter[int] = Counter()
     ranked: Counter[int] = Counter()
-    covered = unreached = 0
+    covered = unreached = readings = 0
     for decision in decisions:
         statuses[decision.status] += 1
+        readings += sum(stop - start for start, stop in history.sites[decision.revision].roster)
         covered += decision.covered
         unreached += sum(stop - start for start, stop in decision.unreached)
         for channel in decision.channels:
@@ -31,7 +36,6 @@ def summarize(site: Site, decisions: Iterable[Decision], radio: Sequence[RadioRo
     def most_often(counts: Counter[int]) -> str:
         return ", ".join(f"{site.names[sensor]} ({count:,})" for sensor, count in counts.most_common(NAMED))
 
-    readings = statuses.total() * site.sensors
     rows = {
         "Rounds": ", ".join(f"{count:,} {status}" for status, count in statuses.most_common()),
         "Coverage": f"{covered:,} of {readings:,} readings; {unreached:,} unreached",

@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -12,10 +12,14 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
-from oddspan.launch.cluster import LOOPBACK, Running, earlier_cluster, launched, place, polling
+from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.ports import Ports
+from oddspan.log.record import ANOTHER_SITE
+from oddspan.log.revisions import read_history
+from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
+from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
 
 USUAL_PORT: Final = 8400
@@ -43,6 +47,13 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
     """Enters once the stations serve. `tell` hears of trouble, also from another thread."""
     with exclusive(folder), Ports() as ports:
         cluster = _plan(site, folder, options, ports)
+        if revision := _edits(site, folder):
+            cluster = structs.replace(cluster, site_revision=revision.number)
+            for line in (
+                f"The site has been edited. Revision {revision.number} changes:",
+                *(f"  {change}" for change in revision.changes),
+            ):
+                tell(line)
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:
@@ -55,10 +66,34 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             description.unlink(missing_ok=True)
 
 
+def _edits(site: Site, folder: Path) -> Revision | None:
+    """How the site differs from the log's latest revision, unless it matches one of them."""
+    longest: History | None = None
+    for station in STATIONS:
+        with suppress(StoreError):  # The others have copies.
+            history = read_history(Reader(folder / station), site)
+            if history and not (longest and longest.site.revision >= history.site.revision):
+                longest = history
+    if longest is None:
+        marker = folder / "site.txt"
+        if marker.exists() and marker.read_bytes().strip() != site.fingerprint.encode():
+            raise UserError(f"{folder} {ANOTHER_SITE}")
+        return None
+    if longest.matches(site.files):
+        return None
+    revision = longest.draft(site.files)
+    if longest.then(revision).site.roster[0][0] >= longest.site.sensors:
+        raise UserError(
+            f"{folder} holds the rounds of another site, with none of these sensors: name a new folder."
+            " To replace every sensor, use `oddspan revise`"
+        )
+    return revision
+
+
 def _plan(site: Site, folder: Path, options: UpOptions, ports: Ports) -> Cluster:
     hosts, seed = options.hosts or 1, options.seed or 0
     http_ports = [USUAL_PORT + index for index in range(2 if options.no_spare else 3)]
-    if earlier := earlier_cluster(folder, site):
+    if earlier := earlier_cluster(folder):
         hosts, seed = len(earlier.host_addresses), earlier.seed if options.seed is None else options.seed
         http_ports = [Address.parse(station.http).port for station in earlier.stations]
         if options.hosts not in (None, hosts):

@@ -55,8 +55,6 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     offer: Offer | None = None
     notes: tuple[tuple[str, bytes], ...] = ()
     """Notes that wait to be saved, as id and body."""
-    delays: Annotated[str, Meta(max_length=200)] = ""
-    """Its alarm delays, in words. Empty if it does not say."""
     fit: bool = True
     """It could do a leader's whole job."""
     sound: bool = True

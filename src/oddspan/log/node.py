@@ -28,7 +28,8 @@ from oddspan.log.messages import Beat, Chunk, Fetch, Mend, Message, Patch
 from oddspan.log.poll import Polls
 from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Tip
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
-from oddspan.log.status import Status, disagreement, hindrance
+from oddspan.log.revisions import revision_id
+from oddspan.log.status import Status, hindrance
 from oddspan.log.store import BrokenStoreError, Span, Store, StoreError, Write
 from oddspan.log.transfer import Transfer
 from oddspan.log.trouble import Trouble, failed_write
@@ -44,10 +45,7 @@ _REPLACING: Final = "it will be set aside, and the log copied from the other sta
 
 
 class ReplicaNode:
-    """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint.
-
-    `delays` describes the station's alarm delays, which are only compared with those of the others.
-    """
+    """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint."""
 
     def __init__(
         self,
@@ -58,7 +56,6 @@ class ReplicaNode:
         site: str,
         sensors: int,
         channels: int,
-        delays: str = "",
         calendar: Calendar | None = None,
         new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
@@ -76,7 +73,6 @@ class ReplicaNode:
         self._names = tuple(stations)
         self._index = self._names.index(name)
         self._site = site
-        self._delays = delays
         self._calendar = calendar or Calendar()
         self._counts = sensors, channels
         self._new_start = new_start
@@ -136,7 +132,9 @@ class ReplicaNode:
 
     def _start(self, now_s: float) -> None:
         identity, state = self._store.open()
-        if identity and (fault := identity.mismatch(self._site, self._names)):
+        # A log that has its revision 0, or may yet copy one, needs no folder to say what its site is.
+        site = None if state.lost or self._store.has_note(revision_id(0)) else self._site
+        if identity and (fault := identity.mismatch(site, self._names)):
             raise UserError(f"{self._store.path.parent} {fault}")
         self._identity = identity
         self._synced = Write(identity, state)
@@ -243,7 +241,7 @@ class ReplicaNode:
 
     def _hear(self, peer: int, beat: Beat, now_s: float) -> None:
         replica = self._replica
-        if self._identity is None and beat.identity and not beat.identity.mismatch(self._site, self._names):
+        if self._identity is None and beat.identity and not beat.identity.mismatch(None, self._names):
             self._identity = beat.identity
             replica.state = structs.replace(replica.state, saved=Tip.origin(beat.identity))
         if fault := self._strangeness(peer, beat):
@@ -264,7 +262,7 @@ class ReplicaNode:
         if beat.identity is None:
             return "cannot use its store" if beat.stalled else "holds no log"
         if beat.identity != self._identity:
-            return beat.identity.mismatch(self._site, self._names) or (
+            return beat.identity.mismatch(None, self._names) or (
                 "holds a log that was initialised apart from this one"
             )
         mine, theirs = self._replica.state.saved, beat.report.state.saved
@@ -391,7 +389,6 @@ class ReplicaNode:
             lag_s=round(median(self._lags_s) * 4) / 4,
             offer=self._intake.offer(theirs.report.state.saved.rounds) if theirs and leads else None,
             notes=self._intake.notes,
-            delays=self._delays,
             fit=election.fit,
             sound=self._transfer.fault is None,
             sighting=self.sighted[0] if self.sighted else None,
@@ -434,6 +431,6 @@ class ReplicaNode:
             duty=election.duty,
             awaiting=tuple(names[station] for station in awaiting),
             reason=reason,
+            revision=self._intake.revision,
             damage=(fault := self._transfer.fault) and f"its log has a fault: {fault}",
-            warning=disagreement(self._delays, election, names),
         )

@@ -15,6 +15,10 @@ import msgspec
 from msgspec import Meta, Struct
 
 MAX_NOTE_BYTES: Final = 1 << 20
+ANOTHER_SITE: Final = (
+    "holds the log of another site: the roster, the queries or the length of a round differ. A log of an"
+    " earlier release must first be started with the site that it was made for, and can then be revised"
+)
 
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 Chain = Literal["round", "note"]
@@ -31,7 +35,7 @@ class Identity(Struct, frozen=True, array_like=True):
     start_s: Annotated[int, Meta(ge=0, le=2**36)]
     """When the log was made, in Unix seconds. Rounds without a time of their own are dated from it."""
     site: str
-    """The site's fingerprint."""
+    """The fingerprint of the site's revision 0."""
     stations: tuple[str, ...]
 
     @classmethod
@@ -42,10 +46,10 @@ class Identity(Struct, frozen=True, array_like=True):
     def start_time(self) -> datetime:
         return datetime.fromtimestamp(self.start_s, UTC)
 
-    def mismatch(self, site: str, stations: Sequence[str]) -> str | None:
-        """Why this log does not belong to that site and cluster, if it does not."""
-        if self.site != site:
-            return "holds the log of another site: the roster, the queries or the length of a round differ"
+    def mismatch(self, site: str | None, stations: Sequence[str]) -> str | None:
+        """Why this log does not belong to that cluster, and to that site if one is given."""
+        if site not in (None, self.site):
+            return ANOTHER_SITE
         if self.stations != tuple(stations):
             return f"holds the log of another cluster, whose stations are {', '.join(self.stations)}"
         return None

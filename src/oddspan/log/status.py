@@ -27,10 +27,10 @@ class Status(Struct, frozen=True):
     """Why this station is not serving, or rounds are not being saved."""
     stalled: bool = False
     """The reason lies with its own store, and has been logged."""
+    revision: int = 0
+    """That of the last saved round."""
     damage: str | None = None
     """What is known to be wrong in its store, though it can still be written."""
-    warning: str | None = None
-    """What an operator should put right, though it holds nothing up."""
 
     @property
     def last_saved(self) -> int | None:
@@ -77,20 +77,6 @@ def hindrance(
     if not ahead or any(peer in election.linked for peer in ahead):
         return [], progress
     return ahead, f"{progress}: {explained(ahead)}"
-
-
-def disagreement(delays: str, election: Election, names: Sequence[str]) -> str | None:
-    """Names the stations whose alarm delays are not `delays`."""
-    others = [
-        f"{names[peer]} has {beat.delays}"
-        for peer, beat in sorted(election.beats.items())
-        if beat.delays not in ("", delays)
-    ]
-    if not others:
-        return None
-    return (
-        f"the stations' [alarms] differ, so their alarms may too: this one has {delays}; {'; '.join(others)}"
-    )
 
 
 def _trouble(election: Election, peer: int) -> str:

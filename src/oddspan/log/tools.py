@@ -128,7 +128,7 @@ def unproved(survivors: Mapping[str, Beat]) -> list[str]:
 
 
 def prepare_replacement(
-    folder: Path, site: str, stations: Sequence[str], survivors: Mapping[str, Beat], accept_loss: bool
+    folder: Path, stations: Sequence[str], survivors: Mapping[str, Beat], accept_loss: bool
 ) -> list[str]:
     """Readies `folder` to take a lost station's place. Returns the doubts that the operator has accepted."""
     with _refusing(f"cannot prepare {folder}"), closing(Store(folder)) as store:
@@ -140,7 +140,7 @@ def prepare_replacement(
                 raise UserError(
                     f"{name} cannot use its store, which may hold saved rounds: see to its disk first"
                 )
-        identity = _agreed({own, *(beat.identity for beat in survivors.values())}, site, stations)
+        identity = _agreed({own, *(beat.identity for beat in survivors.values())}, stations)
         found = [f"{name} has lost data too" for name, beat in survivors.items() if beat.report.state.lost]
         if found and not accept_loss:
             most = max(state.saved.rounds, *(beat.report.state.saved.rounds for beat in survivors.values()))
@@ -153,7 +153,7 @@ def prepare_replacement(
         return found
 
 
-def _agreed(identities: set[Identity | None], site: str, stations: Sequence[str]) -> Identity:
+def _agreed(identities: set[Identity | None], stations: Sequence[str]) -> Identity:
     known = [identity for identity in identities if identity is not None]
     if not known:
         raise UserError(
@@ -163,7 +163,7 @@ def _agreed(identities: set[Identity | None], site: str, stations: Sequence[str]
         raise UserError(
             "the stations hold logs that were initialised apart: empty the folder of the wrong one"
         )
-    if fault := known[0].mismatch(site, stations):
+    if fault := known[0].mismatch(None, stations):
         raise UserError(f"the cluster {fault}")
     return known[0]
 

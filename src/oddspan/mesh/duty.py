@@ -31,6 +31,8 @@ from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.jobs import PAUSE, Job, Jobs
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.mac.uplink import LONG_PATIENCE_PERIODS, Feed, Receipt
+from oddspan.mesh.post import parcels
+from oddspan.mesh.post.letters import Calibration, Mailbox
 from oddspan.mesh.radio import Steps
 from oddspan.mesh.routing import offers
 from oddspan.mesh.routing.offers import Neighbourhood, Offer
@@ -67,14 +69,15 @@ class Memory:
         "digest",
         "known",
         "loss",
+        "mailbox",
         "sent",
         "stranded",
         "under_aggregator",
         "unsure_of_plan",
     )
 
-    def __init__(self, around: Neighbourhood, digest: Digest) -> None:
-        self.around, self.digest = around, digest
+    def __init__(self, around: Neighbourhood, digest: Digest, calibration: Calibration | None) -> None:
+        self.around, self.digest, self.mailbox = around, digest, Mailbox(calibration, around)
         self.under_aggregator = False
         """Its parent is one, and so sends a wave in every round."""
         self.stranded = 0
@@ -121,6 +124,7 @@ class Duty:
         """Those that calls have brought, by window; under None, those of the final call."""
         self._pass: Job | None = None
         self._listening: Job | None = None
+        self._carrier: parcels.Carrier | None = None
 
     @property
     def misses(self) -> int:
@@ -178,7 +182,7 @@ class Duty:
         link, relay, memory, timeline = self._link, self._relay, self._memory, self._link.timeline
         while True:
             tag, body = yield from downlink.receive(link, earliest, self._tag)
-            if tag == frames.BRIEFING:
+            if tag == frames.BRIEFING or tag & ~frames.PASS == frames.POST:
                 continue
             self._tag = tag
             try:
@@ -190,6 +194,7 @@ class Duty:
         self._listening, self._due, self._called = None, None, True
         self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent if call.confirms else None
         relay.named, link.route.gateway, link.keeps = {}, call.gateway, call.keeps
+        link.post = call.post
         self._note_beacon(call.errands)
         if self._pass:
             self.jobs.stop(self._pass)
@@ -206,9 +211,16 @@ class Duty:
                 self._await_call(link.now)
                 return
             self._done, self._errands[None] = True, call.errands
+            self._await_post()
             memory.unsure_of_plan = call.plan is not None
             if call.plan and call.queries:
                 relay.plan = call.plan, call.queries[0]
+
+    def _await_post(self) -> bool:
+        """Returns whether any child should await it too."""
+        if self._link.post and not self._carrier and (self._done or not self._aggregator):
+            self._carrier = parcels.Carrier(self._relay, self._memory.mailbox, self.jobs)
+        return bool(parcels.listening(self._relay))
 
     def _query(self, call: Call) -> Steps[None]:
         link, relay, number = self._link, self._relay, self._tag & frames.PASS
@@ -277,7 +289,7 @@ class Duty:
                 wave = yield from self._wave_of_parent(start, wave)
             passed = [errand for own in relay.errands_below(wave.errands).values() for errand in own]
             news = self._aggregator or passed or link.keeps or wave.way in (Way.CUT, Way.ADRIFT)
-            if news and link.route.children.keys() - relay.reports.keys():
+            if (self._await_post() or news) and link.route.children.keys() - relay.reports.keys():
                 yield from waves.send(link, start, Wave(wave.way, passed), WAVE_REPEATS)
             if wave.way in (Way.CUT, Way.ADRIFT):
                 link.route.doubt_children()

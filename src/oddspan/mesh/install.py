@@ -1,9 +1,10 @@
 """Putting firmware on nodes: their first flash, and each boot from flash."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import Final, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.baselines import classic, raw, rotation
@@ -12,6 +13,7 @@ from oddspan.mesh.collect.relay import Counts, Digest
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.link import Route
+from oddspan.mesh.post.editions import Edition, Editions
 from oddspan.mesh.radio import Firmware, Steps
 from oddspan.mesh.routing import commission as paper
 from oddspan.mesh.routing.flash import Flash
@@ -54,14 +56,29 @@ class Kit:
         self._kinds = Kinds(settings.channels)
         self._digest = self._parts.digest(self._kinds)
 
-    def commission(self, survey: Survey) -> dict[int, bytes]:
-        """What the installer writes to a gateway and its own sensors, from the survey."""
+    def lay_out(self, survey: Survey) -> dict[int, Flash]:
+        """The flash of a gateway and its own sensors, by address, as far as it follows from the survey."""
+        graph = paper.Graph(survey)
+        around = paper.neighbourhoods(graph, survey.row)
+        routes = self._parts.first_tree(graph, around, self.timeline)
+        return {int(survey.nodes[at]): Flash(around[at], routes[at]) for at in routes}
+
+    def commission(self, edition: Edition, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
+        """What the installer writes to a gateway and its own sensors, or to `only` some of them."""
+        survey = edition.layout.survey(row)
         if self.settings.protocol == "raw":
             return raw.commission(survey, self.settings)
-        graph = paper.Graph(survey)
-        around = paper.neighbourhoods(graph, survey.gateway - self.settings.sensors)
-        routes = self._parts.first_tree(graph, around, self.timeline)
-        return {int(survey.nodes[at]): msgspec.msgpack.encode(Flash(around[at], routes[at])) for at in routes}
+        laid = edition.layout.flash(row) if edition.revision else self.lay_out(survey)
+        nodes = laid.keys() if only is None else laid.keys() & only
+        wanted = edition.wanted(nodes - {survey.gateway}) if edition.revision else {}
+        written = {}
+        for node in nodes:
+            flash, want = laid[node], wanted.get(node)
+            children = {child: place for child, place in flash.route.children.items() if child in nodes}
+            calibration = want.calibration if want and want.calibration.version else None
+            flash = replace(flash, route=replace(flash.route, children=children), calibration=calibration)
+            written[node] = msgspec.msgpack.encode(flash)
+        return written
 
     def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
         if not flash:
@@ -72,12 +89,13 @@ class Kit:
             node, channel, _read(flash), self.timeline, self._kinds, self._digest, self.settings
         )
 
-    def boot_gateway(self, survey: Survey, flash: bytes) -> Firmware:
+    def boot_gateway(self, editions: Editions, row: int, flash: bytes) -> Firmware:
         if self.settings.protocol == "raw":
-            return raw.boot_gateway(survey, flash, self.settings)
-        return self._parts.gateway(
-            paper.Graph(survey), _read(flash), self.timeline, self._kinds, self.settings.first_plan
-        )
+            return raw.boot_gateway(editions.current.layout.survey(row), flash, self.settings)
+        held = _read(flash)
+        if editions.current.revision:
+            editions.current.resurvey(held.around)
+        return self._parts.gateway(editions, held, self.timeline, self._kinds, self.settings.first_plan)
 
 
 def _read(flash: bytes) -> Flash:

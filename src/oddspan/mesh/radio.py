@@ -4,7 +4,7 @@ Firmware is a generator. It yields one step at a time, sleeps until that step is
 the step's result. Slots count from the start of round 0. Nodes are numbered: sensors in roster order, then
 gateways.
 
-    (SAMPLE, slot)                                 -> the reading in steps, or None; `slot` starts a round
+    (SAMPLE, slot[, calibration])                  -> the reading in steps, or None; `slot` starts a round
     (SEND, slot, frequency, to, payload, ask_ack)  -> whether an acknowledgement came
     (LISTEN, base, cells)                          -> the first Frame heard, or None after the last cell
     (SCAN, delay, slots, frequency)                -> the first Scanned heard, or None after the last slot
@@ -12,6 +12,8 @@ gateways.
     (CHARGE,)                                      -> the whole µC spent from this battery; sensors only
     (TELL, slot, message)                          -> None; gateways only: by wire, to every station
     (WAIT, slot, until)                            -> (slot, message), or (until, None); gateways only
+
+A SAMPLE's calibration has a `zero` and a `resolution`. Without one, the sensor reads as it was installed.
 
 A cell is `offset * 16 + frequency` and means slot `base + offset`; the offsets of one LISTEN rise strictly.
 A listener acknowledges a frame that is addressed to it and asks for that; a scan never does. WAIT begins at

@@ -56,6 +56,7 @@ class Sensor:
         "_growth",
         "_rested",
         "_ringing",
+        "_sampled",
         "link",
         "memory",
         "misses",
@@ -74,7 +75,7 @@ class Sensor:
     ) -> None:
         self.link = Link(node, flash.route, timeline)
         self.relay = Relay(self.link, kinds)
-        self.memory = Memory(flash.around, digest)
+        self.memory = Memory(flash.around, digest, flash.calibration)
         self.memory.under_aggregator = flash.route.under_aggregator
         self.misses = 0
         self._channel, self._first_plan = channel, settings.first_plan
@@ -82,11 +83,15 @@ class Sensor:
         self._growth = Growth(self.link, flash.around)
         self._calling = self._ringing = -1
         """The last rounds in which it sends beacons: at the round's end, and in its ring's turn."""
+        self._sampled = flash.calibration
+        """That of this round's reading."""
         self._rested = 0
         """The round by which its trains so far are paid for."""
 
     def flash(self) -> bytes:
-        return msgspec.msgpack.encode(Flash(self.memory.around, self.link.route))
+        return msgspec.msgpack.encode(
+            Flash(self.memory.around, self.link.route, self.memory.mailbox.calibration)
+        )
 
     def run(self, slot: int | None) -> Steps[None]:
         link = self.link
@@ -95,7 +100,8 @@ class Sensor:
             yield from self._rejoin((yield from beacons.scan_blindly(link)), _REBOOTED_ROUNDS)
         while True:
             start = link.end
-            reading = yield SAMPLE, start
+            self._sampled = self.memory.mailbox.calibration
+            reading = yield SAMPLE, start, self._sampled
             link.enter(start)
             if link.timeline.opens_shift(link.round) and (route := self._growth.take()):
                 self._move(route)
@@ -241,6 +247,8 @@ class Sensor:
 
     def _entry(self, reading: int | None) -> tuple[int, int]:
         """The kind and the value to report."""
+        if self._sampled:
+            return self.relay.kinds.stamped(self._sampled.version, self._sampled.lane, reading)
         return (self.relay.kinds.blank, 0) if reading is None else (self._channel, reading)
 
     def _rejoin(self, beacon: Beacon, rounds: int = CALLING_ROUNDS) -> Steps[None]:

@@ -35,6 +35,10 @@ class Answer(Struct, frozen=True, tag="answer"):
     """It is looking for missing sensors, and will follow this with another Answer before the round ends."""
     charges: list[tuple[int, int]] = []
     """This round's battery reports: the sensor, and what it has spent in `battery.PARTS`."""
+    revision: int = 0
+    """Of the site. Every reading that it counts was taken under the zero and channel which that gives."""
+    outdated: int = 0
+    """How many sensors it heard whose readings were not. It lists them as not heard."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

@@ -151,6 +151,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """A URL that is sent each change of an alarm."""
     gateways: Annotated[int, Meta(ge=0, le=MAX_HOSTS)] = 0
     """In place of `hosts`: how many real gateways there are, which dial the stations."""
+    site_revision: Annotated[int, Meta(ge=1)] | None = None
+    """Set by `up`: the stations save their site folder as this revision, unless the log has it already."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:
@@ -202,9 +204,12 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     def folder(self, name: str) -> Path:
         return Path(self.data, name)
 
-    def agreement(self, site_fingerprint: object) -> bytes:
-        """A digest of all that two processes must have in common to work together."""
-        shared = (site_fingerprint, self.station_names, len(self.host_addresses), self.hosts.cut_across)
+    def agreement(self, site: object) -> bytes:
+        """A digest of all that two processes must have in common to work together.
+
+        `site` is what no revision changes: the slots of a round.
+        """
+        shared = (site, self.station_names, len(self.host_addresses), self.hosts.cut_across)
         played = (self.seed, self.protocol, self.lockstep, float(self.speed))
         return hashlib.sha256(msgspec.msgpack.encode((shared, played))).digest()
 

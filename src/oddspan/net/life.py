@@ -96,6 +96,14 @@ class ChargeRecord:
         self._stretch_rounds = 1
         self._rest_uc, self._live = np.zeros(sensors), np.zeros(sensors, bool)
 
+    def grow(self, sensors: int) -> None:
+        """To so many. The new ones count as having spent nothing so far."""
+        more = (0, sensors - len(self._live))
+        self._dearest_uc, self._stretches_uc = (
+            np.pad(each, ((0, 0), more)) for each in (self._dearest_uc, self._stretches_uc)
+        )
+        self._rest_uc, self._live = np.pad(self._rest_uc, more), np.pad(self._live, more)
+
     def add(self, charge_uc: Floats, total_uc: Floats) -> None:
         """A round's charge by radio, and in all."""
         stretches, self._rest_uc, self._live = self._stretches_uc, total_uc - charge_uc, total_uc > 0

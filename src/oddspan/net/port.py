@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.health import HostHealth
+from oddspan.site.history import Revision
 
 REPORT_S: Final = 1.0
 """A peer reports at least this often, times `transport.stretch`, and each station replies."""
@@ -40,10 +41,21 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     health: HostHealth | None = None
     began: tuple[Milliseconds, Milliseconds] | None = None
     """In real time, when the round of `slot` began: how long ago, and at what Unix time by its clock."""
+    revision: Annotated[int, Meta(ge=0)] = 0
+    """The latest that it knows of, which may not be in force yet."""
+    digest: bytes = b""
+    """Of all revisions up to that. A peer that leaves it empty vouches for them itself."""
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""
         return {*self.dark, *(answer.gateway for answer in self.told)}
+
+
+class Notice(Struct, frozen=True, array_like=True):
+    revision: Revision
+    """A file that is as in the revision before is left empty."""
+    due: Annotated[int, Meta(ge=0, le=2**40)]
+    """It takes effect with this round, or with the first to begin once the peer has it."""
 
 
 class StationToGateway(Struct, tag="reply", omit_defaults=True):
@@ -52,3 +64,5 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     words: Words = []
     clock: Slot | None = None
     """The slot in which a gateway should start. None while time stands still."""
+    revisions: list[Notice] = []
+    """Those that the peer lacks."""

@@ -77,12 +77,10 @@ class Endpoint:
     In lockstep nobody is dropped for silence, as a process may compute for as long as it needs.
     """
 
-    def __init__(
-        self, cluster: Cluster, name: str, site_fingerprint: object, handlers: Mapping[Role, Handler]
-    ) -> None:
+    def __init__(self, cluster: Cluster, name: str, site: object, handlers: Mapping[Role, Handler]) -> None:
         self.name = name
         self._cluster = cluster
-        self._greeting = _VERSION + cluster.agreement(site_fingerprint)
+        self._greeting = _VERSION + cluster.agreement(site)
         self._handlers = {
             role: (handler, msgspec.msgpack.Decoder(handler.message_type))
             for role, handler in handlers.items()
@@ -290,7 +288,7 @@ class _Connection(asyncio.Protocol):
         endpoint = self._endpoint
         if not self.greeted:
             if body != endpoint._greeting:
-                self.refuse("has another site, cluster file or version of oddspan")
+                self.refuse("has another length of round, cluster file or version of oddspan")
                 return
             self.greeted = True
             endpoint._admit(self)

@@ -93,6 +93,18 @@ class Border:
         self._width = 0
         """The fewest hops between the borders with two different neighbours."""
 
+    def expect(self, host_of: Mapping[int, int], halves: Iterable[int]) -> None:
+        """From each of these halves on, other nodes may be on the border. So no promise passes them."""
+        for host in sorted(set(host_of.values()) - self.neighbours.keys()):
+            self.neighbours[host] = Neighbour()
+        self.across.update((node, self.neighbours[host]) for node, host in host_of.items())
+        for half in halves:
+            self.watch(self.neighbours.values(), half)
+            for host, neighbour in self.neighbours.items():
+                if neighbour.told.promise > half:
+                    neighbour.told = Crossing(half)
+                    self._send(host, neighbour.told)
+
     def sides(self, peers: Iterable[int]) -> tuple[Neighbour, ...]:
         """The neighbours that a node with these peers borders on."""
         across = self.across

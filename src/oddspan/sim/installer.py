@@ -1,13 +1,15 @@
 """The real firmware for a medium. Apart from world.py, as it brings in the routing and SciPy."""
 
 import hashlib
-from functools import cache
+from collections.abc import Set
+from functools import cached_property
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.install import Kit
+from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
 from oddspan.net.health import hops_and_parents
@@ -19,17 +21,29 @@ FLASH_VERSION: Final = 2
 
 
 class Installer:
-    """Commissions and boots the real firmware of some of a site's nodes."""
+    """Commissions and boots the real firmware of some of a site's nodes, under one revision.
 
-    def __init__(self, site: Site, settings: Settings, nodes: NDArray[np.int64]) -> None:
-        self._site = site
-        self.kit = Kit(settings, site.extent)
-        self._nodes = nodes
-        sensors = nodes[nodes < site.sensors]
-        self._channel = dict(zip(sensors.tolist(), site.channels_of(sensors).tolist(), strict=True))
-        self.survey = cache(site.survey)
+    `before` is the installer of an earlier revision, whose gateways are still running.
+    """
+
+    def __init__(
+        self, site: Site, settings: Settings, nodes: NDArray[np.int64], before: "Installer | None" = None
+    ) -> None:
+        self._site, first = site, site.lineage()[0]
+        self.kit: Kit = before.kit if before else Kit(settings, first.extent)
+        self._editions: Editions = before._editions if before else Editions(site, self.kit.lay_out)
+        self._edition = self._editions.of(site) if before else self._editions.current
+        self._addresses = site.addresses(nodes).tolist()
+        gateways, sensors = nodes[nodes >= site.sensors], nodes[nodes < first.sensors]
+        self._row = dict(
+            zip(site.addresses(gateways).tolist(), (gateways - site.sensors).tolist(), strict=True)
+        )
+        self._channel = dict(zip(sensors.tolist(), first.channels_of(sensors).tolist(), strict=True))
+        """As installed. A later sensor's is in its flash."""
+        self.survey = self._edition.layout.survey
         self.homes: list[int] = [row for row in np.unique(site.home_of(nodes)).tolist() if row >= 0]
 
+    @cached_property
     def fingerprint(self) -> bytes:
         """A digest of all that `commission` starts from."""
         digest = hashlib.sha256(repr((self.kit.settings, self.kit.timeline)).encode())
@@ -38,11 +52,15 @@ class Installer:
                 digest.update(np.asarray(part, "<f8").tobytes())
         return digest.digest()
 
-    def commission(self) -> dict[int, bytes]:
+    def commission(self, only: Set[int] | None = None) -> dict[int, bytes]:
         flash: dict[int, bytes] = {}
         for row in self.homes:
-            flash |= self.kit.commission(self.survey(row))
-        return {node: flash.get(node, b"") for node in self._nodes.tolist()}
+            flash |= self.kit.commission(self._edition, row, only)
+        return {node: flash.get(node, b"") for node in self._addresses if only is None or node in only}
+
+    def announce(self) -> None:
+        """Tell the running gateways that its revision is in force."""
+        self._editions.current = self._edition
 
     @property
     def shift_rounds(self) -> int:
@@ -56,11 +74,11 @@ class Installer:
         rings, homes = np.zeros_like(sensors), self._site.home_of(sensors)
         for row in self.homes:
             survey, own = self.survey(row), homes == row
-            hops = hops_and_parents(survey)[0][np.searchsorted(survey.nodes, sensors[own])]
+            hops = hops_and_parents(survey)[0][np.searchsorted(survey.nodes[:-1], sensors[own])]
             rings[own] = row * MOST_HOPS + hops.clip(0, MOST_HOPS - 1)
         return rings
 
     def boot(self, node: int, flash: bytes) -> Firmware:
-        if node >= self._site.sensors:
-            return self.kit.boot_gateway(self.survey(node - self._site.sensors), flash)
-        return self.kit.boot_sensor(node, self._channel[node], flash)
+        if node in self._row:
+            return self.kit.boot_gateway(self._editions, self._row[node], flash)
+        return self.kit.boot_sensor(node, self._channel.get(node, 0), flash)

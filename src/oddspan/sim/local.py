@@ -3,23 +3,22 @@
 import gc
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Final
 
-import numpy as np
-
 from oddspan.log.decision import Decision
 from oddspan.mesh.settings import Protocol
 from oddspan.sim.border import Border, Crossing
-from oddspan.sim.installer import Installer
 from oddspan.sim.medium import Medium
 from oddspan.sim.outputs import Part, RadioRow, merge, radio_rows, write_outputs
+from oddspan.sim.share import Share, Staging
 from oddspan.sim.trace import Rows, Trace
-from oddspan.sim.world import Boot, build_world, hosts_around
+from oddspan.sim.world import Boot
+from oddspan.site.history import History
 from oddspan.site.model import Event, Site
-from oddspan.station.setup import conductor_for, settings_for
+from oddspan.station.succession import Succession
 from oddspan.station.turns import Turns
 
 WARMUP_ROUNDS: Final = 20
@@ -27,15 +26,19 @@ WARMUP_ROUNDS: Final = 20
 
 @dataclass(frozen=True)
 class Played:
-    site: Site
+    history: History
     decisions: list[Decision]
     radio: list[RadioRow]
     meters: Part
     """Of every sensor, in roster order. Also holds each round's airtime and trace."""
 
+    @property
+    def site(self) -> Site:
+        return self.history.local
+
     def write(self, out: Path) -> None:
         out.mkdir(parents=True, exist_ok=True)
-        write_outputs(self.site, out, self.meters, self.radio)
+        write_outputs(self.history, out, self.meters, self.radio)
 
 
 def play(
@@ -54,38 +57,35 @@ def play(
     purpose: Callable[[bytes], str] | None = None,
     on_decision: Callable[[Decision], None] = lambda decision: None,
 ) -> Played:
-    """Play a site. The warm-up is left out of the meters, unless the run is no longer than it.
+    """Play a site and its `revisions/`. The meters leave out the warm-up, if the run is longer than it.
 
     `events` are added to the site's. `boot` and `flash` stand in for the real firmware and its commissioning.
     `hosts` splits the site among that many media, which changes no result.
     """
-    settings, events = settings_for(site, protocol), list(events)
-    installer = Installer(site, settings, np.arange(site.sensors + site.gateways))
-    if flash is None:
-        flash = {} if boot else installer.commission()
+    history = History.played(site)
+    staging = Staging(protocol, hosts, 0, cut_across, seed, rounds, warmup, list(events), boot)
     media: list[Medium] = []
+    shares: list[list[Share]] = []
     traces: list[dict[int, Rows]] = [{} for _ in range(hosts)]
 
     def carry(source: int, target: int, crossing: Crossing) -> None:
         media[target].border.receive(source, crossing, media[target].now)
 
     for index in range(hosts):
-        world = build_world(
-            site,
-            settings,
-            site.share(hosts, index, cut_across),
-            boot or installer.boot,
-            flash,
-            seed=seed,
-            rounds=rounds,
-            warmup=warmup,
-            events=events,
-        )
-        border = Border(hosts_around(site, world, hosts, cut_across), partial(carry, index))
+        share = Share(site, replace(staging, index=index))
+        world = share.with_flash(flash if flash is not None else {} if boot else share.installer.commission())
         tracer = Trace(traces[index].__setitem__) if trace else None
-        media.append(Medium(world, border, trace=tracer, purpose=purpose))
+        media.append(
+            Medium(world, Border(share.around, partial(carry, index)), trace=tracer, purpose=purpose)
+        )
+        shares.append([share])
+        for later, change in share.scripted(history):
+            media[-1].plan(change)
+            shares[-1].append(later)
 
-    turns = Turns(conductor_for(site, settings, lockstep=True), site.gateways, settings.round_slots)
+    turns = Turns(
+        Succession(history, share.settings, True), history.site.gateways, share.settings.round_slots
+    )
     decisions = []
     with rare_collections(site.sensors):
         for decision in _run(media, turns):
@@ -97,17 +97,19 @@ def play(
                 medium.world,
                 medium.closed,
                 rows.__getitem__ if trace else None,
-                installer.rings(np.array([each for each in medium.world.nodes if each < site.sensors], int)),
-                installer.shift_rounds,
+                *next(share for share in own if share.world.meters is medium.world.meters).turns,
             )
-            for medium, rows in zip(media, traces, strict=True)
+            for medium, rows, own in zip(media, traces, shares, strict=True)
         ]
     )
-    return Played(site, decisions, radio_rows(site, whole.airtime, decisions), whole)
+    return Played(history, decisions, radio_rows(history, whole.airtime, decisions), whole)
 
 
 def _run(media: list[Medium], turns: Turns) -> Iterator[Decision]:
-    medium_of = {gateway: medium for medium in media for gateway in medium.gateways}
+    rows = {
+        medium: (medium.changes[-1].world if medium.changes else medium.world).gateways for medium in media
+    }
+    medium_of = {gateway: medium for medium in media for gateway in rows[medium]}
     while not all(medium.finished for medium in media):
         for medium in media:
             medium.grant = turns.grant
@@ -115,7 +117,7 @@ def _run(media: list[Medium], turns: Turns) -> Iterator[Decision]:
             for message in medium.told:
                 turns.put(message)
             medium.told.clear()
-            turns.reach(medium.gateways, medium.now)
+            turns.reach(rows[medium], medium.now)
             words, decisions = turns.drain()
             for gateway, slot, word in words:
                 medium_of[gateway].deliver(gateway, slot, word)

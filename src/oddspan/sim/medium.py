@@ -9,11 +9,12 @@ could still arrive; and a neighbouring host that has not yet said what its nodes
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
+from functools import lru_cache
 from heapq import heappop
 from operator import attrgetter
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,7 +28,7 @@ from oddspan.sim.meter import Airtime, Meters
 from oddspan.sim.node import NO_STEP, WAKES, Node
 from oddspan.sim.radios import Radios
 from oddspan.sim.trace import Trace
-from oddspan.site.model import Event
+from oddspan.site.model import Event, Readings, to_step
 
 _DEPTH: Final = attrgetter("depth")
 
@@ -37,19 +38,35 @@ class World:
     """All that one medium simulates."""
 
     nodes: Sequence[int]
-    """Rising, so the sensors come first. Meters and readings are in this order."""
-    first_gateway: int
+    """Addresses: the sensors, rising, then the gateways. Meters and readings are in this order."""
+    gateways: Mapping[int, int]
+    """The address of each gateway here, by its row."""
     links: Links
     round_slots: int
     rounds: int
     meters: Meters
-    readings: Callable[[int], NDArray[np.float64]]
+    readings: Readings
+    """In steps, as the sensors were installed."""
     boot: Callable[[int, bytes], Firmware]
     """Makes a node's firmware from its flash."""
     flash: Mapping[int, bytes]
     drift_ppm: Callable[[int], float]
     """By how much a sensor's clock runs fast."""
     events: Sequence[Event] = ()
+    values: Readings | None = None
+    """In their channels' units, for the sensors that a revision has calibrated."""
+    retired: Set[int] = frozenset()
+
+
+class Change(NamedTuple):
+    """A revision. The medium's nodes live on in the new world; those with flash there reboot from it."""
+
+    round: int
+    world: World
+    around: Mapping[int, int]
+    """The host of each node that has a link into it."""
+    announce: Callable[[], None]
+    """Tells the gateways."""
 
 
 class Medium:
@@ -75,36 +92,42 @@ class Medium:
         """Gateways' messages and Outages, oldest first, for the caller to take."""
         self.closed: list[Airtime] = []
         """The rounds that have ended, for the caller to take."""
-        self.world = world
+        self.changes: deque[Change] = deque()
+        """Those that are planned, in order."""
         self.border = border or Border({}, lambda host, crossing: None)
         self._trace = trace
-        self._nodes = {
-            number: Node(
-                number,
-                row,
-                world.flash.get(number, b""),
-                number >= world.first_gateway,
-                world.drift_ppm(number) / 1e6,
-            )
-            for row, number in enumerate(world.nodes)
-        }
-        self._sensors = [node for node in self._nodes.values() if node.inbox is None]
-        self._gateways = [node for node in self._nodes.values() if node.inbox is not None]
-        self.gateways = [node.number - world.first_gateway for node in self._gateways]
-        """The rows of this medium's gateways."""
+        self._nodes: dict[int, Node] = {}
+        self._populate(world)
         self._radios = Radios(self._nodes, world.links, self.border, world.meters, trace, purpose)
         self._radios.airtime.round = self.now // world.round_slots
         self._waiting: dict[Node, None] = {}
         self._readings: list[float] = []
         self._empty = world.meters.empty()
-        self._switched_off: set[int] = set()
-        self._events = deque(world.events)
         self._limit = 0
         self._quiet = self._renew_quiet = 0
         """Each new claim costs messages, so one is renewed only when half spent, or when frames come in."""
         self._started = self._wires_from = self.now
+        self._turned = -1
+        """The first slot of the last round that it has opened."""
         self._power_up(installed=start is None)
         self._slots = self._run()
+
+    def _populate(self, world: World) -> None:
+        self.world, before, gateways = world, self._nodes, set(world.gateways.values())
+        self._nodes = {}
+        for row, number in enumerate(world.nodes):
+            flash, drift = world.flash.get(number, b""), world.drift_ppm(number) / 1e6
+            self._nodes[number] = node = before.get(number) or Node(
+                number, row, flash, number in gateways, drift
+            )
+            node.row = row
+        self._sensors = [node for node in self._nodes.values() if node.inbox is None]
+        self._gateways = {row: self._nodes[number] for row, number in world.gateways.items()}
+        self.gateways = list(self._gateways)
+        """The rows of this medium's gateways."""
+        self._values = world.values and lru_cache(1)(world.values)
+        self._switched_off: set[int] = set()
+        self._events = deque(world.events)
 
     @property
     def waiting(self) -> bool:
@@ -121,9 +144,18 @@ class Medium:
         self._limit = limit
         next(self._slots, None)
 
+    def plan(self, change: Change) -> None:
+        """It applies when its round begins, or the next to begin after that."""
+        round_slots = self.world.round_slots
+        earliest = max(self.now, self._wires_from, self._turned + 1)
+        slot = max(change.round * round_slots, earliest + -earliest % round_slots)
+        self.changes.append(change._replace(round=slot // round_slots))
+        self.border.expect(change.around, [2 * each.round * round_slots for each in self.changes])
+
     def deliver(self, gateway: int, slot: int, message: object) -> None:
         """A station's message reaches the gateway of this row in `slot`, or as soon after as it still can."""
-        node = self._nodes[self.world.first_gateway + gateway]
+        if (node := self._gateways.get(gateway)) is None:  # It comes with a later revision.
+            return
         assert node.inbox is not None
         node.inbox.append((slot, message))
         if node in self._waiting:
@@ -135,12 +167,20 @@ class Medium:
 
     def dark_gateways(self) -> list[int]:
         """The rows of those without power."""
-        return [row for row, node in zip(self.gateways, self._gateways, strict=True) if not node.firmware]
+        return [row for row, node in self._gateways.items() if not node.firmware]
 
     def flash(self) -> dict[int, bytes]:
         return {n: node.firmware.flash() if node.firmware else node.flash for n, node in self._nodes.items()}
 
     def _power_up(self, installed: bool) -> None:
+        self._rig()
+        for node in self._nodes.values():
+            if self._has_supply(node):
+                self._boot(node, self.now, installed)
+        self._radios.agenda[self.now + -self.now % self.world.round_slots]
+
+    def _rig(self) -> None:
+        """Bring the world's events up to now, and find its borders."""
         meters = self.world.meters
         metered_slot = meters.last_change_slot
         while self._events and self._events[0].slot < self.now:
@@ -151,14 +191,30 @@ class Medium:
         for number, depth in self.border.sound(self.world.links.peers).items():
             self._nodes[number].depth = depth
             self._nodes[number].sides = self.border.sides(self.world.links.peers[number])
-        for node in self._nodes.values():
-            if self._has_supply(node):
-                self._boot(node, self.now, installed)
         for event in self._events:
             self._radios.agenda[event.slot]
             if event.action.endswith(("_on", "_change")) and event.a in self._nodes:
                 self._radios.watch(self._nodes[event.a], 2 * event.slot)
-        self._radios.agenda[self.now + -self.now % self.world.round_slots]
+
+    def _revise(self, change: Change, slot: int) -> None:
+        world = change.world
+        for node in self._nodes.values():
+            if node.firmware and (node.number in world.flash or node.number in world.retired):
+                self._cut_power(node, slot)
+            node.flash, node.sides, node.depth = world.flash.get(node.number, node.flash), (), NEVER
+        world.meters.take_over(self.world.meters)
+        self._populate(world)
+        self._radios.rewire(self._nodes, world.links, world.meters)
+        self._rig()
+        self._radios.watch_afresh(slot)
+        for node in self._waiting:
+            self.border.restless.update(node.sides)
+            Border.watch(node.sides, 2 * slot + 1)
+        self._renew_quiet = 0
+        change.announce()
+        for node in self._nodes.values():
+            if not node.firmware and self._has_supply(node):
+                self._boot(node, slot)
 
     def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
         node.has_clock = installed or node.inbox is not None
@@ -263,11 +319,14 @@ class Medium:
 
     def _turn_round(self, slot: int) -> None:
         self._close_round(slot)
+        self._turned = slot
+        while self.changes and self.changes[0].round * self.world.round_slots <= slot:
+            self._revise(self.changes.popleft(), slot)
         self._apply_events(slot)
         self._radios.agenda[slot + self.world.round_slots]
         self.world.meters.open_round(self.powered())
         self._readings = self.world.readings(slot // self.world.round_slots).tolist()
-        self.told += [self._outage(node, slot) for node in self._gateways if node.firmware is None]
+        self.told += [Outage(row, slot) for row in self.dark_gateways()]
 
     def _close_round(self, slot: int) -> None:
         if slot <= self._started:
@@ -305,7 +364,8 @@ class Medium:
         return self._nodes.get(event.a)
 
     def _has_supply(self, node: Node) -> bool:
-        return node.number not in self._switched_off and not (node.inbox is None and self._empty[node.row])
+        off = node.number in self._switched_off or node.number in self.world.retired
+        return not off and not (node.inbox is None and self._empty[node.row])
 
     def _change_battery(self, node: Node, slot: int) -> None:
         self._radios.settle(node, slot)
@@ -324,10 +384,7 @@ class Medium:
         if node.inbox is None:
             self.world.meters.switch(node.row, on, left_slots / self.world.round_slots)
         elif left_slots and not on:
-            self.told.append(self._outage(node, slot))
-
-    def _outage(self, node: Node, slot: int) -> Outage:
-        return Outage(node.number - self.world.first_gateway, slot)
+            self.told += [Outage(row, slot) for row, gateway in self._gateways.items() if gateway is node]
 
     def _wake_up(self, slot: int, wakes: dict[Node, None]) -> None:
         resume, round_slots = self._radios.resume, self.world.round_slots
@@ -344,6 +401,9 @@ class Medium:
                 else:  # a late scan has overrun a whole round
                     readings = self.world.readings(asked // round_slots).tolist()
                 value = readings[node.row] if node.inbox is None else None
+                if self._values and len(node.step) > 2 and (calibration := node.step[2]):
+                    raw = self._values(asked // round_slots).item(node.row)
+                    value = to_step(raw, calibration.zero, calibration.resolution)
                 resume(node, None if value is None or value != value else int(value), slot)
             elif kind == SCAN:
                 self._radios.start_scan(node, slot)

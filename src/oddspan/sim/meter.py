@@ -67,6 +67,18 @@ class Meters:
         self._last_radio, self._last_rest = self.radio.copy(), self.rest.copy()
         self._before = (0, self.radio.copy(), self.rest.copy())
 
+    def take_over(self, old: "Meters") -> None:
+        """Carry on from the meters of its first sensors."""
+
+        def grown(charges: NDArray[np.int64]) -> NDArray[np.int64]:
+            return np.pad(charges, (0, len(self.radio) - len(charges)))
+
+        self.radio, self.rest, self.earlier = grown(old.radio), grown(old.rest), grown(old.earlier)
+        self._last_radio, self._last_rest = grown(old._last_radio), grown(old._last_rest)
+        self.rounds, self.last_change_slot, self.record = old.rounds, old.last_change_slot, old.record
+        self.record.grow(len(self.radio))
+        self._before = old._before[0], grown(old._before[1]), grown(old._before[2])
+
     def open_round(self, powered: NDArray[np.bool_]) -> None:
         """A powered sensor takes its reading whether or not its firmware has a use for it."""
         self._open_rest = powered * (self._sample + self._sleep)

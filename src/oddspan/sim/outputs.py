@@ -18,6 +18,7 @@ from oddspan.net.life import Basis, Loads
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Airtime
 from oddspan.sim.trace import ACKS, ACTIONS, COLUMNS, ROW, Rows, Trace
+from oddspan.site.history import History
 from oddspan.site.model import Site
 
 _PART: Final = "part.npz"
@@ -141,10 +142,11 @@ def merge(parts: Sequence[Part]) -> Part:
     )
 
 
-def radio_rows(site: Site, airtime: Iterable[Airtime], decisions: Iterable[Decision]) -> list[RadioRow]:
-    before = np.append(0, np.cumsum(site.raw_bytes(np.arange(site.sensors))))
+def radio_rows(history: History, airtime: Iterable[Airtime], decisions: Iterable[Decision]) -> list[RadioRow]:
+    sums = [np.append(0, np.cumsum(site.raw_bytes(np.arange(site.sensors)))) for site in history.sites]
     rows = []
     for air, decision in zip(airtime, decisions, strict=True):
+        before = sums[decision.revision]
         left_out = sum(
             before[stop] - before[start] for start, stop in decision.unreached + decision.no_reading
         )
@@ -153,15 +155,33 @@ def radio_rows(site: Site, airtime: Iterable[Airtime], decisions: Iterable[Decis
     return rows
 
 
-def write_outputs(site: Site, out: Path, whole: Part, radio: Sequence[RadioRow]) -> None:
+def metered_rounds(history: History, whole: Part) -> NDArray[np.int64]:
+    """For each sensor: those of the metered rounds in which it was in the roster."""
+    end = len(whole.airtime)
+    starts = np.clip([each.scripted or 0 for each in history.revisions] + [end], end - whole.rounds, end)
+    rounds = np.zeros(len(whole.sensors), np.int64)
+    for site, count in zip(history.sites, np.diff(starts).tolist(), strict=True):
+        there = whole.sensors < site.sensors
+        rounds[there] += count * site.in_use(whole.sensors[there])
+    return rounds
+
+
+def write_outputs(history: History, out: Path, whole: Part, radio: Sequence[RadioRow]) -> None:
     """Write radio.csv, meters.csv, and trace.parquet if there is a trace."""
+    site = history.site
     with (out / "radio.csv").open("w", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows([RadioRow._fields, *radio])
     with (out / "meters.csv").open("w", newline="", encoding="utf-8") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(["sensor", "rounds", "radio_uc", "total_uc"])
-        meters = zip(whole.sensors.tolist(), whole.radio_uc.tolist(), whole.total_uc.tolist(), strict=True)
-        writer.writerows((site.names[sensor], whole.rounds, *charge) for sensor, *charge in meters)
+        meters = zip(
+            whole.sensors.tolist(),
+            metered_rounds(history, whole).tolist(),
+            whole.radio_uc.tolist(),
+            whole.total_uc.tolist(),
+            strict=True,
+        )
+        writer.writerows((site.names[sensor], *figures) for sensor, *figures in meters)
     (out / "trace.parquet").unlink(missing_ok=True)
     if whole.trace:
         _write_trace(site, out / "trace.parquet", [row.round for row in radio], whole.trace)
@@ -170,7 +190,8 @@ def write_outputs(site: Site, out: Path, whole: Part, radio: Sequence[RadioRow])
 def _write_trace(site: Site, path: Path, rounds: list[int], rows: Callable[[int], Rows]) -> None:
     import polars as pl
 
-    names = pl.Series(list(site.names), dtype=pl.String)
+    by_address = dict(zip(site.addresses(np.arange(len(site.names))).tolist(), site.names, strict=True))
+    names = pl.Series([name for _, name in sorted(by_address.items())], dtype=pl.String)
     words = {"node": names, "peer": names, "action": pl.Series(ACTIONS), "ack": pl.Series(ACKS)}
     with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
         pieces = [Path(scratch, f"{round}.parquet") for round in rounds]

@@ -47,6 +47,13 @@ _RECEIVE_BYTE_CHARGE: Final = meter.RECEIVE_BYTE
 _IDLE_CHARGE: Final = meter.IDLE_LISTEN
 
 
+def _next_cell(node: Node) -> int:
+    if node.kind == LISTEN:
+        cell: int = node.base * FREQUENCIES + node.step[2][node.passed]
+        return cell
+    return _ANY_CELL if node.kind == SCAN and node.tuned else NEVER
+
+
 class Radios:
     def __init__(
         self,
@@ -59,22 +66,42 @@ class Radios:
     ) -> None:
         self.agenda = Agenda()
         self.airtime = meter.Airtime(0)
-        self._nodes = nodes
-        self._links = links
         self._border = border
-        self._meters = meters
         self._trace = tracer
         self._purpose = purpose
         self.steady_until = 0
         """No node loses power before this slot."""
+        self.rewire(nodes, links, meters)
+
+    def rewire(self, nodes: dict[int, Node], links: Links, meters: meter.Meters) -> None:
+        self._nodes, self._links, self._meters = nodes, links, meters
         self._by_row = list(nodes.values())
-        self._next_cells = array("q", [NEVER]) * (len(nodes) + 1)
+        self._next_cells = array("q", [*map(_next_cell, self._by_row), NEVER])
         """By row: no earlier cell of a node's LISTEN is still to come. Cells here count from slot 0."""
         numbers, listeners = np.array([*nodes, NEVER]), np.asarray(links.listeners)
-        rows = np.searchsorted(numbers, listeners).astype(np.int32)
+        order = np.argsort(numbers)
+        rows = order[np.searchsorted(numbers, listeners, sorter=order)].astype(np.int32)
         rows[numbers[rows] != listeners] = len(nodes)
         self._listener_rows = array("i", rows.tobytes())
         """By way. The nodes of other hosts share a last row, which never listens."""
+
+    def watch_afresh(self, now: int) -> None:
+        """The borders have moved, with steps pending."""
+        self._border.restless.clear()
+        for slot, (wakes, senders, ends) in list(self.agenda.items()):
+            for node in (*wakes, *senders):
+                Border.watch(node.sides, 2 * slot)
+            for node in [each for each in ends if each.sides]:
+                if node.kind == SCAN:
+                    self._border.restless.update(node.sides)
+                listens = (
+                    [node.base + (cell >> 4) for cell in node.step[2][: node.tuned]]
+                    if node.kind == LISTEN
+                    else [now]
+                )
+                for each in listens:
+                    if each >= now:
+                        self.watch(node, 2 * each + 1)
 
     def resume(self, node: Node, result: object, earliest: int, heard_error: float | None = None) -> None:
         """Give the firmware its step's result, and put its next step on the agenda.

@@ -11,7 +11,7 @@ from oddspan.mesh.settings import Settings
 from oddspan.sim.links import Links
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Meters
-from oddspan.site.model import Event, Site
+from oddspan.site.model import Event, Readings, Site, to_steps
 
 Boot = Callable[[int, bytes], Firmware]
 
@@ -36,25 +36,44 @@ def build_world(
     sensors = nodes[nodes < site.sensors]
     sample_uc = np.array([channel.sample_uc for channel in site.channels], np.float64)
     drift_ppm = 0 if settings.protocol == "raw" else site.drift_ppm
-    timeline = sorted([*site.events, *events], key=lambda event: event.slot)
+    own = (_addressed(site, event) for event in site.events) if site.renumbered else site.events
+    timeline = sorted([*own, *events], key=lambda event: event.slot)
+    addresses, (a, b, loss) = site.addresses(nodes), site.links(nodes)
+    values = site.values(nodes) if site.revision else None
     return World(
-        nodes=nodes.tolist(),
-        first_gateway=site.sensors,
-        links=Links(*site.links(nodes), seed, site.burst_slots or 0),
+        nodes=addresses.tolist(),
+        gateways={int(node) - site.sensors: int(site.addresses([node])[0]) for node in nodes[len(sensors) :]},
+        links=Links(site.addresses(a), site.addresses(b), loss, seed, site.burst_slots or 0),
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
         meters=Meters(sample_uc[site.channels_of(sensors)], site.round_seconds, site.battery, warmup),
-        readings=site.readings(nodes),
+        readings=_as_installed(site, nodes, values) if values else site.readings(nodes),
         boot=boot,
         flash=flash,
         drift_ppm=lambda node: random.Random(seed << 32 | node).uniform(-drift_ppm, drift_ppm),
         events=[event._replace(slot=stretched(event.slot)) for event in timeline],
+        values=values,
+        retired=frozenset(addresses[~site.in_use(nodes)].tolist()),
     )
+
+
+def _addressed(site: Site, event: Event) -> Event:
+    a, b = (node if node < 0 else int(site.addresses([node])[0]) for node in (event.a, event.b))
+    return event._replace(a=a, b=b)
+
+
+def _as_installed(site: Site, nodes: NDArray[np.int64], values: Readings) -> Readings:
+    """Under revision 0's zeros and resolutions. A later sensor never reads so."""
+    first = site.lineage()[0]
+    sensors = nodes.clip(max=first.sensors - 1)
+    zeros, resolutions = first.zeros(sensors), first.resolutions(sensors)
+    return lambda number: to_steps(values(number), zeros, resolutions)
 
 
 def hosts_around(site: Site, world: World, hosts: int, cut_across: bool = False) -> dict[int, int]:
     """The host of each node that has a link into `world` from outside it."""
     outside = sorted(world.links.peers.keys() - set(world.nodes))
-    return dict(
-        zip(outside, site.owner(hosts, np.array(outside, np.int64), cut_across).tolist(), strict=True)
-    )
+    gateways = site.sensors + np.arange(site.gateways)
+    number = dict(zip(site.addresses(gateways).tolist(), gateways.tolist(), strict=True))
+    nodes = np.array([number.get(address, address) for address in outside], np.int64)
+    return dict(zip(outside, site.owner(hosts, nodes, cut_across).tolist(), strict=True))

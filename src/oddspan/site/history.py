@@ -1,7 +1,10 @@
 """A site's revisions, and the site under each."""
 
+import hashlib
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import accumulate
 from typing import Self
 
 from msgspec import Struct
@@ -55,6 +58,14 @@ class History:
         """Under the latest revision. It has the name of every node that there has ever been."""
         return self.sites[-1]
 
+    @cached_property
+    def digests(self) -> list[bytes]:
+        """By revision, of all up to it. The fingerprint shows a machine that would draw another bridge."""
+        files, origin = (each.files.digest for each in self.revisions), self.sites[0].fingerprint.encode()
+        return [
+            *accumulate(files, lambda before, own: hashlib.sha256(before + own).digest()[:16], initial=origin)
+        ][1:]
+
     def then(self, revision: Revision) -> Self:
         assert revision.number == len(self.revisions)
         site = self._revised(revision.files)
@@ -63,13 +74,16 @@ class History:
     def draft(self, files: SiteFiles, comment: str = "", scripted: int | None = None) -> Revision:
         """The next revision, which may have no changes. Raises UserError if the files cannot be one."""
         site = self._revised(files)
+        self.require_round(site)
+        site.check()
+        return Revision(len(self.revisions), files, tuple(differences(self.site, site)), comment, scripted)
+
+    def require_round(self, site: Site) -> None:
         if site.round_slots != self.site.round_slots:
             raise UserError(
                 f"round_seconds cannot change from {self.site.round_seconds} to {site.round_seconds}:"
                 " a log's rounds all have one length, so that needs a new data folder"
             )
-        site.check()
-        return Revision(len(self.revisions), files, tuple(differences(self.site, site)), comment, scripted)
 
     def matches(self, files: SiteFiles) -> bool:
         """Whether these files mean the same as some revision's."""

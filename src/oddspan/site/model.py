@@ -82,6 +82,12 @@ def to_steps(
     return np.where((steps >= -(2**31)) & (steps < 2**31), steps, np.nan)
 
 
+def to_step(value: float, zero: float, resolution: float) -> int | None:
+    """The same for one value, where arrays would be slow."""
+    steps = (value - zero) / resolution
+    return round(steps) if -(2**31) - 0.5 <= steps < 2**31 - 0.5 else None
+
+
 class Site(ABC):
     sensors: int
     gateways: int
@@ -141,6 +147,26 @@ class Site(ABC):
     def addresses(self, nodes: ArrayLike) -> NDArray[np.int64]:
         """What the radios call these nodes. A sensor's address is its number."""
         return np.asarray(nodes, np.int64)
+
+    def lineage(self) -> list["Site"]:
+        """The site under every revision up to this one."""
+        sites = [self]
+        while sites[-1].previous:
+            sites.append(sites[-1].previous)
+        return sites[::-1]
+
+    @cached_property
+    def resurveyed(self) -> bool:
+        """False if every gateway's survey is sure to be that of the revision before."""
+        return True
+
+    @cached_property
+    def installed(self) -> frozenset[int]:
+        """The addresses of the nodes whose flash an installer writes by hand for this revision."""
+        return frozenset()
+
+    def installed_after(self, revision: int) -> frozenset[int]:
+        return frozenset[int]().union(*(site.installed for site in self.lineage()[revision + 1 :]))
 
     def numbers_of(self, earlier: "Site") -> NDArray[np.int64]:
         """Of each node of an earlier revision. Only the gateways' move, as they follow the sensors'."""
@@ -224,6 +250,9 @@ class Site(ABC):
     def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
         return np.zeros(len(np.asarray(sensors)))
 
+    def lanes_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
+        return np.array(self.lanes, np.int32)[self.channels_of(sensors)]
+
     def resolutions(self, sensors: ArrayLike) -> NDArray[np.float64]:
         return np.array([channel.resolution for channel in self.channels])[self.channels_of(sensors)]
 
@@ -306,14 +335,15 @@ class Site(ABC):
         channel = self.channels_of(nodes[:-1])
         sample_uc = np.array([each.sample_uc for each in self.channels], np.float64)[channel]
         return Survey(
-            gateway=gateway,
-            nodes=nodes,
+            gateway=int(self.addresses([gateway])[0]),
+            nodes=self.addresses(nodes),
             own=np.isin(nodes, own),
             channel=np.append(channel, 0).astype(np.int32),
             sample_uc=np.append(sample_uc, 0),
             starts=np.append(0, np.cumsum(np.bincount(rows, minlength=len(nodes)))),
             peers=peers[order].astype(np.int32),
             loss=np.tile(links.loss, 2)[order],
+            row=gateway_row,
         )
 
     def _widen(self, nodes: NDArray[np.int64], wanted: int) -> NDArray[np.int64]:

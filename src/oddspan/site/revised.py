@@ -98,6 +98,46 @@ class RevisedSite(Site):
             return None
         return np.where(self._places < 0, len(self._places), self._places)[: self.sensors]
 
+    @cached_property
+    def resurveyed(self) -> bool:
+        if not (old := self.previous) or (old.sensors, old.gateways) != (self.sensors, self.gateways):
+            return True
+
+        def inputs(site: Site) -> list[Any]:
+            settings, sample_uc = site.settings, [channel.sample_uc for channel in site.channels]
+            found = [settings.bridge, settings.radio, site.files.packed.get("links.csv")]
+            if settings.bridge:
+                return [*found, sample_uc, site.lanes]
+            nodes = np.arange(len(site.names))
+            tables = site.in_use(nodes), np.array(sample_uc)[site.channel_of]
+            return found + [
+                each.tobytes() for each in (*tables, site.positions(nodes[: 0 if found[2] else None]))
+            ]
+
+        return inputs(old) != inputs(self)
+
+    @cached_property
+    def installed(self) -> frozenset[int]:
+        """Those that are new, had no path, or exchange over half of their links to nodes that stay."""
+        if not (old := self.previous) or not self.resurveyed:
+            return frozenset()
+        if self.settings.bridge and self.settings.bridge == old.settings.bridge:
+            return frozenset()
+        nodes, numbers = np.arange(len(self.names)), self.numbers_of(old)
+        stays = np.zeros(len(nodes), bool)
+        stays[numbers] = old.in_use(np.arange(len(numbers))) & self.in_use(numbers)
+        before, after = old.links(np.arange(len(numbers))), self.links(nodes)
+        before = before._replace(a=numbers[before.a], b=numbers[before.b])
+        before = before.where(stays[before.a] & stays[before.b])
+        kept = after.where(np.isin(after.a << 32 | after.b, before.a << 32 | before.b))
+        had, has, keeps = (
+            np.bincount(np.append(a, b), minlength=len(nodes)) for a, b, _ in (before, after, kept)
+        )
+        stranded = np.zeros(len(nodes), bool)
+        stranded[: old.sensors] = (old.home < 0) & (self.home[: old.sensors] >= 0)
+        fresh = self.in_use(nodes) & (~stays | ((2 * keeps < had) & (has > keeps)) | stranded)
+        return frozenset(self.addresses(nodes[fresh]).tolist())
+
     @property
     def rounds(self) -> int:
         return self._local.rounds

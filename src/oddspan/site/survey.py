@@ -24,9 +24,9 @@ class Survey:
     """A gateway's own sensors and those around them. Arrays are indexed by position in `nodes`."""
 
     gateway: int
-    """The gateway's node number."""
+    """The gateway's address."""
     nodes: NDArray[np.int64]
-    """Node numbers, rising: the sensors, then this gateway as the last. No other gateway."""
+    """Addresses: the sensors, rising, then this gateway as the last. No other gateway."""
     own: NDArray[np.bool_]
     """The sensors whose home this gateway is. Each has a path to it through other such sensors."""
     channel: NDArray[np.int32]
@@ -35,3 +35,8 @@ class Survey:
     """Compressed rows: the links of position i are `starts[i]:starts[i + 1]`. Each link stands both ways."""
     peers: NDArray[np.int32]
     loss: NDArray[np.float64]
+    row: int
+    """The gateway's."""
+
+    def position(self, node: int) -> int:
+        return len(self.nodes) - 1 if node == self.gateway else int(np.searchsorted(self.nodes[:-1], node))

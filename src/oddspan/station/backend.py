@@ -78,7 +78,7 @@ class StationBackend:
             notes=status.notes,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
-            warning=status.warning,
+            warning=self._pair.revisions.warning,
             stalls={part: cause for part, cause in stalls.items() if cause},
         )
 

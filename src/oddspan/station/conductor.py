@@ -84,8 +84,13 @@ class Conductor:
         lockstep: bool,
         neighbours: Callable[[int], list[int]] | None = None,
         watcher: Watcher | None = None,
+        order: NDArray[Any] | None = None,
     ) -> None:
-        """`neighbours` gives the gateways that might reach a gateway's sensors; by default, the next rows."""
+        """`neighbours` gives the gateways that might reach a gateway's sensors; by default, the next rows.
+
+        `order` is each sensor's place in the roster, unless that is its number.
+        """
+        self._order = order
         self._channels = [channel.within(len(home)) for channel in channels]
         self._lockstep, self._round_slots = lockstep, settings.round_slots
         judging_slots = min(JUDGING_SLOTS * (gateways - 1), MOST_JUDGING * settings.round_slots)
@@ -188,18 +193,28 @@ class Conductor:
             owing.update(gateway for gateway, report in heard.items() if report.answer.mending)
         return (owing if owing or this.news else this.held) & self._up
 
-    def drain(self) -> tuple[list[Word], list[Decision]]:
+    @property
+    def round(self) -> int:
+        """The one that it will decide next."""
+        return self._round.number
+
+    def drain(self, until: int | None = None) -> tuple[list[Word], list[Decision]]:
+        """It takes no step in round `until`, or later."""
         decisions = []
         if self._term is not None:
             self._planner.idle()
-        while self._term is not None and self._ready() and (decision := self._step(self._term)):
+        while self._term is not None and (until is None or self.round < until) and self._ready():
+            if not (decision := self._step(self._term)):
+                break
             decisions.append(decision)
             self._round = self._open(decision.round + 1)
         words, self._words = self._words, []
         return words, decisions
 
     def _open(self, number: int) -> _Round:
-        return _Round(number, number * self._round_slots, Evaluator(self._channels, self._roster))
+        return _Round(
+            number, number * self._round_slots, Evaluator(self._channels, self._roster, self._order)
+        )
 
     @property
     def _heard(self) -> dict[int, ParsedAnswer]:
@@ -275,7 +290,7 @@ class Conductor:
         alive = self._up - {gateway for gateway in this.late if self._overdue(gateway)}
         evaluation = this.evaluator.best(this.queries, reports, alive)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
-        if evaluation and not (any(evaluation.coverage.readings) or evaluation.coverage.no_reading):
+        if evaluation and not evaluation.reached:
             decision = refused(
                 this.number, "no sensor was reached", self._roster.sensors, len(self._channels), slot
             )

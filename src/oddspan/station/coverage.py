@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Container, Mapping
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,9 @@ from oddspan.detect.exact import Ints
 from oddspan.log.decision import Ranges, ranges
 from oddspan.mesh.battery import PARTS
 from oddspan.mesh.wire import Answer
+
+UNUSED: Final = -2
+"""The home of a number that is not in the roster."""
 
 
 class Coverage(NamedTuple):
@@ -27,14 +30,14 @@ class Roster:
     def __init__(self, channel_of: NDArray[Any], home: NDArray[Any], gateways: int, channels: int) -> None:
         self.sensors, self.gateways, self.home = len(home), gateways, home
         self._channel_of, self._channels = channel_of, channels
-        # The last row holds the sensors without a home.
-        row = home.astype(np.int64) % (gateways + 1)
-        own = np.bincount(row * channels + channel_of, minlength=(gateways + 1) * channels)
-        self._own = own.reshape(gateways + 1, channels)
+        # The last row holds the sensors without a home. Unused numbers go one further, and are dropped.
+        row = np.where(home < 0, gateways - 1 - home.astype(np.int64), home)
+        own = np.bincount(row * channels + channel_of, minlength=(gateways + 2) * channels)
+        self._own = own.reshape(gateways + 2, channels)[:-1]
         self.sizes: list[int] = self._own.sum(axis=1).tolist()
         starts = np.flatnonzero(np.diff(row, prepend=-1))
-        self._runs = np.column_stack([starts, np.append(starts[1:], self.sensors)[: len(starts)] - 1])
-        self._run_home = row[starts]
+        runs = np.column_stack([starts, np.append(starts[1:], self.sensors)[: len(starts)] - 1])
+        self._runs, self._run_home = runs[row[starts] <= gateways], row[starts][row[starts] <= gateways]
 
     def plausible(self, answer: Answer) -> bool:
         """Whether the Answer's lists could be true of its gateway."""
@@ -44,7 +47,7 @@ class Roster:
             all(len(set(each)) == len(each) and all(0 <= s < self.sensors for s in each) for each in lists)
             and all(0 <= sensor < self.sensors and 0 <= parts <= PARTS for sensor, parts in answer.charges)
             and bool((self.home[answer.missing] == answer.gateway).all())
-            and bool((self.home[answer.guests] != answer.gateway).all())
+            and not np.isin(self.home[answer.guests], (answer.gateway, UNUSED)).any()
             and all(
                 sensor in guests or (self.home[sensor] == answer.gateway and sensor not in missing)
                 for sensor in answer.no_reading

@@ -18,15 +18,20 @@ from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster
 from oddspan.net.health import HostHealth
 from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway, Words
+from oddspan.net.revisions import Dispatch
 from oddspan.net.transport import stretch
+from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
-from oddspan.station.setup import conductor_for, peer_of, settings_for
+from oddspan.station.setup import peer_of, settings_for
+from oddspan.station.succession import Succession
 
 GATHER_S: Final = 30.0
 """Round 0 waits this long for each next peer. A peer that misses it starts without the clock."""
 REGATHER_S: Final = 3.0
 """The same after all peers were down or out of reach, when sensors gain nothing by a longer wait."""
+LEAD_ROUNDS: Final = 2
+"""A revision takes effect so many rounds after the present one, so every peer has a whole round to get it."""
 
 
 Report = TypeVar("Report", bound=GatewayToStation)
@@ -41,17 +46,28 @@ class Desk(ABC, Generic[Report, Reply]):
     def __init__(self, cluster: Cluster, site: Site) -> None:
         self.health: dict[int, HostHealth] = {}
         settings = settings_for(site, cluster.protocol)
-        self._conductor = conductor_for(site, settings, cluster.lockstep)
+        self._cluster = cluster
+        self._history = History.played(site) if cluster.lockstep else History.begin(site)
+        self._conductor = Succession(self._history, settings, cluster.lockstep)
         self._round_slots, self._lockstep = settings.round_slots, cluster.lockstep
         self._rounds = min(cluster.rounds or MAX_ROUNDS, site.rounds or MAX_ROUNDS)
         self._peers = len(cluster.peer_names)
-        self._peer_of = peer_of(cluster, site)
-        self._gateways_of: dict[int, list[int]] = defaultdict(list)
-        for gateway, peer in enumerate(self._peer_of):
-            self._gateways_of[peer].append(gateway)
+        self._assign_gateways()
         self._connected: set[int] = set()
         self._due: set[int] = set()
         """Peers that are owed a reply."""
+
+    def _assign_gateways(self) -> None:
+        self._peer_of = peer_of(self._cluster, self._history.site)
+        self._gateways_of: dict[int, list[int]] = defaultdict(list)
+        for gateway, peer in enumerate(self._peer_of):
+            self._gateways_of[peer].append(gateway)
+
+    def follow(self, history: History, judged: int) -> None:
+        """As `Succession.follow`. Its revision 0 must be the site that the desk was made for."""
+        self._history = history
+        self._conductor.follow(history, judged)
+        self._assign_gateways()
 
     @property
     def gateways_up(self) -> int:
@@ -64,8 +80,8 @@ class Desk(ABC, Generic[Report, Reply]):
 
     def set_wanted(self, wanted: Wanted) -> None:
         """Any thread may call this. In lockstep the wall clock would decide in which round it counts."""
-        if self._conductor.watcher and not self._lockstep:
-            self._conductor.watcher.told = wanted
+        if not self._lockstep:
+            self._conductor.wanted = wanted
 
     @abstractmethod
     def lead(self, term: int | None, next_round: int) -> None:
@@ -73,7 +89,10 @@ class Desk(ABC, Generic[Report, Reply]):
 
     def receive(self, peer: int, report: Report, now_s: float) -> None:
         """Raises DecodeError for a report that this peer cannot have made."""
-        if not report.gateways() <= set(self._gateways_of[peer]):
+        named = report.gateways()
+        if report.revision > self._history.site.revision:  # It may have gateways that this station has not.
+            named = {gateway for gateway in named if gateway < len(self._peer_of)}
+        if not named <= set(self._gateways_of[peer]):
             raise DecodeError("a report on another peer's gateway")
         if not all(
             0 <= answer.round < self._rounds and 0 <= answer.slot <= self._round_slots
@@ -125,6 +144,7 @@ class ClockDesk(Desk[Report, Reply]):
     def __init__(self, cluster: Cluster, site: Site) -> None:
         super().__init__(cluster, site)
         self._role = cluster.peer_role
+        self._dispatch = Dispatch(self._history)
         self._up = set(range(site.gateways))
         """A new station expects all, for a round, or it would decide on the first peer to connect."""
         self._gather_s = REGATHER_S * stretch(cluster)
@@ -149,6 +169,19 @@ class ClockDesk(Desk[Report, Reply]):
             return f"no running {self._role} reaches this station; without any, time stands still"
         return None
 
+    def follow(self, history: History, judged: int) -> None:
+        super().follow(history, judged)
+        self._dispatch.follow(
+            history, self._latest // self._round_slots + LEAD_ROUNDS if self._running else 0
+        )
+        self._due.update(self._running, self._ready)
+
+    def _replies(self, words: Words, common: Reply) -> list[tuple[int, Reply]]:
+        replies = super()._replies(words, common)
+        for peer, reply in replies:
+            reply.revisions = self._dispatch.owed(peer)
+        return replies
+
     def lead(self, term: int | None, next_round: int) -> None:
         self._term, self._next_round = term, next_round
         # Peers that lost their disks may have been started in the past by a station that lost its own.
@@ -157,6 +190,10 @@ class ClockDesk(Desk[Report, Reply]):
         self._due.update(self._running, self._ready)
 
     def _receive(self, peer: int, report: Report, now_s: float) -> None:
+        sound = self._dispatch.hear(peer, report)
+        if not sound or (self._dispatch.lacks(report) and not report.running):
+            self._due.add(peer)
+            return
         if not report.running or now_s - self._replied_s.get(peer, -REPORT_S) >= REPORT_S / 2:
             self._replied_s[peer] = now_s
             self._due.add(peer)
@@ -179,7 +216,7 @@ class ClockDesk(Desk[Report, Reply]):
         else:
             self._hear(report.told)
         gateways = self._gateways_of[peer]
-        if len(report.dark) < len(gateways) or not self._any_running_gateway():
+        if set(gateways).difference(report.dark) or not self._any_running_gateway():
             self._latest = max(self._latest, report.slot)
             if report.slot > self._clock and (gateways or self._gateways_lost()):
                 turned = self._ticked and report.slot // self._round_slots > self._clock // self._round_slots
@@ -190,6 +227,7 @@ class ClockDesk(Desk[Report, Reply]):
 
     def peer_down(self, peer: int) -> None:
         super().peer_down(peer)
+        self._dispatch.drop(peer)
         for table in self._running, self._ready, self._replied_s:
             table.pop(peer, None)
         self._review(peer)

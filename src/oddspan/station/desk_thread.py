@@ -12,9 +12,11 @@ from oddspan.log.calendar import Sighting
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.port import GatewayToStation, StationToGateway, stage
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.pacing import gateway_desk
 from oddspan.station.replica_thread import ReplicaThread
+from oddspan.station.revisions import SCRIPT_LEAD_ROUNDS
 from oddspan.station.setup import settings_for
 from oddspan.station.worker import Worker
 
@@ -26,7 +28,10 @@ class DeskThread(Worker):
         super().__init__("desk", TICK_S)
         self.desk = gateway_desk(cluster, site)
         self.handler = Handler(self.desk.report_type, self._receive, down=partial(self._receive, report=None))
-        self._pair, self._names = pair, cluster.peer_names
+        self._pair, self._names, self._cluster = pair, cluster.peer_names, cluster
+        self._site = site
+        """The revision 0 that the desk was made for."""
+        self._followed = 0, 0
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (-1, False)
         self._term: int | None = None
@@ -47,9 +52,26 @@ class DeskThread(Worker):
             self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], peers_ms)
             self._pair.wake()
 
+    def _follow_revisions(self) -> bool:
+        """Returns whether the log has said what the site is. A run waits for all of its revisions."""
+        cluster, status = self._cluster, self._pair.replica_node.status
+        horizon = MAX_ROUNDS if cluster.lockstep else status.rounds + SCRIPT_LEAD_ROUNDS
+        history = self._pair.revisions.tend(horizon, cluster.site_revision)
+        if history is None or (cluster.lockstep and any(True for _ in history.unplayed())):
+            return False
+        if history.sites[0] is not self._site:
+            self._site, self.desk = history.sites[0], gateway_desk(cluster, history.sites[0])
+        if self._followed != (len(history.revisions), status.revision):
+            self._followed = len(history.revisions), status.revision
+            self.desk.follow(history, status.revision)
+        return True
+
     def _step(self) -> Callable[[Endpoint], None] | None:
+        if not self._follow_revisions():
+            if not self._cluster.lockstep:  # There, no report is ever repeated.
+                self._reports.clear()
+            return None
         desk, replica_node = self.desk, self._pair.replica_node
-        self._pair.revisions.tend(0)
         duty = replica_node.status.duty
         if (term := duty.term if duty else None) != self._term:
             self._term = term

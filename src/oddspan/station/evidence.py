@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from oddspan.detect import spans
 from oddspan.detect.cost import Mesh, Scene
+from oddspan.detect.exact import Ints
 from oddspan.detect.method import assess
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import ChannelQuery, Query
@@ -94,6 +95,12 @@ class Evaluation(NamedTuple):
         return all(scene.finding.decided for scene in self.scenes)
 
     @property
+    def reached(self) -> bool:
+        """Whether any sensor was heard, even if only with an outdated reading."""
+        outdated = any(answer.outdated for answer in self.answers.values())
+        return outdated or any(self.coverage.readings) or bool(self.coverage.no_reading)
+
+    @property
     def consistent(self) -> bool:
         """Whether the counts could be those of the covered sensors. Only a faulty gateway makes them not."""
         for scene in self.scenes:
@@ -133,8 +140,8 @@ class Evaluation(NamedTuple):
 class Evaluator:
     """Makes evaluations from one round's sound reports, and remembers the last few, as each is dear."""
 
-    def __init__(self, channels: Sequence[ChannelQuery], roster: Roster) -> None:
-        self._channels, self._roster = channels, roster
+    def __init__(self, channels: Sequence[ChannelQuery], roster: Roster, order: Ints | None = None) -> None:
+        self._channels, self._roster, self._order = channels, roster, order
         self._evaluations: dict[tuple[tuple[bytes, ...], tuple[ParsedAnswer, ...]], Evaluation] = {}
 
     def evaluate(self, queries: list[bytes], reports: Mapping[int, ParsedAnswer]) -> Evaluation | None:
@@ -193,5 +200,7 @@ class Evaluator:
         sizes = {g: self._roster.sizes[g] - len(a.missing) + len(a.guests) for g, a in answers.items()}
         busiest = max((sizes[g] / a.branches for g, a in answers.items() if a.branches > 0), default=0)
         mesh = Mesh(busiest / max(1, sum(sizes.values())), max(1, *sizes.values()))
-        scenes = assess(self._channels, answered, coverage.readings, coverage.absent, mesh, unasked)
+        scenes = assess(
+            self._channels, answered, coverage.readings, coverage.absent, mesh, unasked, self._order
+        )
         return Evaluation(queries, answers, coverage, scenes, owing)

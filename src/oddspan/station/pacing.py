@@ -52,7 +52,7 @@ class LockstepDesk(_GrantingDesk):
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
         super().__init__(cluster, site)
-        self._turns = Turns(self._conductor, site.gateways, self._round_slots)
+        self._turns = Turns(self._conductor, self._history.site.gateways, self._round_slots)
 
     def lead(self, term: int | None, next_round: int) -> None:
         pass

@@ -21,7 +21,6 @@ from oddspan.net.process import run_process, together
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
 from oddspan.station.replica_thread import ReplicaThread
-from oddspan.station.zeros import fingerprint_with_zeros, require_same_zeros
 
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
@@ -38,10 +37,9 @@ def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | Non
 
 async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
     site, names = (
-        load_site(cluster.site, need_readings=False, live=bool(cluster.gateways)),
+        load_site(cluster.site, need_readings=False, live=bool(cluster.gateways), lenient=True),
         cluster.station_names,
     )
-    require_same_zeros(site, folder)
     pair = ReplicaThread(cluster, name, folder, site)
     handlers: dict[Role, Handler] = {"station": pair.handler}
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]
@@ -56,7 +54,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         parts += [desk.run, lambda _: serve(StationBackend(pair, desk), options)]
 
     gc.freeze()
-    endpoint = Endpoint(cluster, name, fingerprint_with_zeros(site), handlers)
+    endpoint = Endpoint(cluster, name, site.round_slots, handlers)
     with closing(pair.replica_node):
         try:
             await endpoint.listen(listen)

@@ -6,8 +6,6 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from msgspec import structs
-
 from oddspan.log.calendar import Calendar
 from oddspan.log.messages import Message
 from oddspan.log.node import TICK_S, ReplicaNode
@@ -17,7 +15,6 @@ from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.model import Site
 from oddspan.station.revisions import Revisions
 from oddspan.station.worker import Worker
-from oddspan.station.zeros import record_zeros
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +29,6 @@ class ReplicaThread(Worker):
             site=site.fingerprint,
             sensors=site.sensors,
             channels=len(site.channels),
-            delays=", ".join(f"{key} = {rounds}" for key, rounds in structs.asdict(site.alarms).items()),
             calendar=Calendar.of(site),
         )
         self.revisions = Revisions(self.replica_node, site)
@@ -40,7 +36,6 @@ class ReplicaThread(Worker):
         self.subscribers: list[Callable[[], None]] = [self._log_standing]
         """Called on the event loop after the replica node's status has changed."""
         self._logged = ""
-        self._site, self._folder = site, folder
 
     def _receive(self, peer: str, message: Message) -> None:
         self.replica_node.receive(peer, message)
@@ -49,8 +44,6 @@ class ReplicaThread(Worker):
     def _step(self) -> Callable[[Endpoint], None] | None:
         before = self.replica_node.status
         sends = self.replica_node.step(time.monotonic())
-        if self.replica_node.status.serving and not before.serving:
-            record_zeros(self._site, self._folder)
         changed = self.replica_node.status != before
         return partial(self._announce, sends, changed) if sends or changed else None
 

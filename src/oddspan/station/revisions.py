@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 
 SCRIPT_LEAD_ROUNDS: Final = 4
 """A `revisions/ROUND/` is proposed this early, so that every host has it in time."""
+AT_A_START: Final = "saved by `oddspan up`"
 
 
 class Revisions:
@@ -29,11 +30,13 @@ class Revisions:
         """As last read. Until the log's revision 0 is, the folder stands in for it."""
         self.saved = 0
         """How many revisions have been read from the log."""
+        self.warning: str | None = None
+        """That the folder has edits which no revision holds."""
         self._node = node
         self._notes = 0
         self._lock = threading.Lock()
         self._own: Future[Revision] | None = None
-        self._faulty_script = False
+        self._faulty_script = self._compared = self._matched = False
 
     def history(self) -> History:
         """With the revision of every round that this station has saved or holds. Raises StoreError."""
@@ -43,6 +46,7 @@ class Revisions:
                     known = self.known
                     self.known = known.then(revision) if self.saved else History.begin(known.local, revision)
                     self.saved += 1
+                    self._compared = False
                 self._notes = notes
             return self.known
 
@@ -61,30 +65,48 @@ class Revisions:
             raise UserError(f"nothing differs from revision {base}")
         return self._save(revision)
 
-    def tend(self, horizon: int) -> None:
-        """Propose revision 0, or the next of the folder's `revisions/` whose round is before `horizon`.
+    def tend(self, horizon: int, folder_as: int | None = None) -> History | None:
+        """Propose what is due, and return the history if rounds may be judged under it.
 
-        Every station does so, and the log keeps one. Raises UserError if the log is another site's.
+        Due are revision 0, the folder as revision `folder_as`, and each of its `revisions/` before round
+        `horizon`. Every station proposes them, and the log keeps one. Raises UserError for a wrong folder.
         """
-        status = self._node.status
         try:
             history = self.history()
         except StoreError:
-            return
-        if not (status.serving and status.identity) or (self._own and not self._own.done()):
-            return
+            history = self.known
+        else:
+            if self._node.status.serving and not (self._own and not self._own.done()):
+                revision = self._next(history, horizon, folder_as)
+                self._own = self._save(revision) if revision else None
+        if self.saved <= (folder_as or 0):
+            return None
+        if not self._compared:
+            self._compare(history)
+        return history
+
+    def _next(self, history: History, horizon: int, folder_as: int | None) -> Revision | None:
+        local, identity = history.local, self._node.status.identity
         if not self.saved:
-            if fault := status.identity.mismatch(history.local.fingerprint, status.identity.stations):
+            if identity and (fault := identity.mismatch(local.fingerprint, identity.stations)):
                 raise UserError(f"{self._node.reader.path.parent} {fault}")
-            self._own = self._save(history.revisions[0])
-        elif next(history.unplayed(), horizon) < horizon and not self._faulty_script:
+            return history.revisions[0]
+        if self.saved <= (folder_as or 0):
+            return history.draft(local.files, AT_A_START)
+        if next(history.unplayed(), horizon) < horizon and not self._faulty_script:
             try:
-                revision = history.next_scripted()
+                return history.next_scripted()
             except UserError as error:
                 log.warning("%s; neither it nor a later one is played", error)
                 self._faulty_script = True
-            else:
-                self._own = self._save(revision) if revision else None
+        return None
+
+    def _compare(self, history: History) -> None:
+        history.require_round(history.local)
+        self._compared, self._matched = True, self._matched or history.matches(history.local.files)
+        self.warning = None
+        if not self._matched:
+            self.warning = f"{history.local.folder} has edits that are not in force; see `oddspan revise`"
 
     def _save(self, revision: Revision) -> Future[Revision]:
         outcome: Future[Revision] = Future()

@@ -12,15 +12,21 @@ from oddspan.mesh.settings import Protocol, Settings
 from oddspan.net.config import Cluster
 from oddspan.site.model import Site
 from oddspan.station.conductor import Conductor
+from oddspan.station.coverage import UNUSED
 from oddspan.station.watcher import Watcher
 
 
 def queries_of(site: Site) -> list[ChannelQuery]:
-    return [ChannelQuery(each.k, each.threshold_steps, each.top) for each in site.channels]
+    """By lane. A vacant one asks nothing."""
+    queries = [ChannelQuery(1)] * site.lane_count
+    for lane, each in zip(site.lanes, site.channels, strict=True):
+        queries[lane] = ChannelQuery(each.k, each.threshold_steps, each.top)
+    return queries
 
 
 def settings_for(site: Site, protocol: Protocol) -> Settings:
-    """Only `raw` changes the round: it gets as many slots as it needs, and so has no deadline."""
+    """Those of revision 0. Only `raw` changes the round: it gets all the slots that it needs."""
+    site = site.lineage()[0]
     round_slots = site.round_slots
     if protocol == "raw":
         round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
@@ -36,8 +42,13 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
     neighbours = cache(site.neighbour_gateways)
     # The classic scheme floods each plan to every sensor, so a watch list would be unfair to it.
     watcher = None if settings.protocol == "classic" else Watcher(site)
+    lane_of, home = site.channel_of, site.home
+    if site.lanes != list(range(site.lane_count)):
+        lane_of = site.lanes_of(np.arange(site.sensors))
+    if site.renumbered:
+        home = np.where(site.in_use(np.arange(site.sensors)), home, UNUSED)
     return Conductor(
-        channels, site.channel_of, site.home, site.gateways, settings, lockstep, neighbours, watcher
+        channels, lane_of, home, site.gateways, settings, lockstep, neighbours, watcher, site.order
     )
 
 
@@ -46,7 +57,7 @@ def peer_of(cluster: Cluster, site: Site) -> list[int]:
     rows = np.arange(site.gateways)
     if not cluster.gateways:
         rows = site.owner(len(cluster.host_addresses), site.sensors + rows, cluster.hosts.cut_across)
-    elif cluster.gateways != site.gateways:
+    elif cluster.gateways != site.gateways and site.paths:  # A revision in the log may add one first.
         raise UserError(
             f"the cluster file says gateways = {cluster.gateways}, but the site has {site.gateways}"
         )

@@ -17,11 +17,11 @@ from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.net.port import Words
-from oddspan.station.conductor import Conductor
+from oddspan.station.succession import Succession
 
 
 class Turns:
-    def __init__(self, conductor: Conductor, gateways: int, round_slots: int) -> None:
+    def __init__(self, conductor: Succession, gateways: int, round_slots: int) -> None:
         self.grant = 0
         self._conductor = conductor
         self._round_slots = round_slots

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Final
 
+from msgspec import structs
+
 from oddspan.alarms import watched
 from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Wanted
@@ -28,7 +30,7 @@ class Watcher:
         self.told: Wanted | None = None
         """From the saved alarms and pins; any thread may set it. Without it, its own decisions say."""
         self._site, self._tracker = site, Tracker()
-        self._watches: list[Watch] = [()] * len(site.channels)
+        self._watches: list[Watch] = [()] * site.lane_count
         self._plan: Query | None = None
         """The plan with which the list last went out."""
         self._waited = self._rest = 0
@@ -47,7 +49,8 @@ class Watcher:
     def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
         if self.told is None and decision.round >= self._tracker.rounds:
-            self._tracker.take(decision, self._site)
+            channels = [decision.channels[lane] for lane in self._site.lanes]
+            self._tracker.take(structs.replace(decision, channels=channels), self._site)
         wanted = self.told or watched.wanted(self._site, self._tracker, ())
         held = {sensor for watch in self._watches for sensor, _ in watch}
         self._waited = 0 if held == set(wanted.sensors) else self._waited + 1
@@ -57,9 +60,10 @@ class Watcher:
             return
         self._rest = REST_ROUNDS if plan == self._plan else self._rest
         self._plan, self._waited, sensors = plan, 0, sorted(wanted.sensors)
-        channels = self._site.channels_of(sensors).tolist()
+        sensors = [sensor for sensor in sensors if sensor < self._site.sensors]  # It may be told early.
+        lanes = self._site.lanes_of(sensors).tolist()
         self._watches = [
-            _with_guesses([s for s, own in zip(sensors, channels, strict=True) if own == row], *pair)
+            _with_guesses([s for s, own in zip(sensors, lanes, strict=True) if own == row], *pair)
             for row, pair in enumerate(zip(scenes, plan.lanes, strict=True))
         ]
 

@@ -46,7 +46,7 @@ class Desk:
         handler = Handler(
             HostToStation, self.receive, down=lambda peer: self.desk.peer_down(host_index(peer))
         )
-        self.endpoint = Endpoint(cluster, name, site.fingerprint, {"host": handler})
+        self.endpoint = Endpoint(cluster, name, site.round_slots, {"host": handler})
 
     def receive(self, peer, report):
         self.answers += report.told
@@ -208,7 +208,7 @@ def test_garbage_on_a_hosts_port_and_nonsense_from_its_peers_stop_nothing(tmp_pa
 
     async def main():
         async with desk_of(cluster, site) as desk, serving(cluster, site, 1):
-            peer = Endpoint(cluster, "host-0", site.fingerprint, {"host": Handler(object, lambda *_: None)})
+            peer = Endpoint(cluster, "host-0", site.round_slots, {"host": Handler(object, lambda *_: None)})
             peer.dial("host-1")
             for message in nonsense:
                 await until(lambda: peer.is_up("host-1"))

@@ -1,6 +1,7 @@
 """When a paced host goes on and when it waits, on a made-up clock; and what it keeps across a restart."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -122,23 +123,29 @@ def checkpoint():
     world = world_of([Script(listen(3)), Script()], [], rounds=2)
     medium = Medium(world)
     medium.advance(ROUND_SLOTS + 1)
-    return Checkpoint.of(medium)
+    return Checkpoint.of(medium, digests=[b"site"])
+
+
+def checkpoints_of(folder, digest=b"site"):
+    return Checkpoints(
+        folder, SimpleNamespace(digests=[digest], sites=[SimpleNamespace(fingerprint="")]), "raw"
+    )
 
 
 def test_meters_and_flash_come_back_from_a_checkpoint(tmp_path, checkpoint):
-    Checkpoints(tmp_path, b"share").save(checkpoint)
-    loaded, world = Checkpoints(tmp_path, b"share").load(), world_of([Script(listen(3)), Script()], [])
-    loaded.restore(world.meters)
+    checkpoints_of(tmp_path).save(checkpoint)
+    loaded, world = checkpoints_of(tmp_path).load(), world_of([Script(listen(3)), Script()], [])
+    loaded.restore(world)
     assert (loaded.slot, loaded.flash) == (ROUND_SLOTS + 1, {0: b"1 results", 1: b"0 results"})
     part = run(world)
     assert (part.rounds, part.radio_uc.tolist()) == (2, [44, 0])
 
 
 def test_a_checkpoint_that_is_missing_damaged_or_anothers_is_not_used(tmp_path, checkpoint):
-    checkpoints, path = Checkpoints(tmp_path, b"share"), tmp_path / "checkpoint"
+    checkpoints, path = checkpoints_of(tmp_path), tmp_path / "checkpoint"
     assert checkpoints.load() is None
     checkpoints.save(checkpoint)
-    assert Checkpoints(tmp_path, b"other").load() is None
+    assert checkpoints_of(tmp_path, b"other").load() is None
     whole = path.read_bytes()
     for at in range(len(whole)):
         for damaged in whole[:at], whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]:
@@ -152,7 +159,7 @@ def test_a_full_disk_is_reported_once_and_keeps_the_last_checkpoint(
     def full(path, content):
         raise OSError(28, "No space left on device")
 
-    checkpoints = Checkpoints(tmp_path, b"share")
+    checkpoints = checkpoints_of(tmp_path)
     checkpoints.save(checkpoint)
     monkeypatch.setattr("oddspan.sim.host.checkpoint.write_whole", full)
     checkpoints.save(checkpoint)

@@ -26,6 +26,8 @@ class Contributors(NamedTuple):
     sensors: frozenset[int]
     blank: frozenset[int]
     """Those of them that had no reading."""
+    marks: frozenset[int] = frozenset()
+    """The versions of those that a revision has touched, as in values.py."""
 
 
 NOBODY: Final = Contributors(frozenset(), frozenset())
@@ -191,6 +193,8 @@ class Call(NamedTuple):
     """The row of the one that it comes from."""
     keeps: bool = False
     """The present tree will serve the next shift too."""
+    post: tuple[int, ...] = ()
+    """The stretches of sensors for which letters will follow, as in post/parcels.py."""
 
     def reply_slot(self, timeline: Timeline, slot: int) -> int:
         """When the node with this first slot replies to a QUERY or a RESCUE."""
@@ -206,12 +210,13 @@ class Call(NamedTuple):
         for query in self.queries:
             out.blob(query)
         _write_plan_id(out, self.plan, number)
-        out.rising(self.forget)
+        _write_set(out, frozenset(self.forget), 0)
         _write_errands(out, self.errands)
         out.flag(self.hurried)
         out.flag(self.confirms)
         out.number(self.gateway)
         out.flag(self.keeps)
+        out.rising(self.post)
         return out.to_bytes()
 
     @staticmethod
@@ -220,10 +225,10 @@ class Call(NamedTuple):
         purpose = Purpose(source.fixed(2))
         start = source.signed(0 if purpose else 10)
         queries = [source.blob() for _ in range(source.number())]
-        plan, forget = _read_plan_id(source, number), source.rising()
+        plan, forget = _read_plan_id(source, number), sorted(_read_set(source, 0))
         errands, hurried, confirms = _read_errands(source), source.flag(), source.flag()
-        gateway, keeps = source.number(), source.flag()
-        return Call(purpose, start, queries, plan, forget, errands, hurried, confirms, gateway, keeps)
+        gateway, keeps, post = source.number(), source.flag(), tuple(source.rising())
+        return Call(purpose, start, queries, plan, forget, errands, hurried, confirms, gateway, keeps, post)
 
 
 class Way(IntEnum):
@@ -245,6 +250,7 @@ class Wave(NamedTuple):
     """The row of the sender's."""
     keeps: bool = False
     """As in a call. Forwarders pass such a wave on."""
+    post: tuple[int, ...] = ()
 
     def encode(self) -> bytes:
         """Errands that do not fit one frame are left out."""
@@ -252,6 +258,7 @@ class Wave(NamedTuple):
         _write_errands(out, self.errands)
         out.number(self.gateway)
         out.flag(self.keeps)
+        out.rising(self.post)
         payload = bytes((WAVE | self.way,)) + (out.to_bytes() if any(self[1:]) else b"")
         return payload if len(payload) <= MAX_PAYLOAD else self._replace(errands=self.errands[:-1]).encode()
 
@@ -260,4 +267,6 @@ class Wave(NamedTuple):
         if not payload or payload[0] & ~3 != WAVE:
             raise DecodeError("not a wave")
         way, source = Way(payload[0] & 3), Reader(payload[1:])
-        return Wave(way, _read_errands(source), source.number(), source.flag()) if payload[1:] else Wave(way)
+        if not payload[1:]:
+            return Wave(way)
+        return Wave(way, _read_errands(source), source.number(), source.flag(), tuple(source.rising()))

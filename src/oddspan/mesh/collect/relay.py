@@ -72,6 +72,7 @@ class Relay:
     __slots__ = (
         "calls",
         "current",
+        "forgotten",
         "forwarded",
         "kept",
         "kinds",
@@ -91,6 +92,8 @@ class Relay:
         """Counted here, in every pass of this round."""
         self.forwarded: dict[int, Values] = {}
         """What each child has named in this round, which says where to send an errand."""
+        self.forgotten: dict[int, set[int]] = {}
+        """The sensors below each child that a call has taken out of its reports. Letters must find them."""
         self.reports: dict[int, Report | None] = {}
         """The aggregators among its children, with their latest reports; None for a new one."""
         self.listed: dict[int, Contributors] = {}
@@ -104,6 +107,7 @@ class Relay:
         """Begin a round. Returns the children to await."""
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
         self.current.clear()
+        self.forgotten.clear()
         base = self.link.origin
         return [
             Feed(node, child.port, base + child.slot, _POLLS[child.standing], child.aggregator)
@@ -178,6 +182,7 @@ class Relay:
         able = queries is not None or plan is not None
         kept = self.kept if able else {}
         sensors, blank = frozenset(kinds.sensors(kept)), frozenset(kinds.blanks(kept))
+        marks = kinds.marks(kept)
         short, stale, parts = bool(self.kept) and not able, False, []
         reports = [report for report in self.reports.values() if report]
         for report in reports:
@@ -188,12 +193,20 @@ class Relay:
             )
             if theirs.sensors and fits and sensors.isdisjoint(theirs.sensors):
                 sensors, blank = theirs.sensors | sensors, theirs.blank | blank
+                marks |= theirs.marks
                 parts.append(report.summaries)
             elif theirs.sensors:
                 short = True
         earliest = min([self.link.route.slot, *(report.earliest for report in reports)])
         return Report(
-            self.named, Contributors(sensors, blank), [], plan, stale, short, earliest, self.link.route.slot
+            self.named,
+            Contributors(sensors, blank, marks),
+            [],
+            plan,
+            stale,
+            short,
+            earliest,
+            self.link.route.slot,
         ), parts
 
     def drop_summaries(self) -> None:
@@ -202,7 +215,7 @@ class Relay:
 
     def below(self, child: int) -> set[int]:
         report = self.reports.get(child)
-        named = self.kinds.sensors(self.forwarded.get(child, {}))
+        named = self.kinds.sensors(self.forwarded.get(child, {})).union(self.forgotten.get(child, ()))
         return named | report.contributors.sensors if report else named
 
     def pass_on(self, jobs: Jobs, tag: int, call: Call) -> list[Feed]:
@@ -224,12 +237,20 @@ class Relay:
             own = call._replace(
                 errands=errands, confirms=node in self.current, gateway=link.route.gateway, keeps=link.keeps
             )
+            own = own._replace(forget=self._forget_below(node, call.forget), post=link.post)
             parts = frames.parts(tag, own.encode(link.round))
             deliveries.append(downlink.Delivery(node, child.slot, parts, feed))
         self.calls = [jobs.start(downlink.deliver(link, deliveries))] if deliveries else []
         if call.purpose == Purpose.QUERY:
             self.current = set()
         return feeds
+
+    def _forget_below(self, child: int, sensors: list[int]) -> list[int]:
+        """Those of them that the child's branch may keep."""
+        if not sensors:
+            return sensors
+        self.forgotten[child], report = self.below(child).intersection(sensors), self.reports[child]
+        return sorted(self.forgotten[child]) if report and not report.short else sensors
 
     def brief(self, jobs: Jobs) -> None:
         """Send its plan to the aggregators among its children, which are gathering their first reports."""

@@ -2,12 +2,15 @@
 
 A value's key is `sensor * kinds + kind`. A kind is a channel, or one of the two that follow the channels.
 No code refers to an earlier round, so there is no reference to lose.
+
+A sensor whose flash a revision has changed *stamps* its value: high bits hold the version of its flash, and
+the page of kinds that its channel is on. So the codes of all other sensors stay as short as they were.
 """
 
 from itertools import pairwise
 from typing import Final
 
-from oddspan.detect.bits import unzigzag, zigzag
+from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
 
 Values = dict[int, int]
@@ -16,6 +19,13 @@ Values = dict[int, int]
 _WIDTH_BITS: Final = 5
 _WIDTH: Final = (1 << _WIDTH_BITS) - 1
 _MOST_VALUE_BITS: Final = 32
+SENSOR_BITS: Final = 26
+"""A *mark* is a sensor's number, with its version above these bits."""
+_STAMP_SHIFT: Final = 34
+_STAMPED: Final = 1 << _STAMP_SHIFT - 1
+"""Every stamped value is above this, and no other."""
+_PAGES: Final = 128
+_ESCAPE: Final = b"\0"
 
 
 class Kinds:
@@ -26,6 +36,20 @@ class Kinds:
         self.note = channels + 1
         """Not a reading, but news of the sensor. Two sorts share it, as each kind widens every key."""
         self.count = channels + 2
+
+    def stamped(self, version: int, lane: int, reading: int | None) -> tuple[int, int]:
+        """The kind and the value."""
+        page, kind = (0, self.blank) if reading is None else divmod(lane, self.channels)
+        return kind, (version * _PAGES + page << _STAMP_SHIFT) + (reading or 0)
+
+    def marks(self, values: Values) -> frozenset[int]:
+        """Of the stamped ones."""
+        if not _any_stamped(values):
+            return frozenset()
+        stamps = (
+            (key // self.count, _unstamp(value)[0]) for key, value in values.items() if value > _STAMPED
+        )
+        return frozenset(stamp // _PAGES << SENSOR_BITS | sensor for sensor, stamp in stamps)
 
     def sensors(self, values: Values) -> set[int]:
         """Those that these values account for."""
@@ -61,20 +85,54 @@ class Kinds:
     def readings(self, values: Values) -> list[tuple[int, int, int]]:
         """Sensor, channel and value."""
         count, channels = self.count, self.channels
-        return [(key // count, key % count, value) for key, value in values.items() if key % count < channels]
+        found = [
+            (key // count, key % count, value) for key, value in values.items() if key % count < channels
+        ]
+        if not _any_stamped(values):
+            return found
+        parts = ((sensor, kind, *_unstamp(value)) for sensor, kind, value in found)
+        return [(sensor, stamp % _PAGES * channels + kind, value) for sensor, kind, stamp, value in parts]
+
+
+def _any_stamped(values: Values) -> bool:
+    return max(values.values(), default=0) > _STAMPED
+
+
+def _unstamp(value: int) -> tuple[int, int]:
+    stamp = value + _STAMPED >> _STAMP_SHIFT
+    return stamp, value - (stamp << _STAMP_SHIFT)
+
+
+def _write_stamp(out: Writer, stamp: int) -> None:
+    out.number(stamp // _PAGES)
+    out.number(stamp % _PAGES)
+
+
+def _read_stamp(source: Reader) -> int:
+    return source.number() * _PAGES + source.number() << _STAMP_SHIFT
 
 
 def encode_own(kind: int, value: int, kinds: int) -> bytes:
     """A leaf's whole payload. Its first bit is 0."""
+    if value > _STAMPED:
+        out, (stamp, value) = Writer(), _unstamp(value)
+        out.flag(False)
+        _write_stamp(out, stamp)
+        out.number(zigzag(value) * kinds + kind, 12)
+        return _ESCAPE + out.to_bytes()
     code = zigzag(value) * kinds + kind
     return code.to_bytes(code.bit_length() // 8 + 1)
 
 
 def decode_own(sensor: int, payload: bytes, kinds: int) -> tuple[int, int]:
-    code, kind = divmod(int.from_bytes(payload), kinds)
+    word, stamp = int.from_bytes(payload), 0
+    if not payload[0] and payload[1:] and payload[1] < 0x80:
+        source = Reader(payload[1:])
+        _, stamp, word = source.flag(), _read_stamp(source), source.number(12)
+    code, kind = divmod(word, kinds)
     if code >> _MOST_VALUE_BITS:
         raise DecodeError("a value is beyond 32 bits")
-    return sensor * kinds + kind, unzigzag(code)
+    return sensor * kinds + kind, stamp + unzigzag(code)
 
 
 def encode(values: Values, origin: int) -> bytes:
@@ -90,6 +148,8 @@ def encode(values: Values, origin: int) -> bytes:
         max(gaps, default=0).bit_length(),
         max(codes).bit_length() or 1,
     )
+    if code_bits >= _STAMP_SHIFT:
+        return _encode_stamped(keys, values, origin)
     word, width = 1, gap_bits + code_bits
     for gap, code in zip(reversed(gaps), reversed(codes), strict=False):
         word = word << width | gap << code_bits | code
@@ -99,9 +159,35 @@ def encode(values: Values, origin: int) -> bytes:
     return word.to_bytes((word.bit_length() + 7) // 8)
 
 
+def _encode_stamped(keys: list[int], values: Values, origin: int) -> bytes:
+    """The distinct stamps, the plain values, and which stamp each has."""
+    stamps, plain = zip(*(_unstamp(values[key]) for key in keys), strict=True)
+    out, distinct = Writer(), sorted(set(stamps))
+    out.number(len(distinct) - 1)
+    for stamp in distinct:
+        _write_stamp(out, stamp)
+    out.blob(encode(dict(zip(keys, plain, strict=True)), origin))
+    for stamp in stamps:
+        out.fixed(distinct.index(stamp), (len(distinct) - 1).bit_length())
+    return _ESCAPE + out.to_bytes()
+
+
+def _decode_stamped(source: Reader, origin: int) -> Values:
+    distinct = [_read_stamp(source) for _ in range(source.number() + 1)]
+    plain, width = source.blob(), (len(distinct) - 1).bit_length()
+    values = {
+        key: (value, source.fixed(width)) for key, value in decode(plain.lstrip(_ESCAPE), origin).items()
+    }
+    if any(index >= len(distinct) for _, index in values.values()):
+        raise DecodeError("a value's stamp is out of range")
+    return {key: value + distinct[index] for key, (value, index) in values.items()}
+
+
 def decode(data: bytes, origin: int) -> Values:
     if not data:
         return {}
+    if not data[0]:
+        return _decode_stamped(Reader(data[1:]), origin)
     word = int.from_bytes(data)
     code_bits, gap_bits, first_bits = (
         (word & _WIDTH) + 1,

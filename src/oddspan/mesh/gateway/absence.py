@@ -52,6 +52,15 @@ class Absence:
         self._parents: dict[int, int] = {}
         """Those of them that a parent has reported silent."""
 
+    def resurveyed(self, graph: Graph, newcomers: dict[int, int]) -> "Absence":
+        """Under a new survey. The newcomers' parents send them beacons."""
+        new = Absence(graph)
+        known = frozenset(new._nodes[:-1].tolist()) - newcomers.keys()
+        new._expected, new._waking = self._expected & known, self._waking
+        new._since = {each: since for each, since in self._since.items() if each in known}
+        new._parents = self._parents | newcomers
+        return new
+
     def expect_nobody(self) -> None:
         """Other gateways may cover its sensors by now. The next verdict says which are missing."""
         if self.has_neighbours:
@@ -111,7 +120,7 @@ class Absence:
             ):
                 if (helper := helpers[target].pop()) in errands:
                     continue
-                peers = self._nodes[self._graph.peers(int(np.searchsorted(self._nodes, helper)))].tolist()
+                peers = self._nodes[self._graph.peers(self._graph.survey.position(helper))].tolist()
                 named = {peer: port for port, peer in enumerate(peers) if peer in taken}
                 clashes = Counter(place for peer in named for place in taken[peer])
                 place = min({*range(_HELPERS)} - taken[target], key=clashes.__getitem__)
@@ -145,7 +154,7 @@ class Absence:
         for recent in True, False:
             targets = [each for each in due if (number - self._since[each] < _RECENT_ROUNDS) == recent]
             most = len(helpers) + _MOST_TRAINS
-            for target in np.searchsorted(nodes, rng.sample(targets, len(targets))).tolist():
+            for target in np.searchsorted(nodes[:-1], rng.sample(targets, len(targets))).tolist():
                 if len(helpers) == most:
                     break
                 peers = graph.peers(target).tolist()

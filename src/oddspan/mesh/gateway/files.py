@@ -32,7 +32,12 @@ class Files:
         """That of the last pass."""
         self.named: Values = {}
         self.excluded: frozenset[int] = frozenset()
-        """Sensors that another gateway has counted."""
+        """Sensors that another gateway has counted, or that are outdated."""
+        self.outdated: frozenset[int] = frozenset()
+        """Those whose readings the revision does not allow. They count as heard, and are in no Answer."""
+
+    def outdate(self, sensors: list[int]) -> None:
+        self.excluded, self.outdated = self.excluded.union(sensors), self.outdated.union(sensors)
 
     def add(self, contributors: Contributors, queries: list[bytes], parts: list[list[bytes]]) -> None:
         """Raises DecodeError, and files nothing, if a summary is damaged."""
@@ -48,7 +53,7 @@ class Files:
             self._files.append(self.latest)
 
     def heard(self, file: File) -> frozenset[int]:
-        return file.contributors.sensors.union(self._kinds.sensors(self.named) - self.excluded)
+        return file.contributors.sensors.union(self._kinds.sensors(self.named) - self.excluded, self.outdated)
 
     def best(self, queries: list[bytes]) -> File:
         """The fullest file that answers them all, unless it lacks most of what the fullest of any has."""

@@ -32,9 +32,10 @@ from oddspan.mesh.mac.frames import AGGREGATOR, CALL, RESCUE_PASS, STANDING_PASS
 from oddspan.mesh.mac.jobs import PAUSE, Job, Jobs
 from oddspan.mesh.mac.link import Link, Standing
 from oddspan.mesh.mac.uplink import Feed
+from oddspan.mesh.post.editions import Editions
+from oddspan.mesh.post.office import PostOffice
 from oddspan.mesh.radio import TELL, Steps
 from oddspan.mesh.routing import beacons
-from oddspan.mesh.routing.commission import Graph
 from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.timeline import WAVE_REPEATS, Timeline
@@ -61,13 +62,15 @@ _WRONG_SURVEY_PART: Final = 10
 
 class Gateway:
     def __init__(
-        self, graph: Graph, flash: Flash, timeline: Timeline, kinds: Kinds, first_plan: bytes
+        self, editions: Editions, flash: Flash, timeline: Timeline, kinds: Kinds, first_plan: bytes
     ) -> None:
+        graph = editions.current.graph(flash.around.home)
         self._around, self._row = flash.around, flash.around.home
         self.link = Link(graph.survey.gateway, flash.route, timeline)
         self.relay = Relay(self.link, kinds)
         self.relay.plan = FIRST_PLAN, first_plan
         self.absence = Absence(graph)
+        self._editions, self._post = editions, PostOffice(editions.current, self.relay)
         self.files = Files(kinds)
         self._growth = Growth(self.link, flash.around)
         self._jobs = Jobs()
@@ -159,6 +162,7 @@ class Gateway:
         feeds = relay.open({})
         yield from self._gather(STANDING_PASS, link.origin + timeline.top, feeds)
         relay.absorb_standing(feeds)
+        self._follow_revisions()
         self.absence.note_silent(relay.kinds.silent(relay.named))
         if self._former and any(each and each.plan == self._former[0] for each in relay.reports.values()):
             relay.plan = self._former
@@ -169,6 +173,20 @@ class Gateway:
         _, finish = yield from desk.serve(link.base, first, until, self._asked, timeline.round_slots - 1)
         self._idle = False
         self._close(finish)
+        if link.post:
+            self._jobs.start(self._post.send())
+
+    def _follow_revisions(self) -> None:
+        """Not before the standing pass: a round's first steps are chosen while the last round still lasts."""
+        old, new = self._post.edition, self._editions.current
+        self._post = PostOffice(new, self.relay)
+        if new.lanes != old.lanes or (not self.link.round and new.lanes != self.relay.kinds.channels):
+            self.relay.plan = self._former = None
+        if new.layout is not old.layout:
+            new.resurvey(self._around)
+            self.absence = self.absence.resurveyed(
+                new.graph(self._row), new.newcomers(self._row, old.revision)
+            )
 
     def _asked(self, ask: Ask, now: int) -> Steps[Answer]:
         self._idle, self._asks = False, self._asks + 1
@@ -182,8 +200,9 @@ class Gateway:
         link, files = self.link, self.files
         while True:
             yield PAUSE, link.now
+            self._post.screen(files)
             best, latest = files.best(queries), files.latest
-            fuller = len(files.heard(latest) - files.excluded) > len(files.heard(best))
+            fuller = len(files.heard(latest) - files.excluded) > len(files.heard(best) - files.outdated)
             in_time = link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
             has_time = in_time and bool(self.relay.reports)
             errands = self._wanted() if self._dropped or not (self._short and has_time) else []
@@ -297,7 +316,7 @@ class Gateway:
     def _answer(self, queries: list[bytes], last: bool) -> Answer:
         link, files, own = self.link, self.files, self.absence.own
         file = files.best(queries)
-        queries, heard = queries[: file.answered(queries)], files.heard(file)
+        queries, heard = queries[: file.answered(queries)], files.heard(file) - files.outdated
         summaries, blank = files.answer(file, queries)
         return Answer(
             gateway=self._row,
@@ -311,7 +330,9 @@ class Gateway:
             branches=len(self.relay.reports),
             pass_slots=self._pass_slots(),
             last=last,
-            charges=self.relay.kinds.charges(files.named),
+            charges=[each for each in self.relay.kinds.charges(files.named) if each[0] not in files.outdated],
+            revision=self._post.edition.revision,
+            outdated=len(files.outdated),
         )
 
     def _close(self, finish: Finish | None) -> None:

@@ -36,6 +36,8 @@ STANDING_PASS: Final = 0
 RESCUE_PASS: Final = 7
 BRIEFING: Final = CALL | STANDING_PASS
 """A call at the start of a round, with the plan for a spine that may lack it."""
+POST: Final = CALL | AGGREGATOR
+"""A parcel of letters, sent like a call. In place of a pass it has its number in the round."""
 
 _PART_BYTES: Final = MAX_PAYLOAD - 3
 MOST_BYTES: Final = 255 * _PART_BYTES
@@ -89,4 +91,6 @@ def purpose(payload: bytes) -> str:
         if payload[0] >= POLL and payload[0] & PASS == RESCUE_PASS:
             return "rescue"
         return "summaries" if payload[0] >= POLL and payload[0] & AGGREGATOR else "values"
+    if payload[0] & ~PASS == POST:
+        return "post"
     return _PURPOSES[payload[0] & KIND]

@@ -70,7 +70,19 @@ def _round_of(slot: int, round_slots: int) -> tuple[int, int, int]:
 class Link:
     """What all of a node's exchanges share. Slots here count from round 0."""
 
-    __slots__ = ("base", "end", "keeps", "node", "now", "origin", "round", "route", "synced", "timeline")
+    __slots__ = (
+        "base",
+        "end",
+        "keeps",
+        "node",
+        "now",
+        "origin",
+        "post",
+        "round",
+        "route",
+        "synced",
+        "timeline",
+    )
 
     def __init__(self, node: int, route: Route, timeline: Timeline) -> None:
         self.node, self.route, self.timeline = node, route, timeline
@@ -79,6 +91,8 @@ class Link:
         """Where first slots and windows count from: the round's `base`, unless it has started again."""
         self.keeps = False
         """The gateway has called off the next change of tree."""
+        self.post: tuple[int, ...] = ()
+        """The stretches of sensors for which letters follow in this round."""
         self.synced = 0
         """When it last took the time."""
 
@@ -89,7 +103,7 @@ class Link:
 
     def enter(self, slot: int) -> None:
         """Move to this slot, and to its round."""
-        self.now = slot
+        self.now, self.post = slot, ()
         self.round, self.base, self.end = _round_of(slot, self.timeline.round_slots)
         self.origin = self.base
 

@@ -109,7 +109,7 @@ def neighbourhoods(graph: Graph, row: int) -> dict[int, Neighbourhood]:
     hops = graph.hops([graph.root]).tolist()
     landmarks = np.array(graph.landmarks(), np.int64).reshape(-1, len(links)).T
     # Sorted by head, the links give each node's possible parents in rising order, with its port at each.
-    order = np.lexsort((graph.tails, graph.heads))
+    order = np.lexsort((survey.nodes[graph.tails], graph.heads))
     parents = survey.nodes[graph.tails[order]].astype(np.uint32)
     ports = (order - graph.starts[graph.tails[order]]).clip(max=0xFFFF).astype(np.uint16)
     found = {}

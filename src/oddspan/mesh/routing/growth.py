@@ -78,8 +78,8 @@ def successor(
     """
     fit = {node: each for node, each in requests.items() if len(each.landmarks) == len(own) and each.wear}
     fit = {node: each for node, each in fit.items() if not each.repeated} or fit
-    if not fit:
-        return None
+    if not fit or not (landmarks := frozenset(each for each in landmarks if each < len(own))):
+        return None  # A new survey may have fewer landmarks than this tree began with.
     if not ring:
         best = {each: min(request.landmarks[each] for request in fit.values()) for each in landmarks}
         for node in sorted(fit, key=lambda node: fit[node].wear):

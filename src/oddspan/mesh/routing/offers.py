@@ -27,8 +27,8 @@ _SHARED_PORTS: Final = 8
 _MOST_NUMBER: Final = 1 << 16
 
 
-class Neighbourhood(Struct, frozen=True, array_like=True):
-    """What the installer tells a node of its surroundings."""
+class Neighbourhood(Struct, array_like=True):
+    """What the installer tells a node of its surroundings. A revision changes it in place."""
 
     home: int
     """The row of its nearest gateway."""
@@ -243,6 +243,8 @@ def join(
     timeline, choices = link.timeline, []
     for sender, content in offers:
         port = around.port_at(sender)
+        if port is None and content.target == link.node:
+            port = 0  # A neighbour that only a later survey knows. Its letter will give it a port of its own.
         if port is not None and port % content.pages == content.page:
             choices.append((port // content.pages % timeline.ports, sender, port, content))
     if not choices:

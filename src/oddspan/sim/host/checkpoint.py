@@ -2,19 +2,19 @@
 
 import hashlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
 import msgspec
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from oddspan.net.files import write_whole
 from oddspan.sim import installer
-from oddspan.sim.medium import Medium
-from oddspan.sim.meter import Meters
+from oddspan.sim.medium import Medium, World
+from oddspan.site.history import History
 
 log = logging.getLogger(__name__)
 
@@ -35,56 +35,55 @@ class Checkpoint(Struct, frozen=True):
     flash_version: int = 1
     survey: bytes = b""
     """The fingerprint of the installer that made the flash. Empty in a checkpoint of the first release."""
+    revision: int = 0
+    digests: tuple[bytes, bytes] | None = None
+    """The history's, of revision 0 and of this one. An older checkpoint's seal says whose it is."""
 
     @classmethod
-    def of(cls, medium: Medium, survey: bytes = b"") -> "Checkpoint":
+    def of(cls, medium: Medium, survey: bytes = b"", digests: Sequence[bytes] = ()) -> "Checkpoint":
+        """`digests` are the history's, up to the revision that the medium plays."""
         meters = medium.world.meters
         charges = meters.radio, meters.rest, meters.earlier
         radio, rest, earlier = (charge.astype("<i8").tobytes() for charge in charges)
         counts = meters.rounds, radio, rest, earlier, meters.last_change_slot
-        return cls(medium.now, medium.flash(), *counts, installer.FLASH_VERSION, survey)
+        revised = (len(digests) - 1, (digests[0], digests[-1])) if digests else (0, None)
+        return cls(medium.now, medium.flash(), *counts, installer.FLASH_VERSION, survey, *revised)
+
+    def fits(self, history: History) -> bool:
+        """Whether its revision is one of these. A log that was restored from a backup may lack it."""
+        return not self.digests or history.digests[self.revision : self.revision + 1] == [self.digests[1]]
 
     @property
     def sensors(self) -> list[int]:
-        return sorted(self.flash)[: len(self.radio) // _CHARGE_BYTES]
+        return list(self.flash)[: len(self.radio) // _CHARGE_BYTES]
 
-    def flash_for(self, nodes: list[int], survey: bytes) -> dict[int, bytes] | None:
+    def flash_for(self, nodes: Sequence[int], survey: bytes) -> dict[int, bytes] | None:
         """None if it was made for other nodes, links or firmware, with which its routes mean nothing."""
         same = self.flash_version == installer.FLASH_VERSION and self.survey in (b"", survey)
-        return self.flash if same and sorted(self.flash) == nodes else None
+        return self.flash if same and self.flash.keys() == set(nodes) else None
 
-    def with_sensors(self, sensors: list[int], others: Iterable["Checkpoint"]) -> "Checkpoint":
-        """Meters for a share that new links have changed. A newcomer's come from one of the `others`."""
-        known = {sensor: row for each in (*others, self) for sensor, row in each._charges().items()}
-        typical = np.median([*known.values()] or [(0, 0, 0)], axis=0)
-        if unknown := len(set(sensors) - known.keys()):
-            log.warning("the meters of %d sensors are on other machines; they start at the median", unknown)
-        rows = np.array([known.get(sensor, typical) for sensor in sensors], "<i8").reshape(-1, 3)
-        radio, rest, earlier = (column.tobytes() for column in rows.T)
-        return structs.replace(
-            self, flash=dict.fromkeys(sensors, b""), radio=radio, rest=rest, earlier=earlier
-        )
-
-    def _charges(self) -> dict[int, tuple[int, ...]]:
-        columns = self.radio, self.rest, self.earlier or bytes(len(self.rest))
-        rows = zip(*(np.frombuffer(column, "<i8").tolist() for column in columns), strict=True)
-        return dict(zip(self.sensors, rows, strict=True))
-
-    def restore(self, meters: Meters) -> None:
+    def restore(self, world: World) -> None:
+        """Its meters. A sensor that the checkpoint lacks has a full battery."""
+        meters, sensors = world.meters, world.nodes[: len(world.meters.radio)]
         meters.rounds, meters.last_change_slot = self.rounds, self.last_change_slot
-        meters.earlier[:] = np.frombuffer(self.earlier, "<i8") if self.earlier else 0
-        meters.radio[:], meters.rest[:] = np.frombuffer(self.radio, "<i8"), np.frombuffer(self.rest, "<i8")
+        _, rows, own = np.intersect1d(sensors, self.sensors, return_indices=True)
+        for charges, saved in (
+            (meters.radio, self.radio),
+            (meters.rest, self.rest),
+            (meters.earlier, self.earlier),
+        ):
+            charges[rows] = np.frombuffer(saved, "<i8")[own] if saved else 0
 
 
 class Checkpoints:
-    """A file sealed with `identity`, so that one from another site reads as damaged.
+    """A sealed file. One from another site, or of another protocol, is not loaded.
 
     No failure here stops the host. Without a checkpoint it starts from the survey, with full batteries.
     """
 
-    def __init__(self, folder: Path, identity: bytes) -> None:
+    def __init__(self, folder: Path, history: History, protocol: str) -> None:
         self._path = folder / _FILE
-        self._identity = identity
+        self._history, self._protocol = history, protocol
         self._failing = False
 
     def load(self) -> Checkpoint | None:
@@ -99,7 +98,9 @@ class Checkpoints:
         with suppress(msgspec.DecodeError, UnicodeDecodeError, OverflowError):
             checkpoint = msgspec.msgpack.decode(body, type=Checkpoint)
             if seal == self._seal(checkpoint, body):
-                return checkpoint
+                # Until a station has told the host its revision 0, another may be due to an edited folder.
+                own = not checkpoint.digests or checkpoint.digests[0] == self._history.digests[0]
+                return checkpoint if own else None
         log.warning("%s is damaged, or of another site; starting from the survey", self._path)
         return None
 
@@ -116,4 +117,5 @@ class Checkpoints:
 
     def _seal(self, checkpoint: Checkpoint, body: bytes) -> bytes:
         nodes = np.array(sorted(checkpoint.flash), "<i8").tobytes()
-        return hashlib.sha256(b"checkpoint 1" + self._identity + nodes + body).digest()
+        site = None if checkpoint.digests else self._history.sites[0].fingerprint
+        return hashlib.sha256(b"checkpoint 1" + repr((site, self._protocol)).encode() + nodes + body).digest()

@@ -19,15 +19,13 @@ from oddspan.net.port import NEVER
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.pages import gather_pages
-from oddspan.sim.installer import Installer
 from oddspan.sim.local import rare_collections
-from oddspan.sim.medium import Medium
+from oddspan.sim.medium import Change, Medium
 from oddspan.sim.meter import Airtime
 from oddspan.sim.outputs import Part, start_part
-from oddspan.sim.world import build_world, hosts_around
+from oddspan.sim.share import Share, Staging
+from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.station.setup import settings_for
-from oddspan.station.zeros import fingerprint_with_zeros
 
 log = logging.getLogger(__name__)
 
@@ -43,42 +41,51 @@ class Host(ABC):
 
     _endpoint: Endpoint
     _medium: Medium
+    _border: Border
 
     def __init__(self, cluster: Cluster, site: Site, index: int) -> None:
-        hosts, cut_across = len(cluster.host_addresses), cluster.hosts.cut_across
-        nodes = site.share(hosts, index, cut_across)
-        settings = settings_for(site, cluster.protocol)
-        installer = Installer(site, settings, nodes)
         self._cluster, self._site, self._index = cluster, site, index
         self._stations = cluster.station_names[:1] if cluster.lockstep else cluster.station_names
-        self._world = build_world(
-            site,
-            settings,
-            nodes,
-            installer.boot,
-            self._flash(installer, nodes.tolist()),
-            seed=cluster.seed,
-            rounds=cluster.rounds,
-            warmup=cluster.warmup,
+        self._staging = Staging(
+            cluster.protocol,
+            len(cluster.host_addresses),
+            index,
+            cluster.hosts.cut_across,
+            cluster.seed,
+            cluster.rounds,
+            cluster.warmup,
         )
-        self._around = hosts_around(site, self._world, hosts, cut_across)
-        self._border = Border(self._around, self._cross)
-        sensors = nodes[nodes < site.sensors]
-        self._gateways = set((nodes[nodes >= site.sensors] - site.sensors).tolist())
-        self._raw_bytes = site.raw_bytes(sensors)
-        exposed = [single_parents(installer.survey(row)) for row in installer.homes]
-        self._turns = installer.rings(sensors), installer.shift_rounds
-        self._gauge = Gauge(index, sensors, np.concatenate([sensors[:0], *exposed]), *self._turns)
+        self._gateways: set[int] = set()
+        """Under any revision that it knows."""
         self._running = False
         self._reported = HostToStation(0)
         self._wake = asyncio.Event()
 
-    def _flash(self, installer: Installer, nodes: list[int]) -> dict[int, bytes]:
-        return installer.commission()
+    def _enter(self, share: Share) -> None:
+        """Its medium plays this share from now on."""
+        self._share = share
+        self._gateways.update(share.world.gateways)
+        if self._running and not share.resurveyed:
+            return
+        self._raw_bytes = share.site.raw_bytes(share.sensors)
+        exposed = [single_parents(share.installer.survey(row)) for row in share.installer.homes]
+        self._gauge = Gauge(
+            self._index, share.sensors, np.concatenate([share.sensors[:0], *exposed]), *share.turns
+        )
+
+    def _followed(self, share: Share, change: Change) -> Change:
+        """The change, which this host then follows too."""
+
+        def announce() -> None:
+            change.announce()
+            self._enter(share)
+
+        self._gateways.update(share.world.gateways)
+        return change._replace(announce=announce)
 
     async def serve(self, listen: Address | None = None) -> None:
         name = host_name(self._index)
-        self._endpoint = Endpoint(self._cluster, name, fingerprint_with_zeros(self._site), self._handlers())
+        self._endpoint = Endpoint(self._cluster, name, self._site.round_slots, self._handlers())
         try:
             await self._endpoint.listen(listen)
             for station in self._stations:
@@ -86,7 +93,7 @@ class Host(ABC):
             for host in self._border.neighbours:
                 if host > self._index:
                     self._endpoint.dial(host_name(host))
-            with rare_collections(len(self._world.nodes)):
+            with rare_collections(len(self._share.nodes)):
                 await self._play()
         finally:
             await self._endpoint.close()
@@ -175,7 +182,7 @@ class Host(ABC):
     def _health(self, airtime: Airtime) -> HostHealth:
         raw_bytes = float(self._raw_bytes[self._medium.powered()].sum())
         return self._gauge.report(
-            airtime.round, airtime.air_bytes, raw_bytes, *self._world.meters.last_round()
+            airtime.round, airtime.air_bytes, raw_bytes, *self._medium.world.meters.last_round()
         )
 
     def _report(self, report: HostToStation) -> None:
@@ -189,8 +196,15 @@ class LockstepHost(Host):
     def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
         super().__init__(cluster, site, index)
         self._folder = folder
-        self._medium = Medium(self._world, self._border, trace=start_part(folder, cluster.trace))
-        self._end = self._world.rounds * self._world.round_slots
+        self._enter(share := Share(site, self._staging))
+        world, self._border = (
+            share.with_flash(share.installer.commission()),
+            Border(share.around, self._cross),
+        )
+        self._medium = Medium(world, self._border, trace=start_part(folder, cluster.trace))
+        for step in share.scripted(History.played(site)):
+            self._medium.plan(self._followed(*step))
+        self._end = world.rounds * world.round_slots
         self._lost: str | None = None
 
     async def _play(self) -> None:
@@ -212,7 +226,7 @@ class LockstepHost(Host):
                 await asyncio.sleep(0)
             if not self._medium.finished:
                 await self._change()
-        Part.of(self._world, airtime, None, *self._turns).save(self._folder)
+        Part.of(self._medium.world, airtime, None, *self._share.turns).save(self._folder)
         # Closing a socket on which a peer still writes could lose what was last sent on it.
         while self._medium.grant <= self._end or any(
             neighbour.said.promise < NEVER for neighbour in self._border.neighbours.values()

@@ -8,6 +8,9 @@ and drop its frames. One that is too far behind for that reboots at the cluster'
 No radio can live a slot twice, and the protocol's exactness rests on that: a parent and its child would each
 remember another report of the same round. So a host says nothing to a neighbour until it knows which frames
 that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
+
+It plays the site's revisions as the stations tell them. Its folder gives readings and events, and a first
+guess at revision 0.
 """
 
 import asyncio
@@ -19,18 +22,20 @@ from pathlib import Path
 from time import time as wall_s
 from typing import Final
 
+from oddspan.errors import DecodeError
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.hostlink import Heard, HostToStation, StationToHost
-from oddspan.net.port import REPORT_S, stage
+from oddspan.net.port import REPORT_S, Notice, stage
+from oddspan.net.revisions import Follower
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
 from oddspan.sim.host.host import Host
 from oddspan.sim.host.pace import Pace
-from oddspan.sim.installer import Installer
-from oddspan.sim.medium import Medium
+from oddspan.sim.medium import Change, Medium
+from oddspan.sim.share import Share
 from oddspan.site.model import Site
 
 log = logging.getLogger(__name__)
@@ -55,20 +60,13 @@ class PacedHost(Host):
     _started_s: float
 
     def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
-        played = repr((site.fingerprint, cluster.protocol)).encode()
-        self._checkpoints = Checkpoints(folder, played)
-        self._loaded = checkpoint = self._checkpoints.load()
         super().__init__(cluster, site, index)
-        self._saved_slot = checkpoint.slot if checkpoint else 0
-        if checkpoint:
-            sensors = [node for node in self._world.nodes if node < site.sensors]
-            if checkpoint.sensors != sensors:
-                folders = (cluster.folder(host_name(each)) for each in range(len(cluster.host_addresses)))
-                others = filter(None, (Checkpoints(each, played).load() for each in folders))
-                checkpoint = checkpoint.with_sensors(sensors, others)
-            checkpoint.restore(self._world.meters)
-        else:
-            self._medium = Medium(self._world, self._border)
+        self._folder, self._follower = folder, Follower(site)
+        self._history = self._follower.history
+        """The revisions that it has prepared for."""
+        self._notices: list[tuple[str, list[Notice]]] = []
+        self._border = Border({}, self._cross)
+        self._furnish(0)
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
@@ -79,31 +77,116 @@ class PacedHost(Host):
         self._stage, self._began_s = (-1, False), 0.0
         self._saving: asyncio.Future[None] | None = None
 
-    def _flash(self, installer: Installer, nodes: list[int]) -> dict[int, bytes]:
-        self._survey = installer.fingerprint()
-        if self._loaded:
-            if (flash := self._loaded.flash_for(nodes, self._survey)) is not None:
-                return flash
-            log.warning("the survey or the firmware has changed; commissioning every node afresh")
-        return installer.commission()
+    def _furnish(self, number: int) -> None:
+        """Get ready to start in about this round: from its checkpoint, or else as newly installed."""
+        history, cluster = self._follower.history, self._cluster
+        self._checkpoints = Checkpoints(self._folder, history, cluster.protocol)
+        checkpoint = self._checkpoints.load()
+        known = checkpoint and checkpoint.fits(history)
+        site = history.sites[checkpoint.revision] if checkpoint and known else self._follower.in_force(number)
+        self._enter(share := Share(site, self._staging))
+        flash = (
+            checkpoint.flash_for(share.world.nodes, share.installer.fingerprint)
+            if checkpoint and known
+            else None
+        )
+        self._recommissioned = checkpoint is not None and flash is None
+        self._world = share.with_flash(flash or share.installer.commission())
+        self._around, self._latest, self._changes = dict(share.around), share, list[Change]()
+        self._renew_border()
+        self._saved_slot = checkpoint.slot if checkpoint else 0
+        if checkpoint:
+            checkpoint.restore(self._world)
+        else:
+            self._medium = Medium(self._world, self._border)
+
+    def _renew_border(self) -> None:
+        old, self._border = self._border, Border(self._around, self._cross)
+        for host in old.neighbours.keys() & self._border.neighbours.keys():
+            neighbour, before = self._border.neighbours[host], old.neighbours[host]
+            neighbour.said, neighbour.last_frame_from = before.said, before.last_frame_from
+
+    def _prepare(self, number: int) -> list[Change]:
+        """For the revisions that it has not planned yet. Of those that are due together, only the last."""
+        changes, sites, due = (
+            [],
+            self._follower.history.sites,
+            [max(each, number) for each in self._follower.due],
+        )
+        for revision in range(self._latest.site.revision + 1, len(sites)):
+            if due[revision + 1 : revision + 2] != [due[revision]]:
+                self._latest, change = self._latest.revised(sites[revision], due[revision])
+                changes.append(self._followed(self._latest, change))
+        return changes
+
+    async def _follow_revisions(self) -> bool:
+        """Returns whether it must start afresh, as the site that it played was not the log's."""
+        replaced, known = False, set(self._border.neighbours)
+        while self._notices:
+            station, notices = self._notices.pop(0)
+            try:
+                replaced |= await asyncio.to_thread(self._follower.take, notices)
+            except DecodeError as error:
+                self._endpoint.refuse(station, f"sent a bad message: {error}")
+        if self._follower.history is self._history:
+            return False
+        number = max(self._clock(), self._medium.now if self._running else 0) // self._world.round_slots
+        if afresh := replaced or not self._running:
+            if self._running:
+                self._lived, self._running = max(self._lived, self._medium.now + 1), False
+            await asyncio.to_thread(self._furnish, number)
+        for change in await asyncio.to_thread(self._prepare, number):
+            self._around |= change.around
+            self._border.expect(change.around, [])
+            (self._changes.append if afresh else self._medium.plan)(change)
+        for host in self._border.neighbours.keys() - known:
+            self._greet(host)
+        self._history, self._report_due_s = self._follower.history, -math.inf
+        return afresh
+
+    def _greet(self, host: int) -> None:
+        """A new radio neighbour."""
+        self._border.neighbours[host].silent = True
+        if self._endpoint.is_up(host_name(host)):
+            self._neighbour_up(host_name(host))
+        elif host > self._index:
+            self._endpoint.dial(host_name(host))
+
+    def _clock(self) -> int:
+        return max((reply.clock or 0 for reply in self._replies.values()), default=0)
 
     async def _play(self) -> None:
         slot = await self._learn_clock()
-        while not self._world.nodes:
+        while not self._latest.world.nodes:
             await self._change(REPORT_S)
+            await self._follow_revisions()
+            slot = max(slot, self._clock())
         try:
             await self._start(slot)
             while True:
                 await self._change(self._step())
-                clock = max((reply.clock or 0 for reply in self._replies.values()), default=0)
-                if self._pace.left_behind(clock) or self._booted < self._lived:
-                    self._world = replace(self._world, flash=self._medium.flash())
-                    await self._start(max(clock, self._medium.now + 1))
+                if await self._follow_revisions():
+                    await self._start(self._clock())
+                elif self._pace.left_behind(self._clock()) or self._booted < self._lived:
+                    self._world = replace(self._medium.world, flash=self._medium.flash())
+                    self._changes = [*self._medium.changes]
+                    await self._start(max(self._clock(), self._medium.now + 1))
         finally:
             if self._saving:
                 await asyncio.wait([self._saving])
             if self._running and self._medium.now:
-                self._checkpoints.save(Checkpoint.of(self._medium, self._survey))
+                self._checkpoints.save(self._snapshot())
+
+    def _snapshot(self) -> Checkpoint:
+        digests = self._history.digests[: self._share.site.revision + 1]
+        return Checkpoint.of(self._medium, self._share.installer.fingerprint, digests)
+
+    def _report(self, report: HostToStation) -> None:
+        super()._report(self._stamped(report))
+
+    def _stamped(self, report: HostToStation) -> HostToStation:
+        report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
+        return report
 
     async def _change(self, within_s: float) -> None:
         timer = asyncio.get_running_loop().call_later(within_s, self._wake.set)
@@ -114,8 +197,11 @@ class PacedHost(Host):
     async def _learn_clock(self) -> int:
         meet_until_s = time.monotonic() + MEET_S
         while True:
+            await self._follow_revisions()
             now_s = time.monotonic()
-            if clocks := [reply.clock for reply in self._replies.values() if reply.clock is not None]:
+            if not self._notices and (
+                clocks := [reply.clock for reply in self._replies.values() if reply.clock is not None]
+            ):
                 return max(*clocks, self._saved_slot)
             met = self._met >= self._border.neighbours.keys()
             if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
@@ -125,16 +211,18 @@ class PacedHost(Host):
 
     async def _start(self, slot: int) -> None:
         started_s, world = time.monotonic(), self._world
+        if self._recommissioned:
+            log.warning("the survey or the firmware has changed; commissioning every node afresh")
+        self._recommissioned = False
         if self._running or self._saved_slot or self._lived or slot >= world.round_slots:
             self._booted = slot = max(slot, self._lived)
             log.info("rebooting every node in round %d", slot // world.round_slots)
             self._running = False
-            old, self._border = self._border, Border(self._around, self._cross)
-            for host, neighbour in self._border.neighbours.items():
-                before = old.neighbours[host]
-                neighbour.said, neighbour.last_frame_from = before.said, before.last_frame_from
+            self._renew_border()
             slot = min(slot, world.rounds * world.round_slots)
             self._medium = await asyncio.to_thread(Medium, world, self._border, start=slot)
+        for change in self._changes:
+            self._medium.plan(change)
         for host, neighbour in self._border.neighbours.items():
             neighbour.silent = not self._endpoint.is_up(host_name(host))
         slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
@@ -191,7 +279,7 @@ class PacedHost(Host):
         due = self._medium.finished or now_s >= self._saved_s + CHECKPOINT_S
         if due and (self._saving is None or self._saving.done()):
             self._saved_s = now_s
-            saving = asyncio.to_thread(self._checkpoints.save, Checkpoint.of(self._medium, self._survey))
+            saving = asyncio.to_thread(self._checkpoints.save, self._snapshot())
             self._saving = asyncio.ensure_future(saving)
 
     def _voice(self) -> str | None:
@@ -207,6 +295,8 @@ class PacedHost(Host):
     def _hear_station(self, station: str, reply: StationToHost) -> None:
         if self._running and reply.words:
             self._step()  # The time that the station took has passed in the mesh too.
+        if reply.revisions:
+            self._notices.append((station, reply.revisions))
         self._replies[station] = reply
         if self._running:
             self._pace.hear(reply.pace)
@@ -229,7 +319,7 @@ class PacedHost(Host):
             report = HostToStation(
                 self._medium.now, told=[*self._answers.values()], waiting=self._reported.waiting
             )
-            self._endpoint.send(station, self._dress(report))
+            self._endpoint.send(station, self._stamped(self._dress(report)))
         else:
             self._report_due_s = -math.inf
         self._wake.set()

@@ -1,0 +1,125 @@
+"""What each sensor's flash should hold under a revision, and since which revision.
+
+All of it follows from the revisions alone. So every gateway works out the same, and none need remember what
+it has sent.
+"""
+
+from collections.abc import Callable, Iterable
+from functools import cache
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+
+from oddspan.mesh.post.letters import Calibration, Letter
+from oddspan.mesh.routing.commission import Graph
+from oddspan.mesh.routing.flash import Flash
+from oddspan.mesh.routing.offers import Neighbourhood
+from oddspan.site.model import Site
+from oddspan.site.survey import Survey
+
+Commission = Callable[[Survey], dict[int, Flash]]
+
+
+class Wanted(NamedTuple):
+    calibration: Calibration
+    valid_from: int
+    """A reading that carries an earlier version was taken under an outdated zero, channel or resolution."""
+    around_since: dict[str, int]
+    """The revision that last changed each field of its Neighbourhood, if any has."""
+
+
+class Layout:
+    """The survey of one or more successive revisions, and the flash that an installer would make from it."""
+
+    def __init__(self, site: Site, commission: Commission) -> None:
+        self.site = site
+        self.survey = cache(site.survey)
+        self.flash: Callable[[int], dict[int, Flash]] = cache(lambda row: commission(self.survey(row)))
+
+    def around(self, sensors: list[int]) -> list[Neighbourhood | None]:
+        """None for a sensor that is not there, or has no path."""
+        nodes = np.array(sensors, np.int64)
+        homes = np.where(
+            nodes < self.site.sensors, self.site.home_of(nodes.clip(max=self.site.sensors - 1)), -1
+        )
+        return [
+            self.flash(row)[sensor].around if row >= 0 else None
+            for sensor, row in zip(sensors, homes.tolist(), strict=True)
+        ]
+
+
+class Edition:
+    def __init__(self, site: Site, layouts: list[Layout]) -> None:
+        self.revision, self.lanes, self.layout = site.revision, site.lane_count, layouts[-1]
+        self._site, self._layouts = site, layouts
+        self._wanted: dict[int, Wanted | None] = {}
+
+    def graph(self, row: int) -> Graph:
+        return Graph(self.layout.survey(row))
+
+    def resurvey(self, around: Neighbourhood) -> None:
+        """Bring a gateway's own up to date, by wire."""
+        new = self.layout.flash(around.home)[self.layout.survey(around.home).gateway].around
+        for name, value in structs.asdict(new).items():
+            setattr(around, name, value)
+
+    def newcomers(self, row: int, after: int) -> dict[int, int]:
+        """A gateway's sensors that were installed after that revision, each with its first parent."""
+        flash, gateway = self.layout.flash(row), self.layout.survey(row).gateway
+        fresh = flash.keys() & self._site.installed_after(after) - {gateway}
+        return {sensor: flash[sensor].route.parent for sensor in sorted(fresh)}
+
+    def wanted(self, sensors: Iterable[int]) -> dict[int, Wanted | None]:
+        """Has at least these sensors. None for one that is not in the roster."""
+        if unknown := sorted(set(sensors).difference(self._wanted)):
+            self._wanted.update(dict.fromkeys(unknown))
+            nodes = np.array([sensor for sensor in unknown if 0 <= sensor < self._site.sensors], np.int64)
+            self._work_out(nodes[self._site.in_use(nodes)].tolist())
+        return self._wanted
+
+    def letter(self, sensor: int, held: int) -> bytes:
+        """From the version that it holds to the one that it should."""
+        wanted, (around,) = self._wanted[sensor], self.layout.around([sensor])
+        assert wanted
+        changed = [name for name, since in wanted.around_since.items() if since > held and around]
+        return Letter(wanted.calibration, {name: getattr(around, name) for name in changed}).encode()
+
+    def _work_out(self, sensors: list[int]) -> None:
+        nodes, valid_from, before = np.array(sensors, np.int64), np.zeros(len(sensors), np.int64), None
+        for site in self._site.lineage():
+            gauges, there = np.full((3, len(nodes)), np.nan), nodes < site.sensors
+            there[there] = site.in_use(nodes[there])
+            some = nodes[there]
+            gauges[:, there] = site.lanes_of(some), site.zeros(some), site.resolutions(some)
+            if before is not None:
+                valid_from[(gauges != before).any(axis=0)] = site.revision
+            before = gauges
+        since: list[dict[str, int]] = [{} for _ in sensors]
+        for old, new in pairwise(self._layouts):
+            for own, was, now in zip(since, old.around(sensors), new.around(sensors), strict=True):
+                for name, value in structs.asdict(now).items() if now and now != was else ():
+                    if was is None or value != getattr(was, name):
+                        own[name] = new.site.revision
+        columns = sensors, valid_from.tolist(), since, gauges.T.tolist()
+        for sensor, valid, own, (lane, zero, resolution) in zip(*columns, strict=True):
+            calibration = Calibration(max([valid, *own.values()]), int(lane), zero, resolution)
+            self._wanted[sensor] = Wanted(calibration, valid, own)
+
+
+class Editions:
+    """The gateways of one process share this. Whoever learns of revisions sets `current`, between rounds."""
+
+    def __init__(self, site: Site, commission: Commission) -> None:
+        self._commission = commission
+        self._layouts: list[Layout] = []
+        self._seen = 0
+        self.current = self.of(site)
+
+    def of(self, site: Site) -> Edition:
+        for each in site.lineage()[self._seen :]:
+            if each.resurveyed:
+                self._layouts.append(Layout(each, self._commission))
+            self._seen += 1
+        return Edition(site, [layout for layout in self._layouts if layout.site.revision <= site.revision])

@@ -1,0 +1,81 @@
+"""A gateway's part: telling outdated readings from current ones, and writing to whoever is behind."""
+
+from itertools import chain
+from typing import Final
+
+from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.collect.values import SENSOR_BITS
+from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.mac import downlink, frames
+from oddspan.mesh.mac.jobs import PAUSE
+from oddspan.mesh.post import parcels
+from oddspan.mesh.post.editions import Edition
+from oddspan.mesh.post.parcels import MOST_PARCELS, Letters
+from oddspan.mesh.radio import Steps
+
+PARCEL_BYTES: Final = 2500
+"""A relay holds one parcel, and the same again in frames, within its 16 KiB."""
+_LEAD_BEATS: Final = 3
+"""How far a call must be ahead of what follows it."""
+
+
+class PostOffice:
+    """For one round. It believes nothing about a sensor but what this round's reading says."""
+
+    def __init__(self, edition: Edition, relay: Relay) -> None:
+        self.edition, self._relay = edition, relay
+        self._opened = relay.link.now
+        self._screened: set[int] = set()
+        self._behind: dict[int, int] = {}
+        """The sensors that need a letter, and the version that each holds."""
+
+    def screen(self, files: Files) -> None:
+        """Have the files leave out each reading that this revision does not allow. Call after any pass."""
+        edition, contributors = self.edition, files.latest.contributors
+        marks = self._relay.kinds.marks(files.named) | contributors.marks
+        if not (edition.revision or marks):
+            return
+        if not (fresh := files.heard(files.latest) - self._screened):
+            return
+        self._screened |= fresh
+        versions = {mark & (1 << SENSOR_BITS) - 1: mark >> SENSOR_BITS for mark in marks}
+        wanted, outdated = edition.wanted(fresh), []
+        for sensor in fresh:
+            want, held = wanted[sensor], versions.get(sensor, 0)
+            # A later version than its own revision comes from a gateway that has learnt of one sooner.
+            if want is None or not want.valid_from <= held <= edition.revision:
+                outdated.append(sensor)
+            if want and held < want.calibration.version:
+                self._behind[sensor] = held
+        files.outdate(outdated)
+        self._relay.link.post = parcels.stretches(self._behind)
+
+    def send(self) -> Steps[None]:
+        """Start this after the final call."""
+        link = self._relay.link
+        lead = _LEAD_BEATS * link.timeline.beat * bool(self._relay.reports)
+        waves = (link.origin + start for start in link.timeline.windows)
+        # The forwarders learn of it from the first wave that a call could still reach.
+        yield PAUSE, max(link.now + lead, next((slot for slot in waves if slot >= self._opened + lead), 0))
+        packed = self._pack()
+        for index, letters in enumerate(packed):
+            deliveries = parcels.split(self._relay, frames.POST | index, letters, index + 1 == len(packed))
+            yield from downlink.deliver(link, deliveries)
+
+    def _pack(self) -> list[Letters]:
+        """Outdated readings first. Each round begins with another sensor, so that none starves."""
+        wanted, rising = self.edition.wanted(()), sorted(self._behind)
+        start = self._relay.link.round * 7919 % len(rising)
+        turn = chain(rising[start:], rising[:start])
+        packed, size = [Letters()], 0
+        for sensor in sorted(
+            turn, key=lambda each: self._behind[each] >= getattr(wanted[each], "valid_from", 0)
+        ):
+            letter = self.edition.letter(sensor, self._behind[sensor])
+            if (size := size + len(letter) + 1) > PARCEL_BYTES and packed[-1]:
+                if len(packed) == MOST_PARCELS:
+                    break
+                packed.append({})
+                size = len(letter) + 1
+            packed[-1][sensor] = letter
+        return packed
