@@ -3,7 +3,7 @@
 rule_files: [alerts.yml]
 
 tests:
-  - name: a healthy cluster with one refused round and one failed delivery is quiet
+  - name: a healthy cluster with one refused round, one failed delivery and planned works is quiet
     interval: 1m
     input_series:
       - {series: 'up{job="oddspan", instance="a"}', values: 1x400}
@@ -14,7 +14,8 @@ tests:
       - {series: 'oddspan_alarms{instance="a", state="standing"}', values: 3x400}
       - {series: 'oddspan_round_status{instance="a", status="refused"}', values: 0x10 1 0x400}
       - {series: 'oddspan_sensors{instance="a"}', values: 6000x400}
-      - {series: 'oddspan_round_sensors{instance="a", coverage="unreached"}', values: 6x10 6000 6x400}
+      - {series: 'oddspan_round_sensors{instance="a", coverage="unreached"}', values: 6x10 6000 6x100 306x300}
+      - {series: 'oddspan_excused_sensors{instance="a"}', values: 0x112 300x300}
       - {series: 'oddspan_webhook_failures_total{instance="a"}', values: 0x10 1x400}
       - {series: 'oddspan_webhook_deliveries_total{instance="a"}', values: 0x11 1x400}
       - {series: 'oddspan_share_of_raw_ratio{instance="a"}', values: 0.08x400}

@@ -63,12 +63,13 @@ groups:
 
       - alert: OddspanLowCoverage
         expr: >-
-          min(oddspan_round_sensors{coverage="unreached"} and on (instance) oddspan:current)
+          min((oddspan_round_sensors{coverage="unreached"} - on (instance) oddspan_excused_sensors
+          or on (instance) oddspan_round_sensors{coverage="unreached"}) and on (instance) oddspan:current)
           / max(oddspan_sensors) > 0.01
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the sensors are unreached"
+          summary: "{{ $value | humanizePercentage }} of the sensors are unreached, besides those out of service"
 
       - alert: OddspanWebhookFailing
         expr: >-

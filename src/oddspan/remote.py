@@ -5,7 +5,7 @@ from typing import Final, TypeVar
 
 import msgspec
 
-from oddspan.api.models import Preview, Revision
+from oddspan.api.models import Preview, Revision, Works
 from oddspan.client import StationSource
 from oddspan.site.files import SiteFiles
 
@@ -13,6 +13,7 @@ T = TypeVar("T")
 
 PATIENCE_S: Final = 20.0
 """Long enough for a change of leader."""
+_LISTED: Final = 1000
 
 
 class Remote(StationSource):
@@ -28,10 +29,20 @@ class Remote(StationSource):
         body = {"folder": files.folder_name, "files": files.packed, "base": base, "comment": comment}
         return self._post("revisions", Revision, **body)
 
+    def works(self) -> list[Works]:
+        with self._reading() as client:
+            return self._page(client, "works", list[Works], limit=_LISTED)
+
+    def plan_works(self, **planning: object) -> Works:
+        return self._post("works", Works, **planning)
+
+    def end_works(self, **ending: object) -> Works:
+        return self._post("works/end", Works, **ending)
+
     def _post(self, path: str, kind: type[T], **body: object) -> T:
         headers = {"Content-Type": "application/json", "Idempotency-Key": secrets.token_hex(16)}
         with self._reading("no confirmation from") as client:
-            content = msgspec.json.encode(body)
+            content = msgspec.json.encode({key: value for key, value in body.items() if value is not None})
             request = client.build_request(
                 "POST", f"{self._url}/api/{path}", content=content, headers=headers
             )

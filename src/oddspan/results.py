@@ -45,8 +45,8 @@ class Results:
         self, first: int = 0, last: int | None = None, start: When | None = None, end: When | None = None
     ) -> range:
         """The saved rounds within all the limits, which are included. A date stands for its whole day."""
-        earliest = _moment(start, time.min) if start else None
-        latest = _moment(end, time.max) if end else None
+        earliest = moment(start, time.min) if start else None
+        latest = moment(end, time.max) if end else None
         if earliest and latest and latest < earliest:
             raise UserError(f"the end, {end}, comes before the start, {start}")
         rounds = range(self._source.saved())[max(first, 0) : None if last is None else max(last + 1, 0)]
@@ -157,7 +157,7 @@ def _open(source: Where, token: str | None, site: Where | None) -> Source:
     return StoreSource(folder, None if site is None else load_site(site, need_readings=False, lenient=True))
 
 
-def _moment(when: When, time_of_day: time) -> datetime:
+def moment(when: When, time_of_day: time) -> datetime:
     if isinstance(when, str):
         try:
             when = _parsed(when)

@@ -10,6 +10,7 @@ from msgspec import Struct, field
 from oddspan.alarms.revised import Ending
 from oddspan.alarms.rules import Range, Rise, Run, RunKind, Tracker
 from oddspan.alarms.runs import blocks_holding
+from oddspan.alarms.works import Booking
 from oddspan.api.models import AlarmState, ChangeKind, UnsavedKind
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -57,11 +58,13 @@ CREATE TABLE runs (
     block INTEGER, first INTEGER, kind INTEGER, more INTEGER, PRIMARY KEY (block, first, kind)
 ) WITHOUT ROWID;
 CREATE TABLE valued (sensor INTEGER, block INTEGER, PRIMARY KEY (sensor, block)) WITHOUT ROWID;
+CREATE TABLE works (id INTEGER PRIMARY KEY, planned INTEGER, booking BLOB, ended INTEGER);  -- by these acts
 CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);  -- the latest reports
 CREATE INDEX by_parts ON charges (parts DESC);
 """
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
 _RISE: Final = msgspec.msgpack.Decoder(Rise)
+_BOOKING: Final = msgspec.msgpack.Decoder(Booking)
 _ENDING: Final = msgspec.msgpack.Decoder(Ending)
 
 
@@ -100,6 +103,15 @@ class Episode(NamedTuple):
     ending: Ending | None
     revision: int
     """The last round's while it is active, and then the one under which it rose."""
+
+
+class Planned(NamedTuple):
+    """Works, with the acts that planned them and that ended them early."""
+
+    id: int
+    booking: Booking
+    planned: Deed
+    ended: Deed | None
 
 
 class Charge(NamedTuple):
@@ -192,6 +204,18 @@ class Episodes:
     def pins(self) -> dict[int, Deed]:
         return {sensor: self._deed(note) for sensor, note in self.progress.pins.items()}
 
+    def works(self, offset: int, limit: int) -> list[Planned]:
+        live = str(list(self.progress.tracker.schedule.bookings))
+        order = "ORDER BY id IN (SELECT value FROM json_each(?)) DESC, id DESC LIMIT ? OFFSET ?"
+        return self._works(order, live, limit, offset)
+
+    def works_with(self, works_id: int) -> list[Planned]:
+        return self._works("WHERE id = ?", works_id)
+
+    def works_id(self, nonce: bytes) -> int:
+        """Of the works that were planned with this nonce."""
+        return self._works("WHERE planned = (SELECT note FROM acts WHERE nonce = ?)", nonce)[0].id
+
     def charge_of(self, sensor: int) -> Charge | None:
         row = self._db.execute("SELECT * FROM charges WHERE sensor = ?", (sensor,)).get
         return Charge(*row) if row else None
@@ -272,6 +296,20 @@ class Episodes:
             deed = None if act is None else self._deed(act)
             ending = ending and _ENDING.decode(ending)
             yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed, ending)
+
+    def _works(self, clauses: str, *bindings: Any) -> list[Planned]:
+        live = self.progress.tracker.schedule.bookings
+        return [
+            Planned(
+                works_id,
+                live.get(works_id) or _BOOKING.decode(booking),
+                self._deed(planned),
+                None if ended is None else self._deed(ended),
+            )
+            for works_id, planned, booking, ended in self._db.execute(
+                f"SELECT * FROM works {clauses}", bindings
+            )
+        ]
 
     def _deed(self, note: int) -> Deed:
         query = "SELECT round, operator, comment, rounds FROM acts WHERE note = ?"

@@ -20,7 +20,17 @@ import msgspec
 from oddspan.alarms import checked_file
 from oddspan.alarms.checked_file import Untrusted
 from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, VALUE_BLOCK, Episodes, Progress
-from oddspan.alarms.notes import Act, Delivered, Numbering, Pin, change_of, decode_note
+from oddspan.alarms.notes import (
+    Act,
+    Action,
+    Delivered,
+    EndWorks,
+    Numbering,
+    Pin,
+    Works,
+    change_of,
+    decode_note,
+)
 from oddspan.alarms.rules import Rise, has_first_rules
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.watched import wanted
@@ -39,7 +49,7 @@ COMMIT_S: Final = 60.0
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 6
+_VERSION: Final = 7
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
@@ -232,11 +242,13 @@ class AlarmIndex(Episodes):
             self._db.execute(query, (floor, progress.sequence, SPACING))
         progress.sequence, progress.numbered = max(progress.sequence, floor), True
 
-    def _take_act(self, note: Note, act: Act | Pin) -> None:
+    def _take_act(self, note: Note, act: Action) -> None:
         db, round = self._db, note.rounds_before - 1
-        rounds = None if isinstance(act, Pin) else act.rounds
+        rounds = act.rounds if isinstance(act, Act) else None
         row = note.number, act.nonce, note.body, round, act.operator, act.comment, rounds
         db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        if isinstance(act, Works | EndWorks):
+            return self._take_works(note.number, act)
         if isinstance(act, Pin):
             self.progress.pins.pop(act.sensor, None)
             if act.pinned:
@@ -257,6 +269,15 @@ class AlarmIndex(Episodes):
             else:
                 self._move_shelf(tag, None)
             self._record(change_of(act.rounds), alarm, round, note.number)
+
+    def _take_works(self, note: int, act: Works | EndWorks) -> None:
+        db, schedule = self._db, self.progress.tracker.schedule
+        if isinstance(act, Works):
+            works_id = db.execute("SELECT coalesce(max(id), 0) + 1 FROM works").get
+            booking = msgspec.msgpack.encode(schedule.book(works_id, act, self.rounds, self.site))
+            db.execute("INSERT INTO works VALUES (?, ?, ?, NULL)", (works_id, note, booking))
+        elif schedule.bookings.pop(act.id, None):
+            db.execute("UPDATE works SET ended = ? WHERE id = ?", (note, act.id))
 
     def _move_shelf(self, tag: str, shelf: tuple[int, int] | None) -> None:
         """Puts what the tag's shelf holds on another one, or on none."""

@@ -5,7 +5,9 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from oddspan.api.models import Region
 from oddspan.errors import DecodeError
+from oddspan.log.decision import Ranges
 
 
 class Act(Struct, frozen=True, array_like=True, tag=1):
@@ -49,7 +51,36 @@ class Pin(Struct, frozen=True, array_like=True, tag=8):
     comment: str
 
 
-Content = Act | Delivered | Numbering | Pin
+class Works(Struct, frozen=True, array_like=True, tag=9):
+    """Sensors are to be out of service. It holds the request as it was made, so that a repeat is the same."""
+
+    nonce: bytes
+    sensors: Ranges
+    region: Region | None
+    start_ms: int | None
+    end_ms: int | None
+    lasts_ms: int
+    """Counts only without `end_ms`."""
+    first_round_ms: int
+    """It dates the rounds that have no time of their own."""
+    operator: str
+    comment: str
+
+    def period(self, next_round_ms: int) -> tuple[int, int]:
+        """Its start and its end, if it is saved just before that round."""
+        start_ms = next_round_ms if self.start_ms is None else self.start_ms
+        return max(start_ms, next_round_ms), start_ms + self.lasts_ms if self.end_ms is None else self.end_ms
+
+
+class EndWorks(Struct, frozen=True, array_like=True, tag=10):
+    nonce: bytes
+    id: int
+    operator: str
+    comment: str
+
+
+Action = Act | Pin | Works | EndWorks
+Content = Action | Delivered | Numbering
 _DECODER: msgspec.msgpack.Decoder[Content] = msgspec.msgpack.Decoder(Content)
 
 

@@ -22,6 +22,7 @@ from msgspec import Struct, field
 
 from oddspan.alarms.revised import SETTLING_ROUNDS, Ending, Terms
 from oddspan.alarms.severity import Course, absence_severity, outlier_severity
+from oddspan.alarms.works import Schedule
 from oddspan.log.decision import Decision, Outlier, ranges
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.site.load import Site
@@ -114,6 +115,7 @@ class Tracker(Struct):
     revision: int = 0
     endings: dict[str, Ending] = field(default_factory=dict)
     """By id, for the active alarms that a revision has put in doubt."""
+    schedule: Schedule = field(default_factory=Schedule)
 
     def take(self, decision: Decision, site: Site) -> Step:
         """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
@@ -124,10 +126,12 @@ class Tracker(Struct):
         delays, evidence = site.alarms, self._evidence(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         readings = {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
+        excused = self.schedule.take(decision, site)
+        unreached, no_reading = (_excusing(evidence[kind], excused) for kind in ("unreached", "no_reading"))
         rules: list[tuple[Kind, _Evidence, Condition, int, int]] = [
             ("outlier", evidence["threshold"], unlisted, delays.on_rounds, delays.off_rounds),
-            ("unreached", evidence["unreached"], unlisted, delays.unreached_rounds, delays.off_rounds),
-            ("no_reading", evidence["no_reading"], unlisted, delays.unreached_rounds, delays.off_rounds),
+            ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds),
+            ("no_reading", no_reading, unlisted, delays.unreached_rounds, delays.off_rounds),
             ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1),
         ]
         for kind, listed, otherwise, on, off in rules:
@@ -160,6 +164,12 @@ class Tracker(Struct):
         """The stretches that were in a list in the last round, and since which round."""
         return [(a, b, first) for a, b, (first, last) in self.runs.get(kind, []) if last == self.rounds - 1]
 
+    def excused(self, site: Site) -> int:
+        """How many of the last round's unreached sensors were out of service."""
+        out = [(start, stop, True) for start, stop in self.schedule.out_of_service(self.rounds - 1, site)]
+        cut = overlay(self.listed("unreached"), out)
+        return sum(stop - start for start, stop, since, excuse in cut if excuse and since is not None)
+
     def open_runs(self, sensor: int) -> list[Run]:
         return [
             Run(kind, start, stop, *rounds)
@@ -176,6 +186,7 @@ class Tracker(Struct):
         skipped = self._revise(site.previous, round)
         before, terms = self.active(), Terms(site.previous, site)
         self.revision = site.revision
+        self.schedule.revise(site)
         roster = [(start, stop, True) for start, stop in site.roster]
         for kind, timers in self.timers.items():
             self.timers[kind] = _joined(
@@ -316,6 +327,14 @@ def _batteries(decision: Decision) -> _Evidence:
         (sensor, sensor + 1, Condition.PRESENT if parts >= LOW_PARTS else Condition.ABSENT)
         for sensor, parts in decision.charges
     ]
+
+
+def _excusing(absences: _Evidence, excused: Sequence[Range]) -> _Evidence:
+    """The absence of a sensor that is out of service says nothing about it."""
+    if not excused:
+        return absences
+    cut = overlay(absences, [(start, stop, Condition.UNKNOWN) for start, stop in excused])
+    return [(start, stop, excuse or said) for start, stop, said, excuse in cut if said]
 
 
 def _said(present: Sequence[Range], unknown: Sequence[Range]) -> _Evidence:

@@ -1,10 +1,11 @@
 """Alarms and their events, in names, units and times."""
 
 import heapq
+from collections.abc import Iterable
 from datetime import UTC, datetime
-from typing import Final
+from typing import Final, Literal
 
-from oddspan.alarms.episodes import Charge, Deed, Episode, Episodes, Happening
+from oddspan.alarms.episodes import Charge, Deed, Episode, Episodes, Happening, Planned
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import change_of
 from oddspan.alarms.rules import Rise, Run, Tracker
@@ -117,13 +118,36 @@ class AlarmViews(Views):
                 place,
                 views.channel_name(place.number),
                 "pinned" if place.number in pins else "alarm" if place.number in alarmed else "neighbour",
-                self._pin(pins[place.number]) if place.number in pins else None,
+                self._signature(pins[place.number]) if place.number in pins else None,
             )
             for place in views.places(index.wanted().sensors)
         ]
 
-    def _pin(self, deed: Deed) -> models.Pin:
-        return models.Pin(self.time(max(deed.round, 0)), deed.operator, deed.comment)
+    def works(self, episodes: Episodes, listed: Iterable[Planned]) -> list[models.Works]:
+        schedule, latest = episodes.progress.tracker.schedule, self.under()
+
+        def state(works: Planned) -> Literal["planned", "active", "over"]:
+            if works.id not in schedule.bookings:
+                return "over"
+            begun = works.booking.start_ms <= schedule.time_ms(episodes.rounds, episodes.site)
+            return "active" if begun else "planned"
+
+        return [
+            models.Works(
+                id=each.id,
+                state=state(each),
+                start=self._times.of_record(0, each.booking.start_ms),
+                end=self._times.of_record(0, each.booking.end_ms),
+                sensors=latest._set(each.booking.sensors, VIEW_RANGES),
+                region=each.booking.region,
+                planned=self._signature(each.planned),
+                ended=self._signature(each.ended) if each.ended else None,
+            )
+            for each in listed
+        ]
+
+    def _signature(self, deed: Deed) -> models.Signature:
+        return models.Signature(self.time(max(deed.round, 0)), deed.operator, deed.comment)
 
     def batteries(self, episodes: Episodes) -> models.Batteries:
         timers = episodes.progress.tracker.timers.get("low_battery", [])

@@ -498,7 +498,9 @@ class Trend:
 
 
 @dataclass(frozen=True)
-class Pin:
+class Signature:
+    """Who did something, when by the site's time, and why."""
+
     time: str
     operator: str
     comment: str
@@ -511,7 +513,33 @@ class Watched:
     place: Place
     channel: str
     why: Literal["pinned", "alarm", "neighbour"]
-    pin: Pin | None
+    pin: Signature | None
+
+
+@dataclass(frozen=True)
+class Region:
+    """A box, in metres and with its faces. It has no limit along an axis that is null."""
+
+    x: tuple[float, float] | None = None
+    y: tuple[float, float] | None = None
+    z: tuple[float, float] | None = None
+
+
+@dataclass(frozen=True)
+class Works:
+    """`sensors` are out of service in the rounds from `start` up to `end`, unless someone `ended` that early.
+
+    They are those that were named, and those in the `region`.
+    """
+
+    id: int
+    state: Literal["planned", "active", "over"]
+    start: str
+    end: str
+    sensors: SensorSet
+    region: Region | None
+    planned: Signature
+    ended: Signature | None
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,7 @@
 """The time of any round, as text."""
 
 from collections.abc import Callable
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from functools import cached_property, lru_cache
 from typing import Final, Protocol
 
@@ -21,6 +21,11 @@ class DatedLog(Protocol):
     def start_time(self) -> datetime: ...
 
     def time_ms(self, round: int) -> int | None: ...
+
+
+def unix_ms(moment: datetime) -> int:
+    """In UTC, unless it has a zone."""
+    return round(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp() * 1000)
 
 
 class Times:

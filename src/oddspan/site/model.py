@@ -88,6 +88,12 @@ def to_step(value: float, zero: float, resolution: float) -> int | None:
     return round(steps) if -(2**31) - 0.5 <= steps < 2**31 - 0.5 else None
 
 
+def ranges_of(chosen: NDArray[np.bool_]) -> list[tuple[int, int]]:
+    """Where it is true, as ranges without their stops."""
+    edges = np.flatnonzero(np.diff(chosen, prepend=False, append=False))
+    return [(start, stop) for start, stop in edges.reshape(-1, 2).tolist()]
+
+
 class Site(ABC):
     sensors: int
     gateways: int

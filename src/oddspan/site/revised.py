@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.site.formats.events import read_events
-from oddspan.site.model import Event, Links, Readings, Site
+from oddspan.site.model import Event, Links, Readings, Site, ranges_of
 
 Ints = NDArray[np.int64]
 
@@ -89,8 +89,7 @@ class RevisedSite(Site):
     def roster(self) -> list[tuple[int, int]]:
         if self._numbers is None:
             return self._listed.roster
-        edges = np.flatnonzero(np.diff(self._places[: self.sensors] >= 0, prepend=False, append=False))
-        return [(start, stop) for start, stop in edges.reshape(-1, 2).tolist()]
+        return ranges_of(self._places[: self.sensors] >= 0)
 
     @cached_property
     def order(self) -> Ints | None:

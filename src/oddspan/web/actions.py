@@ -10,7 +10,7 @@ from typing import Annotated, Any, Final
 from fastapi import Header, HTTPException
 from pydantic import BaseModel, ConfigDict, Field, field_validator
 
-from oddspan.alarms.notes import Act, Pin, encode_note
+from oddspan.alarms.notes import Action, encode_note
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
 from oddspan.web.service import Service
@@ -43,7 +43,7 @@ def nonce_for(key: str | None) -> bytes:
     return hashlib.sha256(key.encode()).digest()[:_NONCE_BYTES] if key else secrets.token_bytes(_NONCE_BYTES)
 
 
-async def save_once(station: Service, note: Act | Pin, check: Callable[[], Awaitable[None]]) -> None:
+async def save_once(station: Service, note: Action, check: Callable[[], Awaitable[None]]) -> None:
     """`check` may refuse a note that is not saved yet."""
     if not (saved := await station.ask(lambda index: index.act(note.nonce))):
         await check()
@@ -57,7 +57,7 @@ def require_saving(station: Service) -> None:
         raise Unavailable("nothing was saved, because the cluster is not saving")
 
 
-async def _save(station: Service, note: Act | Pin) -> bytes:
+async def _save(station: Service, note: Action) -> bytes:
     """Returns the first note that was saved with its nonce."""
     require_saving(station)
     try:

@@ -16,7 +16,14 @@ from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
 from oddspan.errors import UserError
 from oddspan.log.store import StoreError
-from oddspan.web import routes_alarms, routes_revisions, routes_rounds, routes_site, routes_trends
+from oddspan.web import (
+    routes_alarms,
+    routes_revisions,
+    routes_rounds,
+    routes_site,
+    routes_trends,
+    routes_works,
+)
 from oddspan.web.guard import Guard, origins
 from oddspan.web.service import Service, answer, unavailable
 from oddspan.web.stopping import Stopping
@@ -53,7 +60,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
         },
     )
     app.state.service = service
-    for routes in (routes_rounds, routes_alarms, routes_trends, routes_revisions, routes_site):
+    for routes in (routes_rounds, routes_alarms, routes_trends, routes_revisions, routes_works, routes_site):
         app.include_router(routes.router)
     app.mount("/static", StaticFiles(directory=STATIC))
 

@@ -17,7 +17,9 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 MAX_BODY_BYTES = 64 * 1024
-LARGER_BODIES = dict.fromkeys(("/api/revisions", "/api/revisions/preview"), 256 * 2**20)
+LARGER_BODIES = dict.fromkeys(("/api/revisions", "/api/revisions/preview"), 256 * 2**20) | {
+    "/api/works": 2**20
+}
 
 
 def is_loopback(host: str) -> bool:

@@ -60,6 +60,10 @@ async def exposition(station: Service) -> bytes:
             _add_round(scrape, msgspec.json.decode(body, type=RoundView))
     with suppress(Unavailable):
         scrape.gauges("alarms", "Alarms by state", "state", await station.ask(AlarmIndex.counts))
+        excused = await station.ask(lambda index: index.progress.tracker.excused(index.site))
+        scrape.gauge(
+            "excused_sensors", "The last round's unreached sensors that were out of service", excused
+        )
         _add_batteries(scrape, await station.ask(station.views.batteries))
     if webhook := station.webhook:
         scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)

@@ -1,9 +1,10 @@
 // The sensors that a round lacks: where they are and for how long, the longest first.
 
 import { sensorLink } from "./address.js";
-import { note, pages, row, section, table } from "./dom.js";
+import { h, note, pages, row, section, table } from "./dom.js";
 import { along, count, duration, secondsBetween } from "./format.js";
 import { MARK_NAMES } from "./scene.js";
+import { worksOn } from "./works.js";
 
 const KINDS = [
   ["unreached", "unreached", "their readings are not in this round"],
@@ -20,7 +21,7 @@ function matched(places, absences, round) {
   });
 }
 
-export function absentList({ site, scene: { view, marks }, absences, selected, changed }) {
+export function absentList({ site, scene: { view, marks }, absences, works, selected, changed }) {
   if (view.status === "refused")
     return note(`Round ${view.round} was refused, so it has no sensor’s reading.`);
   const { value: known } = absences();
@@ -28,9 +29,13 @@ export function absentList({ site, scene: { view, marks }, absences, selected, c
     if (absence) return duration(secondsBetween(absence.first, view.time) + site.round_seconds);
     return known?.whole && known.round >= view.round ? "since ended" : "";
   };
+  const named = (place) => [
+    sensorLink(place.name),
+    worksOn(works, place, view) && h("span", { class: "note" }, " out of service"),
+  ];
   const line = ({ place, absence }) =>
     row(
-      [sensorLink(place.name), place.channel.name, along(place), along(place, 2), lasted(absence)],
+      [named(place), place.channel.name, along(place), along(place, 2), lasted(absence)],
       place.name === selected,
     );
   const headings = [

@@ -9,6 +9,7 @@ import { logList, showLogFilter } from "./log.js";
 import { revisionList } from "./revisions.js";
 import { MARK_NAMES } from "./scene.js";
 import { pinButton, whyWatched } from "./trend.js";
+import { worksList } from "./works.js";
 
 const MOST_PENDING_NAMES = 20;
 
@@ -124,6 +125,11 @@ const TABS = [
   { title: "Watched", size: ({ watched }) => watched?.length, content: watchedList, ofNow: true },
   { title: "Log", size: () => null, content: logList },
   { title: "Revisions", size: () => null, content: revisionList },
+  {
+    title: "Works",
+    size: ({ works }) => works?.filter(({ state }) => state !== "over").length || null,
+    content: worksList,
+  },
   {
     title: "Pending",
     size: ({ status }) => status?.pending,

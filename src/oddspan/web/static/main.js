@@ -182,10 +182,11 @@ function renderSite(site, chosen, stale) {
     .filter(Boolean)
     .join("; ");
   const held = round !== null;
-  showSummary(roster.site, scene, alarms, { held, stale, unsaved: unsavedNews(alarms, unsaved) });
+  const works = want("the works", "/api/works", version).value;
+  showSummary(roster.site, scene, alarms, { held, stale, works, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
     ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
-    ...{ chosen, selected, held, watched, act, changed },
+    ...{ chosen, selected, held, watched, works, act, changed },
     // These are asked for only while their tab is open.
     absences: () => want("the absences", "/api/absences", saved),
     events: (path) => want("the log", path, version),

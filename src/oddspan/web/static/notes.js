@@ -1,4 +1,4 @@
-// The dialog in which an operator acknowledges or shelves alarms, or pins a sensor.
+// The dialog in which an operator acknowledges or shelves alarms, pins a sensor, or plans works.
 //
 // A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
 // banner follows it to its end.
@@ -7,6 +7,7 @@ import { banner, byId, fill, h, refocus } from "./dom.js";
 import { plural, sentence } from "./format.js";
 import { Refusal } from "./stations.js";
 import { alarmTitle } from "./wording.js";
+import { planning } from "./works.js";
 
 const OPERATOR_KEY = "oddspan operator";
 
@@ -28,13 +29,13 @@ const VERBS = {
     word: "Shelve",
     effect: "A shelved alarm is set aside for everyone, and comes back by itself when the time is up.",
     path: "/api/alarms/shelve",
-    seconds: () => Number(byId("note-seconds").value),
+    typed: () => ({ seconds: Number(byId("note-seconds").value) }),
   },
   unshelve: {
     word: "Unshelve",
     effect: "The alarm comes back now.",
     path: "/api/alarms/shelve",
-    seconds: () => 0,
+    typed: () => ({ seconds: 0 }),
   },
   pin: {
     word: "Pin",
@@ -47,6 +48,19 @@ const VERBS = {
     effect: "It is watched only while it or a neighbour is in alarm. Its saved values stay.",
     path: "/api/sensor/pin",
     of: ofSensor(false),
+  },
+  plan: {
+    word: "Plan",
+    effect: "These sensors stay listed in each round. Their absence raises no alarm, but an outlier still does.",
+    path: "/api/works",
+    of: () => ["works", {}],
+    typed: planning,
+  },
+  end: {
+    word: "End",
+    effect: "From the next round on, the absence of its sensors counts towards an alarm.",
+    path: "/api/works/end",
+    of: (id) => [`works ${id}`, { id }],
   },
 };
 
@@ -74,7 +88,7 @@ export class Notes {
     });
   }
 
-  /** `about` is a list of alarms, or a sensor's name. */
+  /** `about` is a list of alarms, a sensor's name, or the id of works. */
   open(verb, about) {
     const { word, effect, of = ofAlarms } = VERBS[verb];
     const [words, fields] = of(about);
@@ -86,18 +100,20 @@ export class Notes {
     byId("note-title").textContent = title;
     byId("note-effect").textContent = effect;
     byId("note-period").hidden = verb !== "shelve";
+    byId("note-works").hidden = byId("note-works").disabled = verb !== "plan";
     byId("note-operator").value = localStorage.getItem(OPERATOR_KEY) ?? "";
     byId("note-send").textContent = word;
     this.#show();
     byId("note-dialog").showModal();
-    byId(byId("note-operator").value ? "note-comment" : "note-operator").focus();
+    const signing = byId("note-operator").value ? "note-comment" : "note-operator";
+    byId(verb === "plan" ? "works-sensors" : signing).focus();
   }
 
   #submit() {
-    const { path, title, fields, seconds, sent } = this.#subject;
+    const { path, title, fields, typed, sent } = this.#subject;
     const [operator, comment] = [byId("note-operator").value.trim(), byId("note-comment").value.trim()];
     localStorage.setItem(OPERATOR_KEY, operator);
-    const body = JSON.stringify({ ...fields, operator, comment, seconds: seconds?.() });
+    const body = JSON.stringify({ ...fields, ...typed?.(), operator, comment });
     // The same words are the same action. Under the old key, new ones could be taken for a repeat and lost.
     if (sent?.body !== body) this.#subject.sent = { path, title, body, key: newKey() };
     this.#send(this.#subject.sent);

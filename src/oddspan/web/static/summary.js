@@ -3,6 +3,7 @@
 import { byId, figure, fill, h, symbol } from "./dom.js";
 import { clock, count, coverage, day, plural } from "./format.js";
 import { isExact, outlierCount } from "./scene.js";
+import { worksOn } from "./works.js";
 
 function alarmFigure(alarms, fresh, unsaved, held) {
   const label = held ? "New alarms now, not in this round" : "New alarms";
@@ -43,17 +44,20 @@ function verdict(site, { view, unjudged, thin }) {
   return [status, `Exact, but without ${plural(site.sensors - view.covered, "sensor")}`, thin];
 }
 
-function covered(site, { view, thin }) {
+function covered(site, { view, thin, marks }, works) {
+  const absent = [...marks.unreached, ...marks.silent];
+  const excused = absent.filter((place) => worksOn(works, place, view)).length;
   const detail = [
     `${count(view.covered)} of ${count(site.sensors)}`,
     view.unreached.count > 0 && `${count(view.unreached.count)} unreached`,
     view.no_reading.count > 0 && `${count(view.no_reading.count)} no reading`,
+    excused > 0 && marks.unreached.length === view.unreached.count && `${count(excused)} out of service`,
   ];
   const value = [view.unreached.count > 0 && symbol("unreached"), coverage(view.covered, site.sensors)];
   return [value, detail.filter(Boolean).join(" · "), thin || view.status === "refused"];
 }
 
-function roundFigures(site, scene, stale) {
+function roundFigures(site, scene, works, stale) {
   const { round, time, status, decided_after_s, revision } = scene.view;
   const show = (label, [value, detail, warning]) =>
     // A stale round's figures would be read as those of now.
@@ -64,17 +68,17 @@ function roundFigures(site, scene, stale) {
   return [
     show("Outliers", outliers(site, scene)),
     show("Verdict", verdict(site, scene)),
-    show("Coverage", covered(site, scene)),
+    show("Coverage", covered(site, scene, works)),
     figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided + (revision ? ` · revision ${revision}` : "")),
   ];
 }
 
-export function showSummary(site, scene, alarms, { held, stale, unsaved }) {
+export function showSummary(site, scene, alarms, { held, stale, works, unsaved }) {
   const fresh = (alarms?.counts.new ?? 0) + unsaved;
   fill(
     byId("summary"),
     alarmFigure(alarms, fresh, unsaved, held),
-    scene && roundFigures(site, scene, stale && !held),
+    scene && roundFigures(site, scene, works, stale && !held),
   );
   const news = [stale && "stale", fresh > 0 && `${count(fresh)} new`].filter(Boolean);
   document.title = `${news.length > 0 ? `(${news.join(", ")}) ` : ""}${site.name} · oddspan`;

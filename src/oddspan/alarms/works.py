@@ -1,0 +1,74 @@
+"""Planned works: sensors that are out of service for a set time, and whose absence then raises no alarm.
+
+Works go by the times of the rounds, not by their numbers, since a standstill moves one against the other.
+Like every action they count from their place in the log, so they never reach back into a saved round.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct, field
+
+from oddspan.alarms.notes import Works
+from oddspan.api.models import Region
+from oddspan.log.decision import Decision, Ranges, ranges
+from oddspan.site.model import Site, ranges_of
+
+
+class Booking(NamedTuple):
+    start_ms: int
+    end_ms: int
+    """Not included."""
+    listed: Ranges
+    region: Region | None
+    sensors: Ranges
+    """Those listed, and those in the region."""
+
+    def placed(self, site: Site) -> "Booking":
+        inside = sensors_in(self.region, site) if self.region else []
+        return self._replace(sensors=ranges((), [*self.listed, *inside]))
+
+
+class Schedule(Struct):
+    bookings: dict[int, Booking] = field(default_factory=dict)
+    """By id, the works that are not over."""
+    dated: tuple[int, int] | None = None
+    """The last round whose time is known, and that time."""
+
+    def book(self, works_id: int, works: Works, next_round: int, site: Site) -> Booking:
+        self.dated = self.dated or (0, works.first_round_ms)
+        period = works.period(self.time_ms(next_round, site))
+        booking = Booking(*period, works.sensors, works.region, []).placed(site)
+        self.bookings[works_id] = booking
+        return booking
+
+    def revise(self, site: Site) -> None:
+        self.bookings = {works_id: booking.placed(site) for works_id, booking in self.bookings.items()}
+
+    def take(self, decision: Decision, site: Site) -> Ranges:
+        """Returns the sensors that are out of service in this round."""
+        if decision.time_ms is not None:
+            self.dated = decision.round, decision.time_ms
+        if not self.bookings:
+            return []
+        now_ms = self.time_ms(decision.round, site)
+        self.bookings = {works_id: each for works_id, each in self.bookings.items() if now_ms < each.end_ms}
+        return self.out_of_service(decision.round, site)
+
+    def out_of_service(self, round: int, site: Site) -> Ranges:
+        in_force = (each for each in self.bookings.values() if each.start_ms <= self.time_ms(round, site))
+        return ranges((), (span for booking in in_force for span in booking.sensors))
+
+    def time_ms(self, round: int, site: Site) -> int:
+        """Of the last round, or as expected of a later one. Known once anything has been booked."""
+        assert self.dated
+        return self.dated[1] + int((round - self.dated[0]) * site.interval_s * 1000 + 0.5)
+
+
+def sensors_in(region: Region, site: Site) -> Ranges:
+    sensors = np.arange(site.sensors)
+    inside = site.in_use(sensors)
+    for metres, limits in zip(site.positions(sensors).T, (region.x, region.y, region.z), strict=True):
+        if limits:
+            inside = inside & (min(limits) <= metres) & (metres <= max(limits))
+    return ranges_of(inside)

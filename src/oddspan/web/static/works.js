@@ -1,0 +1,98 @@
+// Planned works: their list, the fields that plan them, and whom they put out of service in a round.
+
+import { sensorLink } from "./address.js";
+import { byId, h, note, pages, section } from "./dom.js";
+import { count, moment, number, plural } from "./format.js";
+import { holds } from "./roster.js";
+
+const MOST_NAMES = 5;
+/** Stands for a limit that was left empty. */
+const FAR_M = 1e9;
+const AXES = ["x", "y", "z"];
+// For each state: its heading, and the button that ends it.
+const GROUPS = { active: ["Active", "End"], planned: ["Planned", "Call off"], over: ["Over"] };
+
+/** The works that have this sensor out of service in a round, if any. */
+export const worksOn = (works, { number }, { time }) =>
+  works?.find(
+    ({ start, end, ended, sensors }) =>
+      Date.parse(start) <= Date.parse(time) &&
+      Date.parse(time) < Date.parse(end) &&
+      !(ended && Date.parse(ended.time) < Date.parse(time)) &&
+      holds(sensors, number),
+  );
+
+/** What the dialog's fields ask for. */
+export function planning() {
+  const typed = (name) => byId(`works-${name}`).value.trim();
+  const limits = AXES.filter((axis) => typed(`${axis}-low`) || typed(`${axis}-high`)).map((axis) => [
+    axis,
+    [Number(typed(`${axis}-low`) || -FAR_M), Number(typed(`${axis}-high`) || FAR_M)],
+  ]);
+  const lines = typed("sensors").split("\n");
+  return {
+    sensors: lines.map((line) => line.trim()).filter(Boolean),
+    region: limits.length > 0 ? Object.fromEntries(limits) : null,
+    start: typed("start") || null,
+    end: typed("end"),
+  };
+}
+
+const signed = (verb, { time, operator, comment }) =>
+  h(
+    "div",
+    { class: "remark" },
+    h("time", null, moment(time)),
+    ` ${verb}`,
+    operator !== "" && [" by ", h("bdi", null, operator)],
+    comment !== "" && [": ", h("q", null, comment)],
+  );
+
+function item({ id, state, start, end, sensors, region, planned, ended }, act) {
+  const names = sensors.names.slice(0, MOST_NAMES);
+  const limits = AXES.filter((axis) => region?.[axis]).map((axis) => {
+    const [low, high] = region[axis];
+    return `${axis}${low > -FAR_M ? ` from ${number(low)}` : ""}${high < FAR_M ? ` to ${number(high)}` : ""} m`;
+  });
+  const verb = GROUPS[state][1];
+  const button = { "data-key": `end ${id}`, "aria-label": `${verb} works ${id}`, onclick: () => act("end", id) };
+  return h(
+    "li",
+    null,
+    h("span"),
+    h(
+      "div",
+      null,
+      h("div", null, h("strong", null, `Works ${id}: ${plural(sensors.count, "sensor")}`), " ", limits.join(", ")),
+      h("div", { class: "note" }, `From ${moment(start)} until ${moment(end)}`),
+      h(
+        "div",
+        { class: "note" },
+        names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]),
+        sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`,
+      ),
+      signed("Planned", planned),
+      ended && signed("Ended", ended),
+    ),
+    h("div", { class: "actions" }, verb && h("button", button, verb)),
+  );
+}
+
+export function worksList({ works, act, changed }) {
+  if (!works) return note("Loading.");
+  const group = ([state, [title]]) => {
+    const listed = works.filter((each) => each.state === state);
+    const [shown, turner] = pages(`${state} works`, listed, changed);
+    const items = shown.map((each) => item(each, act));
+    return listed.length > 0 && section(title, "", turner, h("ul", { class: `works ${state}` }, items));
+  };
+  return [
+    h(
+      "header",
+      null,
+      note("A sensor that is out of service raises no alarm for its absence."),
+      h("button", { "data-key": "plan", onclick: () => act("plan") }, "Plan works"),
+    ),
+    Object.entries(GROUPS).map(group),
+  ];
+}
