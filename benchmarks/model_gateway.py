@@ -18,8 +18,8 @@ FIRST_SLOTS, SLOW_SLOTS, SLOW_SHARE = (420, 510), (510, 850), 0.05
 RESCUE_SLOTS = (1200, 1290)
 SECOND_RESCUE_SLOTS, SECOND_RESCUE_SHARE = 600, 0.005
 PASS_SLOTS = 330
-SPINE_SHARE = 0.005
-"""So many reboots cut off a part of the spine, whose summaries then take a further pass."""
+SPINE_SHARE, SPINE_SLOTS, GRAFTED_SLOTS = 20 / 6000, (1900, 2200), (780, 1410)
+"""So many reboots cut off a part of the spine. Then the repair ends late, and the next standing pass too."""
 
 
 class ModelGateway:
@@ -27,22 +27,22 @@ class ModelGateway:
         self._site, self._row, self._plan, self._seed = site, row, plan, seed
         self._sensors = site.members(row)
         self._readings, self._channels = site.readings(self._sensors), site.channels_of(self._sensors)
-        self._round = -1
+        self._round, self._grafted = -1, False
 
     def begin(self, number):
         """The Answers that it gives unasked. Each names the slot in which it is due."""
         rng, size = Random(repr((self._seed, self._row, number))), len(self._sensors)
         self._round, self._steps, self._missing, self._known = number, self._readings(number), [], {}
-        self._free_slot = rng.randint(*SLOW_SLOTS if rng.random() < SLOW_SHARE else FIRST_SLOTS)
-        answers = []
+        first = GRAFTED_SLOTS if self._grafted else SLOW_SLOTS if rng.random() < SLOW_SHARE else FIRST_SLOTS
+        self._free_slot, self._grafted, answers = rng.randint(*first), False, []
         exposed_slots = self._site.round_slots if number else self._free_slot
         if rng.random() < size * exposed_slots / (MONTH_S * SLOTS_PER_SECOND):
-            spine = rng.random() < SPINE_SHARE
+            self._grafted = spine = rng.random() < SPINE_SHARE
             cut_off = rng.randrange(size // 2) + 1 if spine else min(int(rng.paretovariate(0.9)), size // 60)
             self._missing = rng.sample(range(size), cut_off)
             answers.append(self._answer([self._plan], mending=True))
             self._missing, self._known = self._missing[:1], {}
-            self._free_slot = rng.randint(*RESCUE_SLOTS) + PASS_SLOTS * spine
+            self._free_slot = max(self._free_slot, rng.randint(*SPINE_SLOTS if spine else RESCUE_SLOTS))
             self._free_slot += SECOND_RESCUE_SLOTS * (rng.random() < SECOND_RESCUE_SHARE)
         return [*answers, self._answer([self._plan])]
 

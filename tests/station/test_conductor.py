@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.paper_mesh import FIRST_SLOT, ROUND_SLOTS, PaperMesh
+from harness.paper_mesh import FIRST_SLOT, PASS_SLOTS, ROUND_SLOTS, PaperMesh
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.errors import DecodeError
@@ -147,11 +147,11 @@ def test_a_repair_that_never_ends_costs_only_the_sensors_that_it_sought():
 
 
 def test_with_a_thousand_gateways_the_wait_for_a_repair_leaves_four_seconds_for_saving():
-    home = np.minimum(np.arange(len(STEPS)), 999)
+    home = np.arange(len(STEPS)) % 1000
     mesh = PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(len(STEPS), int), home, lockstep=False)
     paced(mesh)
-    decision = mend(mesh, [2], 2 * ROUND_SLOTS)
-    assert (decision.status, decision.unreached) == ("partial", [(2, 3)])
+    decision = mend(mesh, [2, 1002], 2 * ROUND_SLOTS)
+    assert (decision.status, decision.unreached) == ("partial", [(2, 3), (1002, 1003)])
     assert 0.8 * ROUND_SLOTS < decision.decided_slot <= ROUND_SLOTS - 400
 
 
@@ -177,6 +177,20 @@ def test_a_repair_that_ends_during_the_others_pass_is_asked_at_once():
     conductor.receive(late.answer())
     ((gateway, _, ask),), _ = conductor.drain()
     assert (gateway, ask.queries) == (2, words[0][2].queries)
+
+
+def test_a_repair_that_ends_just_before_the_others_pass_gets_their_next_query_in_the_same_ask():
+    steps = np.rint(np.random.default_rng(0).normal(0, 3000, 60_000))
+    mesh = cold(np.arange(len(steps)) % 12, steps)
+    gateway, early = mesh.gateways[2], []
+
+    def before():
+        early.append(replace(gateway.answer(), mending=True))
+        gateway.slot = FIRST_SLOT + PASS_SLOTS - 20
+
+    decision, said = paced(mesh, before=before, early=early, steps=steps)
+    assert decision.status == "complete"
+    assert next(len(word.queries) for row, _, word in said if row == 2) == 3
 
 
 def test_a_repair_that_leaves_time_for_a_pass_is_refined_with_the_other_gateways():
@@ -236,13 +250,13 @@ def test_whichever_gateways_run_out_of_time_every_mesh_is_covered_and_every_entr
     assert paced(mesh, before=before, steps=steps)[0].covered == len(steps)
 
 
-@pytest.mark.parametrize(("lost", "awaited"), [(2, False), (3, True)])
-def test_the_verdict_on_a_large_site_waits_only_for_a_repair_of_one_sensor_in_20000(lost, awaited):
-    steps = np.append(STEPS, np.arange(60_000 - len(STEPS)) % 40)
-    mesh = cold(np.minimum(np.arange(len(steps)) // EACH // 3, 2), steps)
+@pytest.mark.parametrize(("gateways", "lost", "awaited"), [(50, 1, True), (51, 5, False), (51, 6, True)])
+def test_with_many_gateways_the_verdict_waits_only_for_repairs_of_one_sensor_in_1000(gateways, lost, awaited):
+    steps = np.append(STEPS, np.arange(6000 - len(STEPS)) % 40)
+    mesh = cold(np.arange(len(steps)) % gateways, steps)
     paced(mesh, steps=steps)
-    decision = mend(mesh, range(5000, 5000 + lost), 2000, steps=steps)
-    assert (decision.covered, decision.decided_slot > 2000) == (60_000 - lost * (not awaited), awaited)
+    decision = mend(mesh, np.flatnonzero(mesh.home == 2)[-lost:].tolist(), 2000, steps=steps)
+    assert (decision.covered, decision.decided_slot > 2000) == (6000 - lost * (not awaited), awaited)
 
 
 def test_the_answer_before_a_repair_stands_if_the_one_after_it_cannot_be_settled():

@@ -11,7 +11,7 @@ A step depends on the latest Answers alone, so a new leader carries on from thos
 
 In lockstep it waits for as long as it takes. When paced, no step waits for a gateway that is mending its
 mesh, or that is past its cut-off on the slot clock. Only the verdict may, and only if that gateway matters to
-it: its mesh would be left out, or it holds readings in doubt, or its repair is a large one.
+it: its mesh would be left out, or it holds readings in doubt, or its repair is worth the wait.
 """
 
 from collections import Counter, defaultdict
@@ -45,10 +45,12 @@ JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
 MOST_JUDGING: Final = 0.2
 """The part of a round beyond which no more is set aside for that."""
-REPAIR_PART: Final = 20_000
-"""A paced verdict waits for a repair that could add one in so many of the site's sensors."""
+FEW_GATEWAYS: Final = 50
+REPAIR_PART: Final = 1000
+"""With more gateways nearly every round has a repair. A paced verdict then waits for repairs only while they
+could add one in so many of the site's sensors."""
 SLOW_PART: Final = 10
-"""Plans get wide margins, which every mesh pays for, once one gateway in so many is too slow for a pass."""
+"""While fewer than one gateway in so many is slow, queries and plans are made without regard to them."""
 MOST_STEPS: Final = 48
 """Ends a round in which coverage never settles, even if asking takes no time."""
 
@@ -164,7 +166,10 @@ class Conductor:
             return
         slot = max(this.slot, self._now) + EXCHANGE_SLOTS
         audience = Audience.of({gateway: report.answer}, self._up, self._due - slot - EXCHANGE_SLOTS)
-        if audience.able and this.queries and self._behind(report):
+        # If the others' pass is nearly over, one Ask can bring it their next query too.
+        into_pass = this.number * self._round_slots + report.answer.slot - this.slot
+        ending = audience.pass_slots * 3 // 4 < into_pass < audience.pass_slots * 3 // 2
+        if audience.able and this.queries and not ending and self._behind(report):
             this.held.remove(gateway)
             self._send_ask(self._term, gateway, slot, self._cut_off(slot, audience))
 
@@ -317,13 +322,14 @@ class Conductor:
         evaluation = this.evaluator.evaluate(this.queries, reports)
         if not evaluation or not (evaluation.decided or evaluation.owing):
             return busy
-        least = self._roster.sensors // REPAIR_PART
+        sought = sum(len(reports[gateway].answer.missing) for gateway in mending & busy)
+        worthwhile = self._roster.gateways <= FEW_GATEWAYS or sought * REPAIR_PART >= self._roster.sensors
         return {
             gateway
             for gateway in busy
             if gateway not in evaluation.answers
             or (gateway in evaluation.owing and not evaluation.decided)
-            or (gateway in mending and len(reports[gateway].answer.missing) >= least)
+            or (gateway in mending and worthwhile)
         }
 
     def _slow(self, evaluation: Evaluation) -> bool:
@@ -366,21 +372,23 @@ class Conductor:
         return able & (behind | doubles.keys())
 
     def _in_doubt(self, reports: dict[int, ParsedAnswer], audience: Audience) -> set[int]:
-        """The gateways that can settle a doubt, by a query that they owe or else by a new one."""
+        """The gateways that can settle a doubt, by a query that they owe or by a new one."""
         this, able = self._round, audience.able
         evaluation = this.evaluator.evaluate(this.queries, reports)
         if not evaluation or evaluation.decided:
             return set()
-        if owing := evaluation.owing & able:
+        if (owing := evaluation.owing & able) and len(owing) * SLOW_PART > len(evaluation.answers):
             return owing
-        if evaluation.owing:  # No query can settle what lies near their readings, so it is planned without.
+        if (
+            evaluation.owing
+        ):  # No query can settle what lies near their readings, so it is planned without them.
             others = {g: report for g, report in reports.items() if g not in evaluation.owing}
             evaluation = this.evaluator.evaluate(this.queries, others)
         if not evaluation or evaluation.decided or not evaluation.consistent:
-            return set()
+            return owing
         query = self._strategy.next_query(evaluation.scenes, audience.passes_left).encode()
         this.queries = [*this.queries, query]
-        return able & ({gateway for gateway in evaluation.answers if reports[gateway].owes(query)} or able)
+        return owing | able & ({g for g in {*evaluation.answers, *owing} if reports[g].owes(query)} or able)
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:
         """The queries that cost least to complete: the longest list that begins with the commonest plan."""

@@ -11,7 +11,7 @@ from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.port import GatewayToStation, StationToGateway, stage
-from oddspan.net.transport import Endpoint, Handler
+from oddspan.net.transport import Endpoint, Handler, stretch
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.pacing import gateway_desk
@@ -21,11 +21,14 @@ from oddspan.station.setup import settings_for
 from oddspan.station.worker import Worker
 
 TICK_S: Final = 0.25
+BATCH_S: Final = 0.1
+"""With hundreds of peers, reports are taken this often. Waking the thread for each was most of its work."""
 
 
 class DeskThread(Worker):
     def __init__(self, cluster: Cluster, site: Site, pair: ReplicaThread) -> None:
-        super().__init__("desk", TICK_S)
+        self._batched = stretch(cluster) > 1 and cluster.speed == 1 and not cluster.lockstep
+        super().__init__("desk", BATCH_S if self._batched else TICK_S)
         self.desk = gateway_desk(cluster, site)
         self.handler = Handler(self.desk.report_type, self._receive, down=partial(self._receive, report=None))
         self._pair, self._names, self._cluster = pair, cluster.peer_names, cluster
@@ -43,7 +46,8 @@ class DeskThread(Worker):
         if report and report.began:
             self._sight(stage(report.slot, self._round_slots), *report.began)
         self._reports.append((peer_index(peer), report, time.monotonic()))
-        self.wake()
+        if not self._batched:
+            self.wake()
 
     def _sight(self, reached: tuple[int, bool], age_ms: int, peers_ms: int) -> None:
         """The first peer to tell of a round speaks for all."""
