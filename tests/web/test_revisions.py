@@ -32,6 +32,16 @@ def test_each_round_keeps_the_channels_and_steps_of_its_own_revision(cluster):
     assert http.get(f"{url}/api/site?revision=2").status_code == 404
 
 
+def test_a_trend_holds_only_the_values_in_the_unit_of_its_last_round(cluster):
+    cluster.save(outliers={4: (1000, 50)})
+    cluster.edit(toml={"resolution = 0.1": "resolution = 0.5"})
+    cluster.save(outliers={4: (202, 10)})
+    cluster.edit(toml={"resolution = 0.5": 'resolution = 0.001\nunit = "mm/m"'})
+    cluster.save(outliers={4: (102, 10)})
+    trends = [get(f"{cluster.urls[0]}/api/sensor/trend", name="S4", last=last) for last in (1, 2)]
+    assert [trend["series"][0]["values"] for trend in trends] == [[100, 101], [None, None, 0.102]]
+
+
 def test_a_round_lists_the_sensors_of_its_own_roster_in_its_order(cluster):
     url = cluster.urls[0]
     cluster.save(status="refused")

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from typing import Final
+from typing import Final, NamedTuple
 
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable
@@ -17,8 +17,12 @@ MOST_READ_ROUNDS: Final = 10_000
 """A page that has any values ends once so many rounds have been read for it."""
 _CACHED_POINTS: Final = 64 * POINTS
 
-Point = tuple[str, list[models.SensorValue | None]]
-"""A round's time, and the value of each of some sensors."""
+
+class Point(NamedTuple):
+    time: str
+    revision: int
+    values: list[models.SensorValue | None]
+    """Of each of some sensors."""
 
 
 def sampled(rounds: range, most: int) -> range:
@@ -45,23 +49,30 @@ class Trends:
         return found
 
     def trend(self, sensor: int, rounds: range) -> models.Trend:
-        site = self._backend.history().site.last_with(sensor)
+        sites = self._backend.history().sites
+        shown = self._point(rounds[-1], ()).revision if rounds else -1
+        site = next(each for each in sites[shown:] if sensor < each.sensors).last_with(sensor)
         views = self._views.of(site)
         sensors, samples = (sensor, *nearest(site, sensor)), sampled(rounds, POINTS)
         numbers = sorted({*samples, *rounds[-1:]})
         points = [self._point(number, sensors) for number in numbers]
         channel, series = views.channel_name(sensor), []
+        units = [{each.name: each.unit for each in other.channels}.get(channel) for other in sites]
+        # In another unit or channel, a value would be drawn against the wrong axis.
+        rows = [point.values if units[point.revision] == units[site.revision] else None for point in points]
         for column, place in enumerate(views.places(sensors)):
-            # Under another channel it measured something else.
-            own = [each if (each := row[column]) and each.channel == channel else None for _, row in points]
+            own = [
+                each if row and (each := row[column]) and each.channel == channel else None for row in rows
+            ]
             values = [each.value if each else None for each in own]
             series.append(models.Series(place, values, [each.distance if each else None for each in own]))
-        return models.Trend(channel, samples.step, numbers, [time for time, _ in points], series)
+        return models.Trend(channel, samples.step, numbers, [point.time for point in points], series)
 
     def _read_point(self, number: int, sensors: Sequence[int]) -> Point:
         (entry,) = self._entries([range(number, number + 1)])
-        return self._views.time(number), self._views.sensor_values(
-            Decision.decode(entry.body, False), sensors
+        decision = Decision.decode(entry.body, False)
+        return Point(
+            self._views.time(number), decision.revision, self._views.sensor_values(decision, sensors)
         )
 
     def _entries(self, stretches: Iterable[range]) -> Iterator[Entry]:
