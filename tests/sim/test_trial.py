@@ -17,7 +17,9 @@ def without_readings(site):
 
 
 def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_path):
-    site = random_site(tmp_path, "strip", 300, rounds=200, degree=14)
+    rng = np.random.default_rng(5)
+    readings = np.rint(rng.normal(0, 80, 300) + rng.normal(0, 3, (200, 300)))
+    site = random_site(tmp_path, "strip", 300, readings=readings, degree=14)
     result, trial = played(site), trial_of(without_readings(site))
     air_bytes, raw_bytes = np.sum([(row.air_bytes, row.raw_bytes) for row in result.radio[20:]], axis=0)
     assert trial.worst_uc == pytest.approx(

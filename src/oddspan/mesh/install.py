@@ -1,6 +1,7 @@
 """Putting firmware on nodes: their first flash, and each boot from flash."""
 
 from collections.abc import Callable, Set
+from functools import partial
 from typing import Final, NamedTuple
 
 import msgspec
@@ -30,7 +31,6 @@ class _Parts(NamedTuple):
     sensor: type[Sensor] = Sensor
     gateway: type[Gateway] = Gateway
     digest: Callable[[Kinds], Digest] = Counts
-    fit: Callable[[Timeline], Timeline] = lambda timeline: timeline
     first_tree: Callable[[paper.Graph, dict[int, Neighbourhood], Timeline], dict[int, Route]] = (
         paper.first_tree
     )
@@ -38,10 +38,16 @@ class _Parts(NamedTuple):
 
 _BASELINES: Final = {
     "classic": _Parts(
-        classic.ClassicSensor, classic.ClassicGateway, classic.Counts, first_tree=rotation.first_tree
+        classic.ClassicSensor,
+        classic.ClassicGateway,
+        classic.Counts,
+        partial(rotation.first_tree, classic.ClassicGateway.spines),
     ),
     "packed": _Parts(
-        packed.PackedSensor, packed.PackedGateway, Counts, rotation.stretch, rotation.first_tree
+        packed.PackedSensor,
+        packed.PackedGateway,
+        Counts,
+        partial(rotation.first_tree, packed.PackedGateway.spines),
     ),
 }
 
@@ -52,7 +58,7 @@ class Kit:
     def __init__(self, settings: Settings, extent: Extent) -> None:
         self.settings = settings
         self._parts = _BASELINES.get(settings.protocol, _Parts())
-        self.timeline = self._parts.fit(Timeline.of(settings, extent))
+        self.timeline = Timeline.of(settings, extent)
         self._kinds = Kinds(settings.channels)
         self._digest = self._parts.digest(self._kinds)
 

@@ -6,22 +6,25 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
-from harness.scenes import played, power, routes_of, unreached
+from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site
 from oddspan.detect.bits import Writer, zigzag
 from oddspan.mesh.baselines import rotation
 from oddspan.mesh.baselines.packed import firmware
 from oddspan.mesh.baselines.packed.blocks import Chain
 from oddspan.mesh.baselines.packed.firmware import Packer, Unpacker
+from oddspan.mesh.baselines.packed.ranges import SPREAD_UNIT
 from oddspan.mesh.collect.messages import Purpose
 from oddspan.mesh.mac.link import Link, Route
+from oddspan.mesh.routing.commission import Graph, neighbourhoods
 from oddspan.mesh.routing.growth import Appointment
 from oddspan.mesh.routing.offers import Neighbourhood, Request
 from oddspan.mesh.settings import Settings
-from oddspan.mesh.timeline import Timeline
+from oddspan.mesh.timeline import SHIFT_ROUNDS, Timeline
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
+from tests.mesh.patches import watched
 
 
 @pytest.fixture
@@ -89,7 +92,7 @@ def test_a_gateways_reboot_costs_no_more_than_its_own_round(tmp_path):
 
 
 def test_blocks_that_do_not_fit_a_report_come_with_later_passes(tmp_path, monkeypatch, seen):
-    monkeypatch.setattr(firmware, "MOST_REPORT_BYTES", 450)
+    monkeypatch.setattr(firmware, "MOST_REPORT_BYTES", 450 * firmware._LEAST_PART)
     assert statuses(played(strip(tmp_path, 3), protocol="packed")) == {"complete"}
     assert [bool(seen.queries[number]) for number in range(3)] == [True, False, False]
 
@@ -102,10 +105,8 @@ def test_the_branch_of_a_dead_aggregator_is_covered_again(tmp_path):
     assert [unreached(decision) for decision in result.decisions[4:]] == [{victim}] * 4
 
 
-@pytest.mark.parametrize(("spine_sensors", "spines"), [(400, 1), (200, 2)])
-def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(
-    tmp_path, monkeypatch, spine_sensors, spines
-):
+@pytest.mark.parametrize("spines", [1, 2])
+def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(tmp_path, monkeypatch, spines):
     shifts, take = [], rotation.Spines.take
 
     def taken(growth):
@@ -114,11 +115,38 @@ def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(
         return route
 
     monkeypatch.setattr(rotation.Spines, "take", taken)
-    monkeypatch.setattr(rotation, "SPINE_SENSORS", spine_sensors)
-    result = played(strip(tmp_path, 100), protocol="packed")
+    monkeypatch.setattr(firmware, "SPINE_SENSORS", 400 // spines)
+    result = played(strip(tmp_path, 2 * SHIFT_ROUNDS + 4), protocol="packed")
     assert np.mean([decision.covered for decision in result.decisions]) > 0.999 * 400
     assert [len(shift) for shift in shifts] == [spines] * 2
     assert shifts[0].isdisjoint(shifts[1])
+
+
+def test_the_first_tree_has_as_many_spines_as_the_later_ones(tmp_path):
+    site = random_site(tmp_path, "disc", 900, rounds=2, degree=14)
+    graph = Graph(site.survey(0))
+    timeline = Timeline.of(Settings("packed", 3000, 1, 900), site.extent)
+    routes = rotation.first_tree(lambda sensors: 3, graph, neighbourhoods(graph, 0), timeline)
+    spines = [node for node in routes[site.sensors].children if routes[node].spine]
+    assert len(routes) == site.sensors + 1
+    assert [len(subtree(routes, node)) > site.sensors // 10 for node in spines] == [True] * 3
+
+
+@pytest.mark.parametrize(("dead_share", "restarts"), [(0, False), (0.15, True)])
+def test_round_0_starts_again_for_a_wrong_survey_but_not_for_blocks_that_are_yet_to_come(
+    tmp_path, dead_share, restarts
+):
+    write_generated(tmp_path, Bridge(spans=1, sensors_per_span=3000, rounds=2, seed=3))
+    site = load_site(tmp_path)
+    links = site.links(np.arange(site.sensors))
+    dead = links.where(np.random.default_rng(0).random(len(links.a)) < dead_share)
+    events = [
+        event(site, 0, 0, "link_loss", a, b, 1) for a, b in zip(dead.a.tolist(), dead.b.tolist(), strict=True)
+    ]
+    with watched(rotation.Spines, "root", lambda growth: growth._link.round) as rooted:
+        decisions = played(site, *events, protocol="packed").decisions
+    assert (0 in rooted) == restarts
+    assert decisions[restarts].covered > 0.98 * site.sensors
 
 
 def test_a_neighbour_that_does_not_acknowledge_leaves_its_share_to_the_next(tmp_path):
@@ -144,8 +172,13 @@ def state_bytes(packer):
     for values in packer.kept, packer.named:
         out.rising(values)
         out.numbers([*map(zigzag, values.values())])
-    for column in zip(*map(astuple, model.values()), strict=True):
-        out.numbers([*map(zigzag, column)])
+    # A mean lies near its sensor's value, and the rest of a track near the other tracks'.
+    tracks = [
+        (each.mean - SPREAD_UNIT * packer.kept.get(key, 0), *astuple(each)[1:]) for key, each in model.items()
+    ]
+    for column in zip(*tracks, strict=True):
+        out.signed(middle := int(np.median(column)))
+        out.numbers([zigzag(each - middle) for each in column])
     for sensors in (
         *packer.forwarded.values(),
         *(each for listed in packer.listed.values() for each in listed),

@@ -1,5 +1,6 @@
 """The `classic` baseline's part in the mesh: every sensor aggregates, so each query floods the whole tree."""
 
+from math import ceil
 from typing import Any
 
 from oddspan.mesh.baselines.rotation import SpinesGateway
@@ -38,6 +39,7 @@ class ClassicSensor(Sensor):
 
 
 class ClassicGateway(SpinesGateway):
-    def _spine_sensors(self) -> int:
+    @staticmethod
+    def spines(sensors: int) -> int:
         """A pull may name most of a spine's sensors, and must leave time for the round's other passes."""
-        return 1500
+        return ceil(sensors / 1500)

@@ -1,12 +1,12 @@
-"""The trees and times that suit reports of many frames.
+"""The trees that suit reports of many frames.
 
 Neither `packed`'s blocks nor `classic`'s pulls shrink as they merge, so one spine for a whole mesh would take
 too long, and too much memory. The gateway puts as few of its neighbours on shift as can carry them.
 """
 
-from dataclasses import replace
+from abc import ABC, abstractmethod
+from collections.abc import Callable
 from itertools import islice
-from math import ceil
 from typing import Any, Final
 
 from msgspec import structs
@@ -21,46 +21,29 @@ from oddspan.mesh.routing.growth import Appointment, Growth
 from oddspan.mesh.routing.offers import Neighbourhood, Request
 from oddspan.mesh.timeline import APPOINT_SLOTS, Timeline
 
-SPINE_SENSORS: Final = 3200
-"""For each spine. Their first blocks of a shift, under `packed`, come to about 8 KB."""
-_FRAME_VALUES: Final = 120
-"""About so many fill a frame, in the other rounds."""
 _APPOINT_TRIES: Final = 2
+_BARRED: Final = 1 << 15
+"""A distance to a landmark that rules a sensor out."""
 
 
-def stretch(timeline: Timeline) -> Timeline:
-    """Make the gap between a child's slot and its parent's long enough for a spine's usual report."""
-    gap = 2 * timeline.period + 1
-    top = timeline.top * gap // timeline.gap
-    if gap <= timeline.gap or top > timeline.round_slots // 3:
-        return timeline
-    later, last = top - timeline.top, timeline.round_slots - timeline.lag(0) - 2 * timeline.step_slots
-    windows = tuple(start + later for start in timeline.windows if start + later < last)
-    return replace(timeline, top=top, gap=gap, windows=windows)
-
-
-def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timeline) -> dict[int, Route]:
-    """Where one spine is too few, it has none, and all of the gateway's neighbours share the load."""
-    if len(around) - 1 <= SPINE_SENSORS:
+def first_tree(
+    spines: Callable[[int], int], graph: Graph, around: dict[int, Neighbourhood], timeline: Timeline
+) -> dict[int, Route]:
+    """The usual one, once each spine has landmarks that only one neighbour of the gateway may take."""
+    peers = [peer for peer in graph.peers(graph.root).tolist() if peer in around]
+    peers.sort(key=lambda peer: around[peer].sample_uc)
+    count, real = min(spines(len(around) - 1), len(peers)), len(around[graph.root].landmarks)
+    if count < 2 or not real:
         return commission.first_tree(graph, around, timeline)
-    root = structs.replace(around[graph.root], landmarks=())
-    routes = commission.first_tree(graph, around | {graph.root: root}, timeline)
-    by_node = {int(graph.survey.nodes[position]): route for position, route in routes.items()}
-    _make_room(by_node, timeline)
-    return routes
 
+    def dealt(position: int, own: Neighbourhood) -> Neighbourhood:
+        landmarks = (
+            _BARRED if position in peers and position != peers[each % count] else own.landmarks[each % real]
+            for each in range(max(count, real))
+        )
+        return structs.replace(own, landmarks=tuple(landmarks))
 
-def _make_room(routes: dict[int, Route], timeline: Timeline) -> None:
-    """Give each child as many slots as its report has frames, so that it hides no sibling's."""
-    downwards, sizes = sorted(routes, key=lambda node: routes[node].ring), dict[int, int]()
-    for node in reversed(downwards):
-        sizes[node] = 1 + sum(sizes[child] for child in routes[node].children)
-    for route in map(routes.__getitem__, downwards):
-        slot = route.slot - timeline.gap
-        for row, node in enumerate(sorted(route.children, key=sizes.__getitem__, reverse=True)):
-            slot -= ceil(sizes[node] / _FRAME_VALUES) if row else 0
-            route.children[node].slot = routes[node].slot = slot if slot >= 0 else row % timeline.period
-            routes[node].parent_slot = route.slot
+    return commission.first_tree(graph, {at: dealt(at, own) for at, own in around.items()}, timeline)
 
 
 class Spines(Growth):
@@ -92,10 +75,12 @@ class Spines(Growth):
                     break
 
 
-class SpinesGateway(Gateway):
+class SpinesGateway(Gateway, ABC):
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
-        self._growth = Spines(self.link, self._around, ceil(len(self.absence.own) / self._spine_sensors()))
+        self._growth = Spines(self.link, self._around, self.spines(len(self.absence.own)))
 
-    def _spine_sensors(self) -> int:
-        return SPINE_SENSORS
+    @staticmethod
+    @abstractmethod
+    def spines(sensors: int) -> int:
+        """How many a mesh of this size needs."""

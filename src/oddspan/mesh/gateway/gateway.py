@@ -145,9 +145,10 @@ class Gateway:
         """Round 0 tests the survey. If much of it is wrong, a new tree is quicker than mending."""
         link = self.link
         yield PAUSE, link.timeline.restart.start
-        if len(self.absence.newly_missing(self.files.heard(self.files.latest))) * _WRONG_SURVEY_PART <= len(
-            self.absence.own
-        ):
+        heard = self.files.heard(self.files.latest).union(
+            *(each.sensors for each in self.relay.listed.values())
+        )
+        if len(self.absence.newly_missing(heard)) * _WRONG_SURVEY_PART <= len(self.absence.own):
             return
         for job in *self._attempt, *self.relay.calls:
             self._jobs.stop(job)

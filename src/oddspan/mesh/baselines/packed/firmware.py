@@ -5,6 +5,7 @@ answers every query. It asks the mesh again only for blocks that it lacks or can
 """
 
 from contextlib import suppress
+from math import ceil
 from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
@@ -23,8 +24,19 @@ from oddspan.mesh.mac.uplink import Feed
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.wire import Answer
 
-MOST_REPORT_BYTES: Final = 10_000
-"""Blocks beyond this wait for the gateway to ask again, as more would overflow a sensor's 16 KiB."""
+SPINE_SENSORS: Final = 6400
+"""A second spine costs the gateway's neighbours an eighth more. A fuller one would not fit a round."""
+MOST_REPORT_BYTES: Final = 9000
+"""Of a full spine. Blocks beyond this wait for the gateway to ask again, or a sensor would pass its 16 KiB.
+
+A relay holds all its children's reports at once, so each may take only its own sensors' part of this.
+"""
+_LEAST_PART: Final = 5
+"""But any report may take one part in so many, or a small mesh would be asked twice for nothing."""
+_MOST_UNJUDGED_BYTES: Final = 1000
+"""In round 0, longer reports would still be on their way when the survey is judged, and would seem lost."""
+_FURTHER_SPINE_SENSORS: Final = 4000
+"""Spines that run side by side have fewer children each, and each child brings more values to model."""
 _PLAN: Final = FIRST_PLAN, b""
 """Every aggregator always holds the same plan: send everything."""
 
@@ -76,10 +88,15 @@ class Packer(Relay):
         held = {block.sender: block for part in parts for block in blocks.decode(part[0], kinds)}
         if self._block and node not in wants.opened:
             held[node] = self._block
-        sent = list(held.values())
-        while len(summary := blocks.encode(sent, kinds)) > MOST_REPORT_BYTES:
+        sent, below = (
+            list(held.values()),
+            (each.contributors.sensors for each in self.reports.values() if each),
+        )
+        part = min(1, max(1 / _LEAST_PART, (len(kept) + sum(map(len, below))) / SPINE_SENSORS))
+        while len(summary := blocks.encode(sent, kinds)) > part * MOST_REPORT_BYTES and len(sent) > 1:
             del sent[0]
-        return [summary]
+        unjudged = not (queries[0] or self.link.origin) and self.link.timeline.restart
+        return [blocks.encode([], kinds) if unjudged and len(summary) > _MOST_UNJUDGED_BYTES else summary]
 
 
 class Unpacker(Relay):
@@ -111,8 +128,7 @@ class Unpacker(Relay):
         heard = self.kinds.sensors(self.named)
         lacks = any(report.short or report.contributors.sensors - heard for report in reports)
         self.owed = lacks and (queries is None or len(self._opened) + len(self._unreadable) > seen)
-        earliest = min([self.link.route.slot, *(report.earliest for report in reports)])
-        return Report(self.named, NOBODY, [], None, False, self.owed, earliest, self.link.route.slot), []
+        return super().merged(queries)[0]._replace(contributors=NOBODY, stale=False, short=self.owed), []
 
     def _unpack(self, block: Block) -> None:
         values = None
@@ -142,6 +158,10 @@ class PackedGateway(SpinesGateway):
         super().__init__(*installed)
         self._unpacker = Unpacker(self.link, self.relay.kinds)
         self._unpacker.plan, self.relay = self.relay.plan, self._unpacker
+
+    @staticmethod
+    def spines(sensors: int) -> int:
+        return 1 + max(0, ceil((sensors - SPINE_SENSORS) / _FURTHER_SPINE_SENSORS))
 
     def _file(self, queries: list[bytes] | None) -> None:
         super()._file(queries)
