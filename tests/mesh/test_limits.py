@@ -112,13 +112,13 @@ class Garbled:
             assert step[0] != SEND or len(step[4]) <= 110
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize(("seed", "burst_slots"), [*enumerate([None] * 6 + [500] * 2)])
+def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed, burst_slots):
     """The integrity code keeps such frames from real firmware, so the verdicts are not checked here."""
     rng = random.Random(seed)
     for name in ("boot_sensor", "boot_gateway"):
         boot = getattr(Kit, name)
         monkeypatch.setattr(Kit, name, lambda *args, boot=boot: Garbled(boot(*args), rng))
     protocol, rounds = ("classic", 12) if seed % 2 else ("detector", 28)
-    site = random_site(tmp_path, "strip", 200, rounds=rounds, degree=12, seed=seed)
+    site = random_site(tmp_path, "strip", 200, rounds=rounds, degree=12, seed=seed, burst_slots=burst_slots)
     assert len(play(site, protocol, seed).decisions) == rounds

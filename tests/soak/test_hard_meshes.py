@@ -13,6 +13,7 @@ MESHES = {
     "three gateways that all hear each sensor": {"shape": "disc", "sensors": 17, "degree": 16, "gateways": 3},
     "a dense chain with two gateways": {"shape": "chain", "sensors": 144, "degree": 22, "gateways": 2},
     "every reading shipped": {"protocol": "packed", "shape": "disc", "sensors": 100, "degree": 3},
+    "links that fade for seconds": {"shape": "strip", "sensors": 140, "gateways": 2, "burst_slots": 500},
 }
 
 

@@ -25,6 +25,7 @@ from oddspan.mesh.collect.messages import (
     replied,
 )
 from oddspan.mesh.collect.relay import Digest, Relay
+from oddspan.mesh.collect.sweeps import Sweeps
 from oddspan.mesh.mac import downlink, frames, uplink
 from oddspan.mesh.mac.frames import AGGREGATOR, RESCUE_PASS, STANDING_PASS
 from oddspan.mesh.mac.hopping import draw
@@ -96,6 +97,11 @@ class Memory:
         """Over a poor link a single listen would miss too many errands."""
         return WAVE_REPEATS if self.under_aggregator or self.loss > _POOR_LOSS else 1
 
+    @property
+    def relays_detours(self) -> bool:
+        """The gateway's neighbour on shift has no forwarders, so those near it stand in."""
+        return self.under_aggregator or self.around.hops <= 2
+
     def note(self, receipt: Receipt) -> None:
         self.loss += ((not receipt.clean) - self.loss) / _LOSS_ROUNDS
         if receipt.tag:
@@ -137,28 +143,37 @@ class Duty:
 
     def forward(self, window: int, wave: Wave | None) -> Self:
         """Attend the windows from this one on, of which it may already have the wave."""
+        link, memory = self._link, self._memory
         self.jobs.start(self._attend(window, wave))
+        if link.timeline.sweeps and (self._aggregator or memory.relays_detours):
+            by_spine = self._aggregator or (memory.under_aggregator and link.route.parent_ring > 0)
+            link.open_detours(memory.around.ways, self.jobs, seldom=not by_spine)
         return self
 
-    def aggregate(self, feeds: list[Feed], cell: int | None) -> Self:
-        """Report in the standing pass, then answer calls. With `cell`, the feeds are already in."""
+    def aggregate(self, feeds: list[Feed], cell: int | None, swept: bool = False) -> Self:
+        """Report in the standing pass, then answer calls.
+
+        With `cell`, the feeds are already in. With `swept`, those of forwarders are.
+        """
         self._aggregator, self._owed = True, True
-        self._pass = self.jobs.start(self._standing(feeds, cell))
+        self._pass = self.jobs.start(self._standing(feeds, cell, swept))
         return self.forward(0, None)
 
-    def _standing(self, feeds: list[Feed], cell: int | None) -> Steps[None]:
-        link, relay = self._link, self._relay
+    def _standing(self, feeds: list[Feed], cell: int | None, swept: bool) -> Steps[None]:
+        link, relay, start = self._link, self._relay, self._link.origin + self._link.timeline.delay
         if cell is None:
             if self._memory.unsure_of_plan:
                 self._listening = self.jobs.start(self._hear_briefing())
-            cell = yield from uplink.gather(
-                link, AGGREGATOR, link.origin + link.route.slot, feeds, link.limit
-            )
+            if link.timeline.sweeps:
+                if not swept:
+                    yield from Sweeps(link, relay, feeds).run()
+                feeds = relay.after_sweeps(feeds)
+            cell = yield from uplink.gather(link, AGGREGATOR, start + link.route.slot, feeds, link.limit)
             relay.absorb_standing(feeds)
         self._memory.unsure_of_plan = True
-        if relay.plan or len(relay.named) > self._memory.digest.most_planless:
+        if relay.plan or swept or len(relay.named) > self._memory.digest.most_planless:
             relay.keep()
-        yield from self._answer(STANDING_PASS, None, cell, feeds, link.origin.__add__)
+        yield from self._answer(STANDING_PASS, None, cell, feeds, start.__add__)
 
     # Calls
 
@@ -295,6 +310,8 @@ class Duty:
                 link.route.doubt_children()
             self._note_beacon(wave.errands)
             if wave.way == Way.DONE:
+                if link.detours:
+                    link.detours.close()
                 yield from run_errands(link, self._memory.around, window, wave.errands)
                 return
             if self.reach != Reach.OPEN:
@@ -306,6 +323,7 @@ class Duty:
     def _wave_of_calls(self, window: int) -> Wave:
         """An aggregator that has a way gets a call between any two windows."""
         called, self._called = self._called, False
+        called |= self._link.timeline.sweeps > 0 and not self._memory.stranded  # Fades often delay a call.
         if self._done:
             return Wave(Way.DONE, self._errands.get(None, []))
         if self._due is None or (called and self._link.now < self._due):
@@ -316,6 +334,8 @@ class Duty:
     def _wave_of_parent(self, start: int, wave: Wave | None) -> Steps[Wave]:
         link, expected = self._link, self._memory.under_aggregator and not self._done
         expected = expected and link.origin + start + link.timeline.lag(link.route.parent_slot) >= link.now
+        if link.timeline.sweeps and link.synced >= link.base:
+            expected = False  # A fade takes all of a wave's repeats, and is far likelier than a death.
         wave = wave or (yield from waves.hear(link, start, self._memory.wave_listens))
         self._done |= wave is not None and wave.way == Way.DONE
         if wave is None:

@@ -65,7 +65,7 @@ class Kit:
     def lay_out(self, survey: Survey) -> dict[int, Flash]:
         """The flash of a gateway and its own sensors, by address, as far as it follows from the survey."""
         graph = paper.Graph(survey)
-        around = paper.neighbourhoods(graph, survey.row)
+        around = paper.neighbourhoods(graph, survey.row, self.timeline.sweeps > 0)
         routes = self._parts.first_tree(graph, around, self.timeline)
         return {int(survey.nodes[at]): Flash(around[at], routes[at]) for at in routes}
 

@@ -14,6 +14,7 @@ from oddspan.mesh.battery import Reporter
 from oddspan.mesh.collect import values, waves
 from oddspan.mesh.collect.messages import FIRST_PLAN, Errand, Means, Wave, Way
 from oddspan.mesh.collect.relay import Digest, Relay
+from oddspan.mesh.collect.sweeps import Sweeps
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import Duty, Memory, Reach
 from oddspan.mesh.mac import frames, uplink
@@ -21,7 +22,7 @@ from oddspan.mesh.mac.frames import STANDING_PASS
 from oddspan.mesh.mac.hopping import cells_at
 from oddspan.mesh.mac.jobs import Jobs
 from oddspan.mesh.mac.link import Link, Route, Standing
-from oddspan.mesh.mac.uplink import Feed
+from oddspan.mesh.mac.uplink import Feed, Receipt
 from oddspan.mesh.radio import FREQUENCIES, LISTEN, SAMPLE, Steps
 from oddspan.mesh.routing import beacons, offers
 from oddspan.mesh.routing.beacons import Beacon
@@ -161,6 +162,13 @@ class Sensor:
     def _forward(self, feeds: list[Feed], own: bytes) -> Steps[Duty | None]:
         """Gather and pass on values. Returns what else the round asks of it, if anything."""
         link, relay, memory = self.link, self.relay, self.memory
+        if link.timeline.sweeps:
+            sweeps = Sweeps(link, relay, feeds, memory.digest.most_forwarded)
+            receipt = yield from sweeps.run(own, self.misses > 0)
+            if sweeps.aggregator:
+                relay.named = {}  # Its parent counts them.
+                return Duty(link, relay, memory).aggregate(feeds, None, swept=True)
+            return (yield from self._reported(receipt))
         cell, payloads = link.origin + link.route.slot, [own]
         if feeds:
             cell = yield from uplink.gather(link, STANDING_PASS, cell, feeds, link.limit)
@@ -175,8 +183,13 @@ class Sensor:
         receipt = yield from uplink.report(
             link, STANDING_PASS, cell, payloads, parent_cell, self.misses > 0, PATIENCE_PERIODS + 1
         )
+        return (yield from self._reported(receipt))
+
+    def _reported(self, receipt: Receipt) -> Steps[Duty | None]:
+        link, relay, memory = self.link, self.relay, self.memory
         memory.note(receipt)
         busy = self._ringing >= link.round or link.timeline.crowded or link.keeps
+        busy |= link.timeline.sweeps > 0 and memory.relays_detours
         if not receipt.confirmed or memory.wave_listens > 1 or busy:
             doubt = Reach.ADRIFT if self.misses and link.synced < link.base else Reach.UNSURE
             return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else doubt).forward(0, None)

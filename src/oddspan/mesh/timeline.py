@@ -5,9 +5,10 @@ Whatever goes down the tree reaches a node `lag(slot)` after it leaves the gatew
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, cached_property, lru_cache
-from math import ceil
+from itertools import count
+from math import ceil, gcd
 from typing import Final, Self
 
 from oddspan.mesh.radio import EXCHANGE_SLOTS
@@ -30,7 +31,10 @@ WINDOWS: Final = 3
 SHIFT_ROUNDS: Final = 48
 """Growing a tree costs a sensor about 1,500 µC. Longer shifts save on that, and wear relays less evenly."""
 _PERIOD_SLOTS: Final = 12
-_POLLS_IN_A_SPELL: Final = 5
+_SHORT_SPELL_PERIODS: Final = 5
+"""Polls outlast a link's bad spells if those are no longer than this."""
+_SWEEPS_IN_A_SPELL: Final = 5
+_LEAST_SWEEPS: Final = 8
 _GAP_SLOTS: Final = 16
 """Between a child's slot and its parent's: enough for one poll, so that most losses delay nobody else."""
 _SPINE_SLOTS: Final = 600
@@ -78,12 +82,16 @@ class Timeline:
     """Steps in a round."""
     shift_rounds: int
     restart_steps: int
+    sweeps: int = 0
+    """How often the forwarders' slots come round. None, unless links fade for longer than polls can wait."""
+    sweep: int = 0
+    """Slots from one to the next."""
+    detour_beat: int = 0
 
     @classmethod
     def of(cls, settings: Settings, extent: Extent) -> Self:
         slots, hops = settings.round_slots, extent.hops
         period = max(3, min(_PERIOD_SLOTS, slots // 60))
-        period = max(period, min(round(settings.burst_slots / _POLLS_IN_A_SPELL), slots // 24))
         ports = min(MOST_PORTS, max(extent.most_links, extent.gateway_links))
         levels = ceil(1.25 * hops) + 1
         gap = max(2, min(_GAP_SLOTS, min(_SPINE_SLOTS, slots // 5) // levels))
@@ -132,7 +140,35 @@ class Timeline:
             growth_pace=pace,
             restart_steps=levels + 3,
             shift_rounds=max(SHIFT_ROUNDS, ceil(steps / pace) + 4),
+        )._for_fades(round(settings.burst_slots))
+
+    def _for_fades(self, spell: int) -> Self:
+        """Make room for sweeps that outlast two spells in a row, and for polls that outlast most."""
+        slots = self.round_slots
+        sweep = max(spell // _SWEEPS_IN_A_SPELL, 2 * self.gap + SPINE_STRIDE * (self.ports + 2))
+        further = min(max(3 * spell, _LEAST_SWEEPS * sweep), slots * 11 // 30) // sweep
+        if spell <= _SHORT_SPELL_PERIODS * self.period or further < 2:
+            return self
+        period = max(self.period, min(spell // 10, slots // 60))
+        period += period == self.gap
+        beat = self.beat if period == self.period else period + 1
+        beats = count(min(period, 2 * _PERIOD_SLOTS - 1))
+        fading = replace(
+            self,
+            sweeps=1 + further,
+            sweep=sweep,
+            period=period,
+            beat=beat,
+            detour_beat=next(each for each in beats if gcd(each, period * beat) == 1),
         )
+        last = slots - self.lag(0) - self.step_slots - WAVE_REPEATS - 1
+        windows = tuple(start + fading.delay for start in self.windows if start + fading.delay <= last)
+        return replace(fading, windows=windows or (last,) * bool(self.windows))
+
+    @cached_property
+    def delay(self) -> int:
+        """Aggregators report this long after their slots, when the sweeps are over."""
+        return (self.sweeps - 1) * self.sweep + 2 * self.gap + 1 if self.sweeps else 0
 
     @cached_property
     def deadline(self) -> int:
@@ -142,10 +178,10 @@ class Timeline:
     @cached_property
     def restart(self) -> range:
         """In round 0, the steps that grow a tree at once if need be. The round starts again at their stop."""
-        start = self.top + (PATIENCE_PERIODS + 6) * self.period
+        start = self.top + self.delay + (PATIENCE_PERIODS + 6) * self.period
         length = self.step_slots + self.crowd_slots + APPOINT_SLOTS
         stop = start + self.restart_steps * length
-        return range(start, stop if stop + 3 * self.top < self.round_slots else start, length)
+        return range(start, stop if stop + 3 * self.top + self.delay < self.round_slots else start, length)
 
     @cached_property
     def lag(self) -> Callable[[int], int]:

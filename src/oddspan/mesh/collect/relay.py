@@ -115,16 +115,29 @@ class Relay:
         ]
 
     def absorb_standing(self, feeds: list[Feed]) -> None:
-        children = self.link.route.children
         for feed in feeds:
-            child, named = children[feed.node], self._absorb(feed)
-            if named is None:
-                if child.standing == Standing.PROVEN:
-                    self.named |= self.kinds.silence_note(feed.node, self.link.node)
-                child.standing = child.standing if feed.heard else child.standing.after_silence()
-            else:
-                self.forwarded[feed.node] = named
-                child.standing, child.aggregator = Standing.PROVEN, bool(feed.tag & AGGREGATOR)
+            if reported := self._absorb(feed):
+                self.link.route.children[feed.node].aggregator = bool(feed.tag & AGGREGATOR)
+            self.judge(feed, reported)
+
+    def judge(self, feed: Feed, reported: bool) -> None:
+        child = self.link.route.children[feed.node]
+        if reported:
+            child.standing = Standing.PROVEN
+            return
+        if child.standing == Standing.PROVEN:
+            self.named |= self.kinds.silence_note(feed.node, self.link.node)
+        child.standing = child.standing if feed.heard else child.standing.after_silence()
+
+    def after_sweeps(self, feeds: list[Feed]) -> list[Feed]:
+        """The children that have a summary to send. One that no sweep heard is most likely gone."""
+        start, children = self.link.origin + self.link.timeline.delay, self.link.route.children
+        polls = {
+            each: LONG_PATIENCE_PERIODS if each.heard else each.polls // 2 for each in feeds if each.long
+        }
+        return [
+            Feed(each.node, each.port, start + children[each.node].slot, polls[each], True) for each in polls
+        ]
 
     def absorb_answers(self, feeds: list[Feed]) -> None:
         self.reports = {}
@@ -133,18 +146,14 @@ class Relay:
 
     def absorb_rescued(self, feeds: list[Feed]) -> bool:
         """Returns whether an aggregator that was cut off has joined below. Calls must now reach it."""
-        grafts = []
-        for feed in feeds:
-            if (named := self._absorb(feed)) is not None:
-                self.forwarded[feed.node] = self.forwarded.get(feed.node, {}) | named
-                grafts += [feed.node] * bool(feed.tag & AGGREGATOR)
+        grafts = [feed.node for feed in feeds if self._absorb(feed) and feed.tag & AGGREGATOR]
         self.reports |= dict.fromkeys(grafts)
         return bool(grafts)
 
-    def _absorb(self, feed: Feed) -> Values | None:
-        """Returns the values that the report names, or None if there is no report."""
+    def _absorb(self, feed: Feed) -> bool:
+        """Returns whether there is a report."""
         if feed.body is None:
-            return None
+            return False
         node, kinds = feed.node, self.kinds.count
         try:
             if not feed.tag:
@@ -160,11 +169,15 @@ class Relay:
                 named = values.decode(feed.body, node * kinds)
         except DecodeError:
             feed.body = None
-            return None
+            return False
         feed.body = b""
+        self.add(node, named)
+        return True
+
+    def add(self, child: int, named: Values) -> None:
+        self.forwarded[child] = self.forwarded[child] | named if child in self.forwarded else named
         if len(self.named) + len(named) <= MOST_NAMED or self.link.route.parent < 0:
             self.named.update(named)
-        return named
 
     def keep(self) -> None:
         """Count the readings that it holds, from now on, instead of passing them on."""

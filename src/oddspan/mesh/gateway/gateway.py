@@ -22,6 +22,7 @@ from oddspan.mesh.collect.messages import (
     errands_for,
 )
 from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.collect.sweeps import Sweeps
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import run_errands
 from oddspan.mesh.gateway import desk
@@ -161,7 +162,11 @@ class Gateway:
     def _round(self) -> Steps[None]:
         link, relay, timeline = self.link, self.relay, self.link.timeline
         feeds = relay.open({})
-        yield from self._gather(STANDING_PASS, link.origin + timeline.top, feeds)
+        if timeline.sweeps:
+            link.open_detours(self._around.ways, self._jobs)
+            yield from Sweeps(link, relay, feeds).run()
+            feeds = relay.after_sweeps(feeds)
+        yield from self._gather(STANDING_PASS, link.origin + timeline.delay + timeline.top, feeds)
         relay.absorb_standing(feeds)
         self._follow_revisions()
         self.absence.note_silent(relay.kinds.silent(relay.named))
@@ -242,8 +247,9 @@ class Gateway:
         lack += own * (own * _LARGE_PART > len(heard)) if self._rescues else len(hopeful)
         back = link.origin + timeline.rescue_reply(self._window, timeline.top)
         # The stations may need as many passes as in the last round. Only a large gap is worth risking those.
+        # Where links fade, any pass may take as long again as the sweeps did.
         passes = max(1, self._usual_asks - self._asks) * (self._pass_slots() + timeline.top // 2)
-        if back + passes > link.limit:
+        if back + passes + timeline.delay > link.limit:
             lack *= (len(missing) + own) * _LARGE_PART > len(heard) and back < link.limit
         if lack < _WORTH_A_WINDOW[self._rescues]:
             return []

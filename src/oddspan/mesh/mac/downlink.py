@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Final
 
-from oddspan.mesh.mac.frames import CALL, KIND, Assembly
+from oddspan.mesh.mac.frames import CALL, KIND, PASS, POST, Assembly, is_later
 from oddspan.mesh.mac.hopping import cells, frequency
 from oddspan.mesh.mac.jobs import PAUSE
 from oddspan.mesh.mac.link import Link
@@ -11,7 +11,9 @@ from oddspan.mesh.mac.uplink import Feed
 from oddspan.mesh.radio import LISTEN, SEND, TAKE_TIME, Steps
 
 CALL_BEATS: Final = 10
-"""After so many beats without an acknowledgement a child is given up."""
+"""After so many beats without an acknowledgement a child is given up. Where links fade, twice as many."""
+_BLIND_DETOURS: Final = 3
+"""A call that asks for no reply gets no more. A child that has had the final one never says so."""
 _BEAT_TRIES: Final = 2
 _SILENT_PERIODS: Final = 3
 _RUN_SLOTS: Final = 4
@@ -39,16 +41,21 @@ class Delivery:
     sent: int = 0
     beats: int = 0
     earliest: int = 0
+    detours: int = 0
+    most_beats: int = CALL_BEATS
 
     @property
     def owed(self) -> bool:
-        return self.beats < CALL_BEATS and not (
+        return self.beats < self.most_beats and not (
             self.feed.heard if self.feed else self.sent == len(self.parts)
         )
 
 
 def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
     """Where two children's beats clash, the one that has had fewer goes first."""
+
+    for each in deliveries if link.timeline.sweeps else ():
+        each.most_beats *= 2
 
     def beat(each: Delivery) -> int:
         return _next_beat(link, each.slot, each.earliest)
@@ -72,6 +79,10 @@ def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
             at, tries = at + 1, _RUN_SLOTS if acknowledged else tries - 1
             due.sent += bool(acknowledged)
         due.earliest = at
+        if link.detours and due.owed and due.sent < len(due.parts) and due.parts[0][0] & ~PASS != POST:
+            due.detours += link.detours.send(due.child, due.parts)
+            if due.detours == _BLIND_DETOURS and not due.feed:
+                due.most_beats = 0
         if due.feed and not due.owed and not due.feed.heard and not due.sent:
             due.feed.polls = min(due.feed.polls, _SILENT_PERIODS)
         if due.feed and due.sent == len(due.parts):
@@ -85,6 +96,10 @@ def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]
         at = link.now if count else _next_beat(link, link.route.slot, earliest)
         frame = yield LISTEN, at, cells(_pair(link.route.parent, link.node), at, count or 1)
         count = 0
+        if link.detours and (parts := link.detours.call):
+            link.detours.call = []
+            if is_later(parts[0][0], last_tag):
+                return parts[0][0], b"".join(part[3:] for part in parts)
         if not frame or frame[1:3] != (link.route.parent, link.node):
             continue
         if not frame[3] or frame[3][0] & KIND != CALL:

@@ -19,6 +19,8 @@ PART: Final = 0xA0
 CALL: Final = 0xB0
 """Index and count, then a piece of the call."""
 WAVE: Final = 0xC0
+DETOUR: Final = WAVE | 4
+"""Index and count, then a piece of a message that goes round a link."""
 OFFER: Final = 0xD0
 RESTART: Final = OFFER | 1
 """An offer for the tree that replaces the survey's in round 0."""
@@ -26,6 +28,11 @@ GROWTH: Final = OFFER | 2
 """An offer for the next shift's tree."""
 JOIN: Final = 0xE0
 """Up, a request to join. Down, an appointment to the spine."""
+SWEEP: Final = JOIN | 4
+"""A bit for each child that has been heard, then values. In place of a pass it has two flags."""
+LAST: Final = 1
+FOLLOWS: Final = 2
+"""Another frame comes in the next slot."""
 BEACON: Final = 0xF0
 """An offer, then the slot number."""
 
@@ -56,8 +63,18 @@ def called_pass(number: int) -> int:
     return 1 + number % (RESCUE_PASS - 1)
 
 
-def parts(tag: int, body: bytes) -> list[bytes]:
-    pieces = [body[at : at + _PART_BYTES] for at in range(0, len(body), _PART_BYTES)]
+def is_later(tag: int, last: int) -> bool:
+    """Whether a call is news after the last one. One that took a detour may have been overtaken."""
+    return bool(tag & PASS) and (not last & PASS or (tag - last) % (RESCUE_PASS - 1) in (1, 2))
+
+
+def is_sweep(payload: bytes) -> bool:
+    return bool(payload) and payload[0] & ~(AGGREGATOR | LAST | FOLLOWS) == SWEEP
+
+
+def parts(tag: int, body: bytes, spare_bytes: int = 0) -> list[bytes]:
+    size = _PART_BYTES - spare_bytes
+    pieces = [body[at : at + size] for at in range(0, len(body), size)]
     return [bytes((tag, index, len(pieces))) + piece for index, piece in enumerate(pieces)]
 
 
@@ -93,4 +110,6 @@ def purpose(payload: bytes) -> str:
         return "summaries" if payload[0] >= POLL and payload[0] & AGGREGATOR else "values"
     if payload[0] & ~PASS == POST:
         return "post"
-    return _PURPOSES[payload[0] & KIND]
+    if is_sweep(payload):
+        return "values"
+    return "summaries" if payload[0] == DETOUR else _PURPOSES[payload[0] & KIND]

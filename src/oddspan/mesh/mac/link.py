@@ -5,6 +5,8 @@ from functools import lru_cache
 
 from msgspec import Struct
 
+from oddspan.mesh.mac.detours import Detours, Ways
+from oddspan.mesh.mac.jobs import Jobs
 from oddspan.mesh.timeline import Timeline
 
 
@@ -72,6 +74,7 @@ class Link:
 
     __slots__ = (
         "base",
+        "detours",
         "end",
         "keeps",
         "node",
@@ -95,6 +98,8 @@ class Link:
         """The stretches of sensors for which letters follow in this round."""
         self.synced = 0
         """When it last took the time."""
+        self.detours: Detours | None = None
+        """Where links fade, and only while it is near the spine or the gateway."""
 
     @property
     def limit(self) -> int:
@@ -103,9 +108,16 @@ class Link:
 
     def enter(self, slot: int) -> None:
         """Move to this slot, and to its round."""
-        self.now, self.post = slot, ()
+        self.now, self.post, self.detours = slot, (), None
         self.round, self.base, self.end = _round_of(slot, self.timeline.round_slots)
         self.origin = self.base
+
+    def open_detours(self, ways: Ways, jobs: Jobs, seldom: bool = False) -> None:
+        """From when the spine reports here. One that is `seldom` needed may hear no wave to end them."""
+        route, timeline = self.route, self.timeline
+        start = self.origin + timeline.delay + max(route.slot, route.parent_slot) - timeline.gap
+        stop = self.origin + timeline.top + timeline.delay * (2 if seldom else 3)
+        self.detours = Detours(self, self.node, ways, range(start, stop, timeline.detour_beat), jobs, seldom)
 
     def next_cell(self, first: int, stride: int) -> int:
         """The earliest of `first`, `first + stride`... that has not passed."""

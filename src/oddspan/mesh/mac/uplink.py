@@ -21,6 +21,7 @@ from msgspec import Struct
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.frames import AGGREGATOR, KIND, PART, PASS, POLL, REPORT, STANDING_PASS, Assembly
 from oddspan.mesh.mac.hopping import cells, draw, frequency
+from oddspan.mesh.mac.jobs import PAUSE
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.radio import BROADCAST, LISTEN, SEND, TAKE_TIME, Frame, Steps
 from oddspan.mesh.timeline import MOST_PORTS, PATIENCE_PERIODS
@@ -119,6 +120,14 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
         if link.now <= slot < link.end and feed.body is None:
             hear(slot, (yield LISTEN, slot, (frequency(feed.node, slot),)))
 
+    def hear_detour(child: int, payload: bytes) -> None:
+        if feed := pending.get(child):
+            feed.hear(link.now, payload, number, period)
+            if feed.body is not None:
+                del pending[child]
+
+    if link.detours:
+        link.detours.hear = hear_detour
     while True:
         while pending and (feed := min(pending.values(), key=_TURN)).cell <= cell:
             slot = feed.cell
@@ -137,6 +146,8 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
                     part += 1
             if feed.body is None and feed.missed and not feed.polls:
                 del pending[feed.node]
+        if link.detours and pending:
+            yield PAUSE, cell  # A report may yet come by a detour.
         if cell >= link.now:
             for feed in [feed for feed in pending.values() if not feed.polls or cell + period > limit]:
                 del pending[feed.node]
@@ -228,7 +239,9 @@ def report(
             slot = link.next_cell(parent_cell, period)
             if slot > last:
                 return Receipt(False, tag, False)
-            count = (last - slot) // period + 1
+            count = 1 if link.detours else (last - slot) // period + 1
+            if link.detours:
+                link.detours.send(parent, payloads)
             frame = yield LISTEN, slot, cells(parent, slot, count, period)
             link.now = (frame[0] if frame else slot + (count - 1) * period) + 1
         slot, _, _, status = frame
@@ -240,6 +253,8 @@ def report(
         if tag & KIND != POLL:
             return Receipt(False, tag, False)
         clean = False
+        if link.detours:
+            link.detours.send(parent, payloads)
         wanted = [
             (slot + 1 + place, payloads[status[at + 2]])
             for place, at in enumerate(range(2 + CONFIRM_BYTES, len(status) - 2, _ENTRY_BYTES))

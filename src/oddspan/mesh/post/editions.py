@@ -100,7 +100,8 @@ class Edition:
         for old, new in pairwise(self._layouts):
             for own, was, now in zip(since, old.around(sensors), new.around(sensors), strict=True):
                 for name, value in structs.asdict(now).items() if now and now != was else ():
-                    if was is None or value != getattr(was, name):
+                    # An outdated detour costs one try, and a new one would cost thousands of letters.
+                    if was is None or (value != getattr(was, name) and name != "ways"):
                         own[name] = new.site.revision
         columns = sensors, valid_from.tolist(), since, gauges.T.tolist()
         for sensor, valid, own, (lane, zero, resolution) in zip(*columns, strict=True):

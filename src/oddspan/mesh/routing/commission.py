@@ -4,7 +4,9 @@ The first tree is grown by the rules of growth.py, on paper. The survey is only 
 tree grows over the links that really work.
 """
 
+from functools import cached_property
 from heapq import heappop, heappush
+from itertools import chain
 from typing import Final
 
 import numpy as np
@@ -12,6 +14,7 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
+from oddspan.mesh.mac.detours import Ways
 from oddspan.mesh.mac.link import Child, Route, Standing
 from oddspan.mesh.routing import growth
 from oddspan.mesh.routing.offers import Neighbourhood, Offer, Request, pages
@@ -28,6 +31,9 @@ _THINNED_LINKS: Final = 20
 _OFFERED_LINKS: Final = 10
 """A sensor with fewer links than this needs each neighbour to offer more than once."""
 _MOST_OFFERS: Final = 6
+_MOST_WAYS: Final = 4
+_FEW_WAYS: Final = 2
+"""A way of four hops is listed only to make up so many, or round a gateway's link."""
 _MOST_LANDMARKS: Final = 12
 _SPINE_REACH_HOPS: Final = 4
 """Sensors that are further from the spine draw another branch of it."""
@@ -69,6 +75,27 @@ class Graph:
     def peers(self, position: int) -> Ints:
         return self.heads[self.starts[position] : self.starts[position + 1]]
 
+    @cached_property
+    def _relays(self) -> list[set[int]]:
+        return [set(self.peers(position).tolist()) - {self.root} for position in range(self.root + 1)]
+
+    def ways(self, start: int) -> Ways:
+        """The shortest paths round each of its links."""
+        near, nodes, found = self._relays, self.survey.nodes, Ways()
+        for goal in self.peers(start).tolist():
+            used, ways = {start, goal}, found.setdefault(int(nodes[goal]), [])
+            for way in chain(
+                ((a,) for a in near[start] & near[goal]),
+                ((a, b) for a in near[start] for b in near[a] & near[goal]),
+                ((a, b, c) for a in near[start] for c in near[goal] for b in near[a] & near[c] if a != c),
+            ):
+                if used.isdisjoint(way):
+                    used.update(way)
+                    ways.append(tuple(nodes[list(way)].tolist()))
+                    if len(ways) >= (_MOST_WAYS if len(way) < 3 or self.root in (start, goal) else _FEW_WAYS):
+                        break
+        return found
+
     def hops(self, sources: list[int]) -> Ints:
         """From the nearest of these, within the gateway's own mesh; 0 outside it."""
         hops = dijkstra(self._own, indices=sources, min_only=True)
@@ -103,7 +130,7 @@ class Graph:
         return found
 
 
-def neighbourhoods(graph: Graph, row: int) -> dict[int, Neighbourhood]:
+def neighbourhoods(graph: Graph, row: int, fades: bool) -> dict[int, Neighbourhood]:
     """Of the gateway and its own sensors, by position."""
     survey, links = graph.survey, np.diff(graph.starts)
     hops = graph.hops([graph.root]).tolist()
@@ -125,12 +152,14 @@ def neighbourhoods(graph: Graph, row: int) -> dict[int, Neighbourhood]:
             hops[position],
             tuple(landmarks[position].tolist()),
             float(survey.sample_uc[position]),
+            ways=graph.ways(position) if fades else {},
         )
     return found
 
 
 def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timeline) -> dict[int, Route]:
     nodes, root = graph.survey.nodes.tolist(), graph.root
+    positions = {node: position for position, node in enumerate(nodes)}
     landmarks = frozenset(range(len(around[root].landmarks)))
     routes = {root: Route(around[root].home, -1, 0, timeline.top, 0, spine=bool(landmarks))}
     wear = {
@@ -140,12 +169,12 @@ def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timelin
     queue = [(0, 0, root, landmarks)]
     while queue:
         step, _, position, landmarks = heappop(queue)
-        route, own = routes[position], around[position].landmarks
+        route = routes[position]
         offer = Offer(
             route.gateway, route.slot, route.ring, route.spine, wear=wear[position] * bool(route.ring)
         )
         requests = {
-            peer: Request(
+            nodes[peer]: Request(
                 port, timeline.child_slot(route.slot, port, route.spine), wear[peer], around[peer].landmarks
             )
             for port, peer in enumerate(graph.peers(position).tolist())
@@ -153,16 +182,18 @@ def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timelin
         }
         joined: list[tuple[int, int, int, bool]] = []
         exclusive = route.ring == 1 and bool(landmarks)
-        while landmarks and (choice := growth.successor(landmarks, own, route.ring, requests)):
-            peer, carried = choice
+        while landmarks and (choice := growth.successor(landmarks, around[position], route.ring, requests)):
+            node, carried = choice
+            peer = positions[node]
             slot = max(0, route.slot - timeline.gap * (1 + len(joined)))
-            joined.append((peer, requests.pop(peer).port, slot, True))
+            joined.append((peer, requests.pop(node).port, slot, True))
             heappush(queue, (step + 1, 0, peer, growth.unreached(carried, around[peer].landmarks)))
             landmarks -= carried
         if exclusive:
             heappush(queue, (step + growth.REST_STEPS, 1, position, frozenset()))
             requests = {}
-        for peer, request in requests.items():
+        for node, request in requests.items():
+            peer = positions[node]
             joined.append((peer, request.port, request.slot, False))
             heappush(
                 queue, (step + growth.delay_steps(wear[peer], offer, peer), wear[peer], peer, frozenset())

@@ -6,7 +6,7 @@ to carry it on towards a far landmark. The gateway appoints its least worn neigh
 other child, so the rest of the gateway's neighbours have the shift off.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from math import log2
 from typing import Final, NamedTuple
 
@@ -38,6 +38,9 @@ _DELAY_STEPS: Final = 3
 """The others wait for the spine to pass, or their branches would race it and grow deep."""
 REST_STEPS: Final = 14
 """The gateway's neighbours offer only this late, for whoever has no other way."""
+_SAFE_WAYS: Final = 2
+_WAY_HOPS: Final = 0.6
+"""Where links fade, the spine gives up this much progress for each detour that a link lacks of so many."""
 _SPINE_TRIES: Final = 4
 _APPOINT_TRIES: Final = 2
 
@@ -70,12 +73,13 @@ class Appointment(NamedTuple):
 
 
 def successor(
-    landmarks: frozenset[int], own: tuple[int, ...], ring: int, requests: Mapping[int, Request]
+    landmarks: frozenset[int], around: Neighbourhood, ring: int, requests: Mapping[int, Request]
 ) -> tuple[int, frozenset[int]] | None:
     """Who carries the spine on, and towards which of the landmarks.
 
     Up to ring 1, one carries them all, unless the gateway's own neighbours bar its way to some.
     """
+    own = around.landmarks
     fit = {node: each for node, each in requests.items() if len(each.landmarks) == len(own) and each.wear}
     fit = {node: each for node, each in fit.items() if not each.repeated} or fit
     if not fit or not (landmarks := frozenset(each for each in landmarks if each < len(own))):
@@ -97,6 +101,7 @@ def successor(
         return (
             hops[lead]
             + _OCTAVE_HOPS * HOP * tired
+            + _WAY_HOPS * HOP * _lacking_ways(around.ways.get(node), requests)
             + sum(hops[each] for each in landmarks) / len(landmarks) / 4
         )
 
@@ -104,6 +109,11 @@ def successor(
     return node, frozenset(
         each for each in landmarks if each == lead or fit[node].landmarks[each] < own[each]
     )
+
+
+def _lacking_ways(ways: list[tuple[int, ...]] | None, joined: Container[int]) -> int:
+    """Only the spine's own children relay, so a way of over three hops is seldom of use."""
+    return 0 if ways is None else max(0, _SAFE_WAYS - sum(len(way) < 3 and way[0] in joined for way in ways))
 
 
 def unreached(landmarks: frozenset[int], own: tuple[int, ...]) -> frozenset[int]:
@@ -259,9 +269,7 @@ class Growth:
     def _appoint(self, route: Route, start: int, requests: dict[int, Request]) -> Steps[None]:
         link = self._link
         for first in range(start, min(start + APPOINT_SLOTS, link.end - 1), _APPOINT_TRIES):
-            choice = self._landmarks and successor(
-                self._landmarks, self._around.landmarks, route.ring, requests
-            )
+            choice = self._landmarks and successor(self._landmarks, self._around, route.ring, requests)
             if not choice or first < link.now:
                 return
             node, landmarks = choice

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
+from oddspan.mesh.mac.detours import Ways
 from oddspan.mesh.mac.frames import JOIN, OFFER
 from oddspan.mesh.mac.hopping import EVERYONE, cells, frequency
 from oddspan.mesh.mac.link import Child, Link, Route, Standing
@@ -45,6 +46,8 @@ class Neighbourhood(Struct, array_like=True):
     landmarks: tuple[int, ...]
     """Its distance to each of the far places that its home's spine runs to."""
     sample_uc: float = 0
+    ways: Ways = {}
+    """Only where links fade."""
 
     def port_at(self, node: int) -> int | None:
         nodes = array("I", self.nodes)

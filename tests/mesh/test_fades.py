@@ -1,0 +1,130 @@
+"""Rules 13 and 14 of docs/mesh.md. The site says that links fade, and the tests say which do, and when."""
+
+from unittest.mock import patch
+
+import pytest
+
+from harness.scenes import event, played, power, routes_of, subtree, unreached
+from harness.sites import random_site
+from oddspan.mesh.collect import relay, sweeps
+from oddspan.mesh.collect.sweeps import Sweeps
+from oddspan.mesh.gateway.absence import Absence
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.detours import Detours
+from oddspan.mesh.routing import growth
+from oddspan.mesh.routing.offers import Neighbourhood, Request
+from tests.mesh.patches import booted, rewritten, watched
+
+SENSORS = 400
+FADES = {"degree": 14, "burst_slots": 500}
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    return random_site(tmp_path_factory.mktemp("site"), "strip", SENSORS, rounds=3, loss=0, **FADES)
+
+
+@pytest.fixture(scope="module")
+def routes(site):
+    return routes_of(site)
+
+
+@pytest.fixture(scope="module")
+def branch(routes):
+    """The largest of a forwarder, nearest first."""
+    branches = [subtree(routes, node) for node in range(SENSORS) if not routes[node].spine]
+    found = max((each for each in branches if len(each) <= relay.MOST_FORWARDED), key=len)
+    assert len(found) > 10
+    return found
+
+
+def fade(site, sender, listener, start, stop):
+    """Between these seconds of round 2."""
+    return [
+        event(site, 2, second, "one_way_loss", sender, listener, loss)
+        for second, loss in ((start, 1.0), (stop, 0.0))
+    ]
+
+
+def lost(site, *events):
+    """Without rescue, which would hide what the rules do."""
+    with patch.object(Absence, "offers", lambda *_: []):
+        return [unreached(decision) for decision in played(site, *events).decisions]
+
+
+def test_13_a_value_that_waits_for_a_link_holds_up_no_other(site, routes, branch):
+    head, leaf = branch[0], branch[-1]
+    events = fade(site, leaf, routes[leaf].parent, 0, 25) + fade(site, head, routes[head].parent, 5, 25)
+    assert lost(site, *events)[2] == {leaf}
+    with rewritten(Sweeps._frame, "{} if keeps else", "{} if keeps or self._pending else"):
+        assert lost(site, *events)[2] == set(branch)
+
+
+def test_13_values_outlast_two_spells_in_a_row(site, routes, branch):
+    head = branch[0]
+    events = fade(site, head, routes[head].parent, 0, 10) + fade(site, routes[head].parent, head, 0, 10)
+    assert not lost(site, *events)[2]
+    with rewritten(Sweeps.run, "range(timeline.sweeps)", "range(6)"):
+        assert lost(site, *events)[2] == set(branch)
+
+
+def test_13_a_report_is_repeated_though_the_parent_is_not_heard(site, routes, branch):
+    leaf, parent = branch[-1], routes[branch[-1]].parent
+    events = fade(site, leaf, parent, 0, 4) + fade(site, parent, leaf, 0, 25)
+    assert not lost(site, *events)[2]
+    with patch.object(sweeps, "_UNASKED_SWEEPS", 99):
+        assert lost(site, *events)[2] == {leaf}
+
+
+def test_13_a_forwarder_that_becomes_an_aggregator_keeps_nothing_that_it_has_passed_on(site, branch):
+    with patch.object(relay, "MOST_FORWARDED", len(branch) - 1), booted() as sensors:
+        assert not any(lost(site))
+    assert sensors[branch[0]].relay.kept
+
+
+@pytest.mark.parametrize("ring", [1, 2, 3])
+def test_14_reports_and_calls_go_round_a_dead_link_of_the_spine(site, routes, ring):
+    node = next(node for node in range(SENSORS) if routes[node].spine and routes[node].ring == ring)
+    link = node, routes[node].parent
+    dead = event(site, 0, 5, "link_loss", *link, 1.0)
+    with watched(Detours, "send", lambda detours, to, _: (detours._node, to)) as sent, booted() as sensors:
+        assert not any(lost(site, dead))
+    assert {link, link[::-1]} <= set(sent)
+    assert sensors[node].link.route.parent == routes[node].parent
+    with patch.object(Detours, "send", lambda *_: False):
+        assert node in lost(site, dead)[2]
+
+
+def test_14_a_call_that_a_later_one_has_overtaken_is_dropped():
+    tags = [frames.CALL | frames.called_pass(number) for number in range(1, 12)]
+    for at in range(3, 9):
+        later = [frames.is_later(tag, tags[at]) for tag in tags[at - 3 : at + 3]]
+        assert later == [False, False, False, False, True, True]
+    assert frames.is_later(tags[3], 0)
+    assert not frames.is_later(frames.BRIEFING, 0)
+
+
+def test_14_the_spine_takes_a_slightly_shorter_stride_that_has_ways_round_it():
+    requests = {1: Request(0, 0, 100, (40,)), 2: Request(1, 0, 100, (44,)), 3: Request(2, 0, 100, (60,))}
+
+    def successor(ways):
+        around = Neighbourhood(0, b"", b"", 3, 1, 4, (50,), ways=ways)
+        return growth.successor(frozenset({0}), around, 4, requests)[0]
+
+    assert successor({}) == 1
+    assert successor({1: [(3, 7, 8)], 2: [(3, 7), (1,)], 3: []}) == 2
+
+
+@pytest.mark.parametrize("protocol", ["detector", "packed"])
+def test_spells_of_five_seconds_cost_little_coverage_through_a_change_of_shift(tmp_path, protocol):
+    site = random_site(tmp_path, "strip", SENSORS, rounds=40, **FADES)
+    decisions = played(site, protocol=protocol).decisions
+    assert {decision.status for decision in decisions} <= {"complete", "partial"}
+    assert sum(len(unreached(decision)) for decision in decisions) <= 0.002 * SENSORS * site.rounds
+
+
+def test_the_mesh_heals_after_an_aggregator_dies_where_links_fade(tmp_path):
+    site = random_site(tmp_path, "strip", SENSORS, rounds=10, **FADES)
+    node = next(node for node, route in routes_of(site).items() if route.spine and route.ring == 2)
+    decisions = played(site, *power(site, [node], 3, 0, "off")).decisions
+    assert all(len(unreached(decision)) < 0.05 * SENSORS for decision in decisions[6:])
