@@ -1,6 +1,7 @@
 """Reports of spent charge, and what a battery change does to them and to the rotation."""
 
 from collections import Counter
+from itertools import chain
 from unittest.mock import patch
 
 import numpy as np
@@ -10,11 +11,13 @@ from harness.scenes import event, played, routes_of
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.log.decision import Decision
-from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter
+from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter, code_of, parts_of, spent_of
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.settings import Settings
+from oddspan.sim.local import play
 from oddspan.sim.meter import PER_UC, Meters
+from oddspan.site.load import load_site
 from tests.mesh.patches import booted, watched
 
 
@@ -28,7 +31,7 @@ def reports(node, spent_uc, sensors=6000, rebooted=False):
         with pytest.raises(StopIteration) as end:
             steps.send(int(spent_uc[number]))
         if end.value.value is not None:
-            told[number] = end.value.value
+            told[number] = parts_of(spent_of(end.value.value), 7.2e9)
     return told
 
 
@@ -46,15 +49,16 @@ def test_a_mesh_that_reboots_all_at_once_reports_in_turns():
 
 def test_a_low_battery_and_a_new_one_are_each_reported_at_once_and_again():
     low_uc = 7.2e9 * LOW_PARTS / PARTS
-    told = reports(3, [low_uc - 2] * 5 + [low_uc] * 5 + [0] * 5, sensors=10)
-    assert told == {0: LOW_PARTS - 1, 5: LOW_PARTS, 6: LOW_PARTS, 10: 0, 11: 0}
+    told = reports(3, [0.99 * low_uc] * 5 + [1.01 * low_uc] * 5 + [0] * 5, sensors=10)
+    lows = {number: parts >= LOW_PARTS for number, parts in told.items()}
+    assert lows == {0: False, 5: True, 6: True, 10: False, 11: False}
 
 
 def test_both_sorts_of_note_share_a_list_and_cover_nobody():
     kinds = Kinds(2)
     notes = kinds.silence_note(9, 4) | kinds.silence_note(5, 8) | kinds.charge_note(7, 0)
-    named = values.decode(values.encode(notes | kinds.charge_note(2, PARTS), 0), 0)
-    assert (kinds.silent(named), kinds.charges(named)) == ({9: 4, 5: 8}, [(2, PARTS), (7, 0)])
+    named = values.decode(values.encode(notes | kinds.charge_note(2, code_of(255)), 0), 0)
+    assert (kinds.silent(named), kinds.charges(named)) == ({9: 4, 5: 8}, [(2, 255), (7, 0)])
     assert not kinds.sensors(named)
 
 
@@ -67,7 +71,8 @@ def test_saved_rounds_hold_what_each_sensor_has_spent(tmp_path, protocol):
     told = [(sensor, each.round, parts) for each in saved for sensor, parts in each.charges]
     assert len({sensor for sensor, _, _ in told}) > 0.95 * site.sensors
     for sensor, number, parts in told:
-        assert parts == int(int(spent_uc[number][sensor]) * PARTS / site.battery.capacity_uc)
+        true_parts = spent_uc[number][sensor] * PARTS / site.battery.capacity_uc
+        assert abs(parts - true_parts) < 1 + 0.002 * true_parts
 
 
 def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_reboot(tmp_path):
@@ -82,6 +87,16 @@ def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_rebo
         low.append({sensor for start, stop, _ in timers for sensor in range(start, stop)})
     assert not low[first * 8 // 10]
     assert (low[first - 2], low[first - 1], low[first + 9], low[-1]) == ({0, 1, 2}, {1, 2}, {1, 2}, {2})
+
+
+def test_reports_are_held_against_the_capacity_of_the_revision_in_force(tmp_path):
+    site = random_site(tmp_path, "star", 3, rounds=30, loss=0, capacity_mah=0.004)
+    (tmp_path / "revisions/15").mkdir(parents=True)
+    (tmp_path / "revisions/15/site.toml").write_text(
+        (tmp_path / "site.toml").read_text().replace("0.004", "0.04")
+    )
+    told = [[parts for _, parts in each.charges] for each in play(load_site(site.folder)).decisions]
+    assert max(chain(*told[18:])) < max(chain(*told[:15])) / 3
 
 
 def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path):

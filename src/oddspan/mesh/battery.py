@@ -5,15 +5,19 @@ so much charge spent, which bounds its share of every battery, and has the harde
 A sensor speaks only in its turn, so that a whole mesh with the same news cannot crowd its readings out.
 """
 
+from math import exp2, log2
 from typing import Final
 
 from oddspan.mesh.radio import CHARGE, Steps
 from oddspan.mesh.settings import Settings
 
 PARTS: Final = 10_000
-"""A report gives the charge spent in so many parts of a full battery."""
+"""A station saves the charge spent in so many parts of a full battery."""
 LOW_PARTS: Final = 9_000
 """From here on a battery is low. One that lasts three years then has over three months left."""
+_OCTAVE: Final = 256
+"""On the air a charge is a logarithm, so 14 bits hold any within 0.14%, whatever the battery."""
+_MOST_CODE: Final = 48 * _OCTAVE
 _STEP_UC: Final = 2_000_000
 """A leaf spends this in about two days. Half of it would double what the reports cost the relays."""
 _LEAST_STEPS: Final = 16
@@ -23,6 +27,18 @@ _NEWS_REPORTS: Final = 2
 _TURN_SENSORS: Final = 64
 _MOST_TURNS: Final = 240
 _GOLDEN: Final = 0.6180339887
+
+
+def code_of(spent_uc: int) -> int:
+    return round(_OCTAVE * log2(1 + spent_uc))
+
+
+def spent_of(code: int) -> int:
+    return round(exp2(min(code, _MOST_CODE) / _OCTAVE)) - 1 if code > 0 else 0
+
+
+def parts_of(spent_uc: int, capacity_uc: float) -> int:
+    return min(PARTS, int(spent_uc * PARTS / capacity_uc))
 
 
 class Reporter:
@@ -41,17 +57,17 @@ class Reporter:
         return not (number - self._node) % self._turns
 
     def report(self) -> Steps[int | None]:
-        """Call this in its turn. Returns the parts spent, if it has anything to tell."""
+        """Call this in its turn. Returns the code of its charge, if it has anything to tell."""
         before, self._spent_uc = self._spent_uc, (yield (CHARGE,))
-        parts = self._parts(self._spent_uc)
-        if self._spent_uc < before or self._parts(before) < LOW_PARTS <= parts:
+        if self._spent_uc < before or self._low(self._spent_uc) > self._low(before):
             self._owed = _NEWS_REPORTS
         due = self._owed or self._step(before) != self._step(self._spent_uc)
         self._owed = max(0, self._owed - 1)
-        return parts if due else None
+        return code_of(self._spent_uc) if due else None
 
-    def _parts(self, spent_uc: int) -> int:
-        return min(PARTS, int(spent_uc * PARTS / self._capacity_uc))
+    def _low(self, spent_uc: int) -> bool:
+        """As a station will see it."""
+        return parts_of(spent_of(code_of(spent_uc)), self._capacity_uc) >= LOW_PARTS
 
     def _step(self, spent_uc: int) -> int:
         """Sensors that spend alike are spread evenly over a step."""

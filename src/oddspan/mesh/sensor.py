@@ -141,8 +141,8 @@ class Sensor:
         link, relay, timeline = self.link, self.relay, self.link.timeline
         kind, value = self._entry(reading)
         feeds = relay.open({link.node * relay.kinds.count + kind: value})
-        if self._battery.has_turn(link.round) and (parts := (yield from self._battery.report())) is not None:
-            relay.named |= relay.kinds.charge_note(link.node, parts)
+        if self._battery.has_turn(link.round) and (code := (yield from self._battery.report())) is not None:
+            relay.named |= relay.kinds.charge_note(link.node, code)
         if link.route.spine or relay.plan:
             duty: Duty | None = Duty(link, relay, self.memory).aggregate(feeds, None)
         else:

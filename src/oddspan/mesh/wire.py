@@ -34,7 +34,7 @@ class Answer(Struct, frozen=True, tag="answer"):
     mending: bool = False
     """It is looking for missing sensors, and will follow this with another Answer before the round ends."""
     charges: list[tuple[int, int]] = []
-    """This round's battery reports: the sensor, and what it has spent in `battery.PARTS`."""
+    """This round's battery reports: the sensor, and the µC that it has spent."""
     revision: int = 0
     """Of the site. Every reading that it counts was taken under the zero and channel which that gives."""
     outdated: int = 0

@@ -95,6 +95,7 @@ class Conductor:
         self._order = order
         self._channels = [channel.within(len(home)) for channel in channels]
         self._lockstep, self._round_slots = lockstep, settings.round_slots
+        self._capacity_uc = settings.capacity_uc
         judging_slots = min(JUDGING_SLOTS * (gateways - 1), MOST_JUDGING * settings.round_slots)
         self._judging_slots = 0 if lockstep else int(judging_slots)
         self._roster = Roster(channel_of, home, gateways, len(channels))
@@ -300,7 +301,8 @@ class Conductor:
                 this.number, "no sensor was reached", self._roster.sensors, len(self._channels), slot
             )
         elif evaluation:
-            decision = evaluation.decision(this.number, slot, "the round ended with readings still in doubt")
+            unfinished = "the round ended with readings still in doubt"
+            decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc)
             if not self._inherit or self._adopt_plan(evaluation.queries):
                 self._planner.observe(evaluation.scenes, self._slow(evaluation))
                 if self.watcher:

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from oddspan.detect import spans
 from oddspan.detect.exact import Ints
 from oddspan.log.decision import Ranges, ranges
-from oddspan.mesh.battery import PARTS
 from oddspan.mesh.wire import Answer
 
 UNUSED: Final = -2
@@ -45,7 +44,7 @@ class Roster:
         lists = answer.missing, answer.guests, answer.no_reading
         return (
             all(len(set(each)) == len(each) and all(0 <= s < self.sensors for s in each) for each in lists)
-            and all(0 <= sensor < self.sensors and 0 <= parts <= PARTS for sensor, parts in answer.charges)
+            and all(0 <= sensor < self.sensors and spent_uc >= 0 for sensor, spent_uc in answer.charges)
             and bool((self.home[answer.missing] == answer.gateway).all())
             and not np.isin(self.home[answer.guests], (answer.gateway, UNUSED)).any()
             and all(

@@ -23,6 +23,7 @@ from oddspan.detect.summary import Summary, decode_summary, merge
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Explanation, Pass, Status
 from oddspan.log.values import encode_values
+from oddspan.mesh.battery import parts_of
 from oddspan.mesh.wire import Answer
 from oddspan.station.coverage import Coverage, Roster
 from oddspan.station.explain import histogram, kept_values
@@ -113,13 +114,17 @@ class Evaluation(NamedTuple):
     def rank(self, alive: Set[int]) -> tuple[int, ...]:
         return len(self.answers.keys() & alive), self.decided, -sum(self.coverage.absent), len(self.queries)
 
-    def decision(self, round: int, slot: int, unfinished: str) -> Decision:
+    def decision(self, round: int, slot: int, unfinished: str, capacity_uc: float) -> Decision:
         status: Status = "partial" if self.coverage.unreached else "complete"
         sizes: Counter[bytes] = Counter()
         for answer in self.answers.values():
             sizes.update(dict(zip(answer.queries, map(len, answer.summaries), strict=True)))
         passes = [Pass(len(query), sizes[query]) for query in self.queries]
-        charges = {sensor: parts for answer in self.answers.values() for sensor, parts in answer.charges}
+        charges = {
+            sensor: parts_of(spent_uc, capacity_uc)
+            for answer in self.answers.values()
+            for sensor, spent_uc in answer.charges
+        }
         return Decision(
             round,
             status if self.decided else "incomplete",

@@ -3,6 +3,7 @@
 from functools import cache
 
 import numpy as np
+from msgspec import structs
 
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
@@ -47,6 +48,7 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
         lane_of = site.lanes_of(np.arange(site.sensors))
     if site.renumbered:
         home = np.where(site.in_use(np.arange(site.sensors)), home, UNUSED)
+    settings = structs.replace(settings, capacity_uc=site.battery.capacity_uc)  # A revision may change it.
     return Conductor(
         channels, lane_of, home, site.gateways, settings, lockstep, neighbours, watcher, site.order
     )

@@ -12,6 +12,7 @@ from typing import Final
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
+from oddspan.mesh.battery import spent_of
 
 Values = dict[int, int]
 """By key."""
@@ -59,16 +60,16 @@ class Kinds:
     def silence_note(self, sensor: int, parent: int) -> Values:
         return {sensor * self.count + self.note: 2 * (parent - sensor)}
 
-    def charge_note(self, sensor: int, parts: int) -> Values:
-        return {sensor * self.count + self.note: 2 * parts + 1}
+    def charge_note(self, sensor: int, code: int) -> Values:
+        return {sensor * self.count + self.note: 2 * code + 1}
 
     def silent(self, values: Values) -> dict[int, int]:
         """The sensors that their parents miss, each with its parent."""
         return {sensor: sensor + offset for sensor, offset in self._notes(values, 0)}
 
     def charges(self, values: Values) -> list[tuple[int, int]]:
-        """The sensors that report on their batteries, each with the parts that it has spent."""
-        return sorted(self._notes(values, 1))
+        """The sensors that report on their batteries, each with the µC that it has spent."""
+        return sorted((sensor, spent_of(code)) for sensor, code in self._notes(values, 1))
 
     def _notes(self, values: Values, sort: int) -> list[tuple[int, int]]:
         count, note = self.count, self.note
