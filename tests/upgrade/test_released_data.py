@@ -20,6 +20,7 @@ from harness.processes import Processes, assert_exact, until
 from harness.web.helpers import answered, small_site
 from oddspan.errors import UserError
 from oddspan.log.tools import backup
+from oddspan.report.page import report
 from oddspan.site.load import load_site
 from tests.web.receiver import changes, handled, receiving
 
@@ -52,6 +53,8 @@ def test_its_rounds_alarms_and_actions_are_read_with_no_station_running(served, 
     assert [each.digest for each in results.rounds()] == served["digests"]
     posted = [change for delivery in served["deliveries"] for change in delivery["changes"]]
     assert holds(json.loads(msgspec.json.encode(list(results.events()))), posted)
+    assert len(list(results.values("S1"))) == 40
+    assert "<q>Tightened it</q>" in report(results)
     alarms = {alarm.id: alarm for alarm in results.alarms()}
     # That version lost the shelf from its list.
     states = {alarm["id"]: alarm["state"] for alarm in served["alarms"]} | {"outlier-5-2": "shelved"}

@@ -1,4 +1,4 @@
-"""Commands that read a cluster's rounds: `watch` and `export`."""
+"""Commands that read a cluster's rounds: `watch`, `export` and `report`."""
 
 import sys
 from collections.abc import Iterable
@@ -16,6 +16,16 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 Token = Annotated[str | None, typer.Option(envvar="ODDSPAN_TOKEN", help="The stations' token.")]
+Source = Annotated[
+    str, typer.Argument(help="A station's URL or folder, a backup, or the folder that `run` wrote.")
+]
+Start = Annotated[
+    str | None, typer.Option("--from", metavar="DATE", help="The first day or time, in ISO 8601 and UTC.")
+]
+End = Annotated[str | None, typer.Option("--to", metavar="DATE", help="The last day or time.")]
+SiteFolder = Annotated[
+    Path | None, typer.Option(help="The site's folder, for a store or backup that version 0.1.0 left.")
+]
 _NAMED = 5
 _LAST_ROUND = 2**62
 
@@ -65,9 +75,7 @@ def watch(
 
 
 def export(
-    source: Annotated[
-        str, typer.Argument(help="A station's URL or folder, a backup, or the folder that `run` wrote.")
-    ],
+    source: Source,
     out: Annotated[Path, typer.Option(help="The file to write: .csv, .jsonl or .parquet.")],
     table: Annotated[
         TableName | None,
@@ -76,11 +84,9 @@ def export(
     format: Annotated[Format | None, typer.Option(help="Overrules the file's ending.")] = None,
     first: Annotated[int, typer.Option(min=0, max=_LAST_ROUND, help="The first round.")] = 0,
     last: Annotated[int | None, typer.Option(min=0, max=_LAST_ROUND, help="The last round.")] = None,
-    start: Annotated[
-        str | None, typer.Option("--from", metavar="DATE", help="The first day or time, in ISO 8601 and UTC.")
-    ] = None,
-    end: Annotated[str | None, typer.Option("--to", metavar="DATE", help="The last day or time.")] = None,
-    site: Annotated[Path | None, typer.Option(help="The site's folder, for a backup or a store.")] = None,
+    start: Start = None,
+    end: End = None,
+    site: SiteFolder = None,
     token: Token = None,
 ) -> None:
     """Write saved rounds, values or alarm events as CSV, JSON Lines or Parquet."""
@@ -119,6 +125,26 @@ def export(
             files.write_lines(path, map(msgspec.json.encode, shown(results.rounds(wanted))))
 
     files.write_whole(out, write)
+    print(printable(f"Wrote {out}"), file=sys.stderr)
+
+
+def report(
+    source: Source,
+    out: Annotated[Path, typer.Option(help="The .html file to write.")],
+    start: Start = None,
+    end: End = None,
+    site: SiteFolder = None,
+    token: Token = None,
+) -> None:
+    """Write one page for the owner: availability, coverage, alarms and trends, revisions, batteries."""
+    from oddspan.report import page
+    from oddspan.results import Results
+    from oddspan.web.export import write_whole
+
+    if out.suffix.lower() not in (".html", ".htm"):
+        raise UserError(f"{out} must end in .html")
+    results = Results(source, token=token, site=site)
+    write_whole(out, lambda path: path.write_text(page.report(results, start, end), "utf-8"))
     print(printable(f"Wrote {out}"), file=sys.stderr)
 
 

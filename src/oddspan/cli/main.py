@@ -16,7 +16,7 @@ from oddspan.launch import lifeline
 COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Play a site": [cluster.demo, cluster.run, cluster.up],
     "Prepare a site": [sites.new, sites.check, sites.tune, sites.import_toa5],
-    "Read results": [client.watch, client.export],
+    "Read results": [client.watch, client.export, client.report],
     "Change a running site": [operate.revise, operate.plan_works, operate.works, operate.end_works],
     "Several machines": [cluster.keys, cluster.init, cluster.station, host.host],
     "Look after a store": [store.verify, store.backup, store.replace_station],

@@ -94,7 +94,7 @@ def frame(columns: dict[str, type], table: list[Row]) -> "pl.DataFrame":
     return text.with_columns(pl.col("time").str.to_datetime("%+", time_zone="UTC"))
 
 
-def write_whole(path: Path, write: Callable[[Path], None]) -> None:
+def write_whole(path: Path, write: Callable[[Path], object]) -> None:
     """An export that fails leaves no part of a file, and spares an older one."""
     try:
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:

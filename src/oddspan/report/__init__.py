@@ -1,0 +1,1 @@
+"""The owner's report: one page on a period of the log."""

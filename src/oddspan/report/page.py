@@ -1,0 +1,138 @@
+"""Gathers a period's facts, and writes them as one page that needs no other file and runs no script."""
+
+from collections.abc import Callable
+from datetime import UTC, datetime, time
+from functools import lru_cache
+from math import floor
+from typing import Final, NamedTuple
+
+import jinja2
+
+from oddspan.api.models import RoundValues
+from oddspan.api.trends import sampled
+from oddspan.errors import UserError
+from oddspan.report.cases import Case, cases
+from oddspan.report.plot import Plot, Tick, plot, time_ticks
+from oddspan.report.service import Service, seconds
+from oddspan.results import Results, When, moment
+
+MOST_TRENDS: Final = 20
+MOST_ROWS: Final = 300
+"""In one table. The longest gaps and the gravest alarms are kept, and every alarm with a comment."""
+_POINTS: Final = 150
+_SLICES: Final = 120
+_LEAST_MARGIN_ROUNDS: Final = 20
+
+
+class Trend(NamedTuple):
+    names: list[str]
+    ends: list[tuple[float, float] | None]
+    """Each one's first and last value."""
+    values: Plot
+    distances: Plot
+    times: list[Tick]
+    step: int
+
+
+def report(results: Results, start: When | None = None, end: When | None = None) -> str:
+    rounds, whole = results.select(start=start, end=end), results.select()
+    if not rounds:
+        raise UserError("no saved round lies in that period" if whole else "no round has been saved")
+    overview = results.overview()
+    since_s = moment(start, time.min).timestamp() if start else None
+    until_s = round(moment(end, time.max).timestamp()) if end else None
+    service = Service.of(
+        results.rounds(rounds),
+        overview.round_seconds,
+        since_s if rounds.start > 0 else None,
+        until_s if rounds.stop < whole.stop else None,
+    )
+    found = cases(results.events(range(rounds.stop)), rounds)
+    outliers = [case for case in found if case.worst.reading]
+    values = lru_cache(1)(lambda span: list(results.round_values(span)))
+    trends = [(case, _trend(case, rounds, values)) for case in outliers[:MOST_TRENDS]]
+    return _template().render(
+        site=overview,
+        rounds=rounds,
+        service=service,
+        slices=service.slices(_SLICES),
+        times=time_ticks(service.start_s, service.end_s),
+        gaps=sorted(
+            sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)[:MOST_ROWS], key=lambda g: g.start_s
+        ),
+        begins_late=since_s is not None and service.start_s - since_s > overview.round_seconds,
+        ends_early=until_s is not None and until_s - service.end_s > overview.round_seconds,
+        cases=found,
+        trends=trends,
+        lesser=_listed(outliers[MOST_TRENDS:]),
+        others=_listed([case for case in found if not case.worst.reading]),
+        revisions=results.revisions(rounds),
+    )
+
+
+def _listed(found: list[Case]) -> tuple[list[Case], int]:
+    """Those that a table shows, and how many it leaves out."""
+    shown = [case for at, case in enumerate(found) if at < MOST_ROWS or any(e.comment for e in case.actions)]
+    return shown, len(found) - len(shown)
+
+
+def _trend(case: Case, rounds: range, values: Callable[[range], list[RoundValues]]) -> Trend | None:
+    """From a little before its first alarm to a little after its last."""
+    latest = case.rises[-1]
+    first, stop = case.rises[0].round, case.cleared.round + 1 if case.cleared else rounds.stop
+    margin = max(_LEAST_MARGIN_ROUNDS, (stop - first) // 8)
+    span = sampled(range(max(first - margin, rounds.start), min(stop + margin, rounds.stop)), _POINTS)
+    if not span:
+        return None
+    names, samples = [*latest.sensors.names, *latest.neighbours], values(span)
+    series = [[each.of(name) for each in samples] for name in names]
+    # Under another channel it measured something else.
+    series = [[each if each and each.channel == latest.channel else None for each in own] for own in series]
+    known = [[each.value for each in own if each] for own in series]
+    times = [seconds(each.time) for each in samples]
+    xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
+    threshold = latest.settings.threshold if latest.settings else None
+    return Trend(
+        names,
+        [(own[0], own[-1]) if own else None for own in known],
+        plot(xs, [[each.value if each else None for each in own] for own in series]),
+        plot(xs, [[each.distance if each else None for each in own] for own in series], threshold),
+        time_ticks(times[0], times[-1]),
+        span.step,
+    )
+
+
+def _template() -> jinja2.Template:
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader("oddspan.report", ""),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters.update(
+        moment=_moment, duration=_duration, percent=_percent, figure="{:,.12g}".format, plural=_plural
+    )
+    return environment.get_template("page.html")
+
+
+def _moment(when: str | float) -> str:
+    return (
+        f"{datetime.fromtimestamp(seconds(when) if isinstance(when, str) else when, UTC):%Y-%m-%d %H:%M:%S}"
+    )
+
+
+def _duration(span_s: float) -> str:
+    for unit_s, name in (86_400, "days"), (3600, "h"), (60, "min"):
+        if span_s >= 2 * unit_s:
+            return f"{round(span_s / unit_s, 1):g} {name}"
+    return f"{span_s:.0f} s"
+
+
+def _percent(share: float) -> str:
+    """Rounded down, so that one lost round in a million never reads as 100%."""
+    return "100%" if share >= 1 else f"{min(floor(share * 10_000 + 1e-6), 9999) / 100:.2f}%"
+
+
+def _plural(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'s' * (number != 1)}"

@@ -1,0 +1,70 @@
+"""Where a report's lines and ticks go. The template draws them."""
+
+import math
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import Final, NamedTuple
+
+import numpy as np
+
+_TICKS: Final = 4
+_TIME_STEPS_S: Final = (30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200, 86_400)
+_DAY_S: Final = 86_400
+_LAST_TICK: Final = 0.8
+"""As a share of the axis. A label stands to the right of its tick."""
+
+Tick = tuple[float, str]
+"""A place, as a share of the axis, and its label."""
+
+
+class Plot(NamedTuple):
+    """In a box of 1 by 1, with y downwards."""
+
+    paths: list[str]
+    ticks: list[Tick]
+    mark: float | None
+
+
+def plot(xs: Sequence[float], columns: Sequence[Sequence[float | None]], mark: float | None = None) -> Plot:
+    """With `mark`, the scale holds that value and 0."""
+    known = [each for column in columns for each in column if each is not None]
+    known += [] if mark is None else [0, mark]
+    low, high = min(known, default=0), max(known, default=0)
+    low, high = (low, high) if high > low else (low - 1, high + 1)
+
+    def y(value: float) -> float:
+        return (high - value) / (high - low)
+
+    def path(column: Sequence[float | None]) -> str:
+        # A line of no length has round ends, so a lone reading shows as a dot.
+        return "".join(
+            f"M{x:.4f} {y(value):.3f}h0" if before is None else f"L{x:.4f} {y(value):.3f}"
+            for x, before, value in zip(xs, [None, *column], column, strict=False)
+            if value is not None
+        )
+
+    ticks = [(y(value), f"{value:.10g}") for value in _multiples(_round_step(high - low), low, high)]
+    return Plot([path(column) for column in columns], ticks, None if mark is None else y(mark))
+
+
+def time_ticks(start_s: float, end_s: float) -> list[Tick]:
+    span_s = max(end_s - start_s, 1)
+    last_s = start_s + _LAST_TICK * span_s
+    steps = (each for each in _TIME_STEPS_S if span_s / each <= _TICKS + 1)
+    step = next(steps, None) or math.ceil(_round_step(span_s / _DAY_S)) * _DAY_S
+
+    def label(time_s: float) -> str:
+        clock = "%H:%M:%S" if step < 60 else "%H:%M"
+        return datetime.fromtimestamp(time_s, UTC).strftime(clock if time_s % _DAY_S else "%Y-%m-%d")
+
+    return [((each - start_s) / span_s, label(each)) for each in _multiples(step, start_s, last_s)]
+
+
+def _round_step(span: float) -> float:
+    power = 10.0 ** math.floor(math.log10(span / _TICKS))
+    return next(power * factor for factor in (1, 2, 5, 10) if power * factor >= span / _TICKS)
+
+
+def _multiples(step: float, low: float, high: float) -> list[float]:
+    multiples: list[float] = (np.arange(math.ceil(low / step), math.floor(high / step) + 1) * step).tolist()
+    return multiples

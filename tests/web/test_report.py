@@ -1,0 +1,163 @@
+"""The owner's report, read in a browser."""
+
+import subprocess
+import sys
+from datetime import timedelta
+
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+import oddspan
+from harness.web.fake import START, decide
+from harness.web.helpers import http
+from oddspan.log.values import Value
+from oddspan.mesh.battery import PARTS
+from oddspan.report import page as report_page
+from oddspan.report.page import report
+from oddspan.site.load import load_site
+from tests.web import dashboard
+
+cluster = pytest.fixture(dashboard.one_station)
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+@pytest.fixture
+def read(cluster, visit, tmp_path):
+    def read(start=None, end=None):
+        path = tmp_path / "report.html"
+        path.write_text(report(oddspan.Results(cluster.urls[0]), start, end), "utf-8")
+        return visit(path.as_uri(), width=390)
+
+    return read
+
+
+def save_from(cluster, minute, rounds, **made_up):
+    """Rounds with times of their own, so many minutes after 08:30."""
+    for number in range(rounds):
+        time = START + timedelta(minutes=minute, seconds=30 * number)
+        decision = decide(cluster.site, cluster.tip.rounds, **made_up)
+        cluster.save(replace(decision, time_ms=int(time.timestamp() * 1000)))
+
+
+def act(cluster, alarm, comment):
+    body = {"alarms": [alarm], "operator": "day shift", "comment": comment}
+    http.post(f"{cluster.urls[0]}/api/alarms/acknowledge", json=body).raise_for_status()
+
+
+def rows(page, table):
+    return [row.locator("td").all_inner_texts() for row in page.locator(f"{table} tr:has(td)").all()]
+
+
+def figures(page):
+    return page.locator(".figures b").all_inner_texts()
+
+
+def test_refusals_doubts_and_standstills_are_gaps_and_coverage_is_that_of_the_exact_rounds(cluster, read):
+    save_from(cluster, 0, 40)
+    save_from(cluster, 20, 4, status="refused")
+    save_from(cluster, 52, 2, status="refused")
+    save_from(cluster, 53, 4, status="incomplete")
+    save_from(cluster, 55, 8, unreached=[(4, 6)], no_reading=[(9, 10)])
+    save_from(cluster, 59, 2, unreached=[(4, 5)])
+    page = read()
+    assert rows(page, "#gaps") == [
+        ["2027-03-02 08:50:00", "2027-03-02 08:52:00", "2 min", "40–43", "No verdict: no station was up"],
+        ["2027-03-02 08:52:00", "2027-03-02 09:22:00", "30 min", "", "No rounds were made"],
+        ["2027-03-02 09:22:00", "2027-03-02 09:23:00", "60 s", "44–45", "No verdict: no station was up"],
+        [
+            "2027-03-02 09:23:00",
+            "2027-03-02 09:25:00",
+            "2 min",
+            "46–49",
+            "Some outliers may be missing: the deadline came first",
+        ],
+    ]
+    assert figures(page)[1:3] == ["41.66%", "98.70%"]
+    assert rows(page, "#absences") == [["S4", "10", "80.00%"], ["S5", "8", "84.00%"], ["S9", "8", "84.00%"]]
+
+
+def test_a_standstill_over_a_periods_ends_counts_and_the_records_own_ends_are_told(cluster, read):
+    for minute in 0, 60, 120:
+        save_from(cluster, minute, 20)
+    page = read("2027-03-02T09:20", "2027-03-02T10:00")
+    assert (figures(page)[1], [row[2] for row in rows(page, "#gaps")]) == ("25.00%", ["10 min", "20 min"])
+    expect(page.locator("p.warning")).to_have_count(0)
+    expect(read("2027-03-01", "2027-03-31").locator("p.warning")).to_contain_text(
+        ["begins later", "ends earlier"]
+    )
+
+
+def test_hourly_records_have_no_standstill_between_them(cluster, read):
+    for hour in 0, 1, 2, 3, 5:
+        save_from(cluster, 60 * hour, 1)
+    assert [row[:3] for row in rows(read(), "#gaps")] == [
+        ["2027-03-02 12:30:00", "2027-03-02 13:30:00", "60 min"]
+    ]
+
+
+def test_an_alarm_has_its_trend_its_neighbours_and_its_comments_as_text(cluster, read):
+    cluster.save(outliers=[30], times=3)
+    cluster.save(times=17)
+    for number in range(40):
+        cluster.save(outliers={10: (6000 - number, 90)}, values=[Value(9, 6400, None)])
+    act(cluster, "outlier-10-22", MARKUP)
+    page = read("2027-03-02T08:40")
+    (case,) = page.locator(".case").all()
+    for words in (
+        "S10 strain Severity 2",
+        "Still active",
+        "Raised on 2027-03-02 08:41:00 at 599.8 microstrain",
+    ):
+        expect(case).to_contain_text(words)
+    expect(case.locator(".remark")).to_have_text(f"2027-03-02 08:59:30 Acknowledged by day shift: {MARKUP}")
+    expect(case.locator("li")).to_have_text(
+        ["S10 600 → 596.1", "S9 640 → 640", "S11 no values", "S8 no values"]
+    )
+    own, twin = (case.locator(f".values .series-{place}").bounding_box() for place in (0, 1))
+    assert twin["y"] < own["y"] and twin["height"] < own["height"] and own["width"] > 200
+    assert page.locator("img, script, link, [src], [href]").count() == 0
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    expect(read().locator(".case").first).to_contain_text("Cleared 2027-03-02 08:36:00, not acknowledged")
+
+
+def test_a_flood_is_cut_short_but_no_comment_is_left_out(cluster, read, monkeypatch):
+    monkeypatch.setattr(report_page, "MOST_ROWS", 5)
+    cluster.save(outliers={sensor: (0, 50) for sensor in range(35)}, unreached=[(36, 40)], times=10)
+    act(cluster, "outlier-34-2", "Loose gauge")
+    page = read()
+    assert figures(page)[0] == "36"
+    expect(page.locator(".case")).to_have_count(report_page.MOST_TRENDS)
+    for words in "Loose gauge", "9 milder ones", "4 sensors unreached":
+        expect(page.locator("body")).to_contain_text(words)
+
+
+def test_revisions_and_batteries_are_listed(cluster, read):
+    cluster.save(charges=[(3, PARTS // 2), (7, PARTS)])
+    path = cluster.site.folder / "site.toml"
+    path.write_text(path.read_text().replace("threshold = 4.0", "threshold = 5.0"))
+    cluster.revise(load_site(path.parent).files, "Winter")
+    cluster.save()
+    page = read()
+    first, second = rows(page, "#revisions")
+    assert "40 sensors. strain: k = 3, d = 4 microstrain" in first[2]
+    assert second[:2] == ["1", "2027-03-02 08:30:30"] and "Winter" in second[2] and "threshold" in second[2]
+    assert [row[:3] for row in rows(page, "#batteries")] == [["S7", "0.00%", "0"], ["S3", "50.00%", "1000"]]
+    assert figures(page)[3] == "1"
+
+
+@pytest.mark.parametrize(
+    ("options", "words"),
+    [
+        (["--from", "2030-01-01"], "no saved round lies in that period"),
+        (["--to", "March"], "'March' is not a date"),
+        (["--out", "report.pdf"], "must end in .html"),
+    ],
+)
+def test_a_report_that_cannot_be_made_says_why_and_spares_the_older_one(cluster, tmp_path, options, words):
+    cluster.save()
+    (tmp_path / "report.html").write_text("older")
+    command = [sys.executable, "-m", "oddspan", "report", cluster.urls[0], "--out", "report.html", *options]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert (done.returncode, (tmp_path / "report.html").read_text()) == (2, "older")
+    assert words in done.stderr
