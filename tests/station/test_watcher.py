@@ -14,6 +14,7 @@ from oddspan.detect.query import Query
 from oddspan.log.decision import Decision
 from oddspan.log.values import Value, encode_values, sensors_with_values, values_of
 from oddspan.mesh.wire import Finish
+from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.nearest import nearest
 from oddspan.station.conductor import Conductor
@@ -48,6 +49,18 @@ def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_
         saved = values_of(Decision.decode(decision.encode()))
         assert {s: each.value for s, each in saved.items()} == {s: readings[decision.round, s] for s in group}
         assert (saved[CRACKED].distance or 0) > 2000 or decision.round >= MEND_ROUND
+
+
+def test_watching_goes_on_through_a_revision(tmp_path):
+    readings = np.random.default_rng(0).integers(1000, 1200, (25, SENSORS))
+    readings[:, CRACKED] -= 3000
+    folder = random_site(tmp_path, sensors=SENSORS, readings=readings, channels=CHANNELS).folder
+    (folder / "revisions/8").mkdir(parents=True)
+    (folder / "revisions/8/site.toml").write_text((folder / "site.toml").read_text().replace("= 40", "= 12"))
+    site = load_site(folder)
+    decisions = play(site).decisions[4:]
+    assert [decision.revision for decision in (decisions[0], decisions[-5])] == [0, 1]
+    assert [d.round for d in decisions if not set(nearest(site, CRACKED)) <= values_of(d).keys()] == []
 
 
 def test_neighbours_are_the_nearest_in_space_of_the_same_channel(tmp_path):

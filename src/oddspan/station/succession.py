@@ -101,7 +101,10 @@ class Succession:
 
     def _hand_over(self, revision: int) -> None:
         number, self._site = self._conductor.round, self._history.sites[revision]
+        before = self._conductor.watcher
         self._conductor = conductor_for(self._site, self._settings, self._lockstep)
+        if before and self._conductor.watcher:
+            self._conductor.watcher.tracker = before.tracker
         self._conductor.lead(self._lead, number)
         for gateway in range(self._site.gateways):
             if not (gateway in self._up and self._has(gateway)):

@@ -29,7 +29,9 @@ class Watcher:
     def __init__(self, site: Site) -> None:
         self.told: Wanted | None = None
         """From the saved alarms and pins; any thread may set it. Without it, its own decisions say."""
-        self._site, self._tracker = site, Tracker()
+        self.tracker = Tracker()
+        """Of its own decisions. The watcher under the next revision carries on with it."""
+        self._site = site
         self._watches: list[Watch] = [()] * site.lane_count
         self._plan: Query | None = None
         """The plan with which the list last went out."""
@@ -48,10 +50,10 @@ class Watcher:
 
     def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
-        if self.told is None and decision.round >= self._tracker.rounds:
+        if self.told is None and decision.round >= self.tracker.rounds:
             channels = [decision.channels[lane] for lane in self._site.lanes]
-            self._tracker.take(structs.replace(decision, channels=channels), self._site)
-        wanted = self.told or watched.wanted(self._site, self._tracker, ())
+            self.tracker.take(structs.replace(decision, channels=channels), self._site)
+        wanted = self.told or watched.wanted(self._site, self.tracker, ())
         held = {sensor for watch in self._watches for sensor, _ in watch}
         self._waited = 0 if held == set(wanted.sensors) else self._waited + 1
         self._rest -= 1
