@@ -38,6 +38,8 @@ def test_runs_side_by_side_on_one_and_three_hosts_write_the_same_exact_files(tmp
     rounds = [json.loads(line) for line in (one / "rounds.jsonl").read_text().splitlines()]
     assert [each["status"] for each in rounds] == ["complete"] * 6
     assert_exact(site, rounds)
+    assert oddspan("report", one, "--out", tmp_path / "report.html").returncode == 0
+    assert "6 rounds, numbered 0 to 5" in (tmp_path / "report.html").read_text("utf-8")
     meters = list(csv.DictReader((one / "meters.csv").read_text().splitlines()))
     assert [(row["sensor"], row["rounds"]) for row in meters] == [(f"S{n}", "4") for n in range(60)]
     assert pl.read_parquet(one / "trace.parquet")["round"].unique().sort().to_list() == list(range(6))

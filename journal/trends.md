@@ -1,0 +1,58 @@
+# Trends: the cheapest way to fetch a hundred values
+
+An alarm gave a distance and nothing else, and distance misleads: a hanger that kept losing strain read 4, 36 and then
+6 times d as it neared the deck's readings. An engineer needs its value over time, and its neighbours'. Those lie in the
+crowd, where the detector only counts. Every byte of them passes the gateway's neighbour on shift, at 0.66 µC a byte and
+about 85 µC a frame.
+
+## Options
+
+`python -m benchmarks.alternatives.watch_lists SITE --rounds 308`, on the `steady` and `drift` reference sites, with
+100 watched sensors. The figure is the radio charge of the gateway's six neighbours together, in µC a round. It is
+steadier than the worst-off sensor's life, which in so short a run depends on who had which shift.
+
+| design | `steady` | `drift` | plan, summary on `steady` |
+|---|---|---|---|
+| no watching | 1,996 | 3,962 | 50 B, 509 B |
+| each value with its sensor's number | 2,466 | 4,380 | 172 B, 799 B |
+| in list order, and not if the summary names it anyway | 2,113 | 4,226 | 172 B, 590 B |
+| the same, against a guess in the list | 2,097 | 4,196 | 201 B, 577 B |
+| that, with a new list whenever the alarms change | 2,520 | 4,575 | 204 B, 570 B |
+| **a guess for every sensor that the plan would not name** | **2,078** | **4,162** | 212 B, 565 B |
+| that, with the planner told what the list adds to a plan | 2,075 | 4,157 | 212 B, 565 B |
+
+- **When the list is sent matters as much as how values are coded.** `steady` has about 60 alarms, and those near d come
+  and go all the time. Following them at once costs six times as much as the chosen design. So the list waits for a plan
+  that is going out anyway. Only a pin, or the neighbours of the five worst alarms, are worth a plan of their own. An
+  outlier loses nothing by the wait, as the verdict names it.
+- **Guesses gain less than I expected.** I reckoned on 30 bytes a round, and got 13. The first version gave no guess to
+  a sensor that any pass had named. Under drift that is the second pass, so the standing pass sent those values in full.
+- The last row is not worth a tie between the planner and the list, and was dropped.
+- A pass of its own for the list was not built. The cost model puts any pass at 220 µC before its first byte, which is
+  more than the whole of the chosen design.
+- Leaving sensors in alarm off the list, because the plan names them, would save some 50 bytes a plan. But a value
+  would be lost in just the round in which a failing hanger enters the crowd.
+
+The list is a field of the query, so the firmware did not change at all.
+
+## Who keeps the list
+
+It follows from the saved alarms and pins, which each station's index holds. The index tells the desk after every round,
+so a new leader has it. But the index runs on a thread of its own, and `run` must repeat byte for byte. In lockstep the
+conductor therefore runs the same rules on its own decisions, and there are no pins.
+
+## Finding a sensor's values
+
+They are saved in the round, so the hash chain and the pair's guarantees cover them: 410 B a round on the built-in
+bridge. Rounds of the first release have none, and keep their bytes and digests.
+
+Without an index, a request for a sensor with no values would read three years of rounds. A row for each value would be
+some 180 rows a round. The derived file instead lists, for each sensor, the blocks of 256 rounds in which it has any.
+That adds 10 B a round to 98, and 70 µs a round to the 150 of a rebuild.
+
+## A side effect
+
+A longer plan shifted a few frames in the test of a gateway's return after 30 rounds, and it failed. Without any list it
+fails for three of the first six seeds too: the last sensors come back after 9 to over 12 rounds, and it allows 10. One
+cause is mended: a helper that also missed a child spent its errand's train on its own frequencies. Over eight seeds
+that took the tail from 278 sensor-rounds to 239, which is within the noise. Three of them still take over 10 rounds.

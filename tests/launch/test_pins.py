@@ -1,0 +1,41 @@
+from functools import partial
+
+import numpy as np
+
+from harness.processes import kill, until
+from harness.sites import random_site
+from oddspan.site.nearest import nearest
+
+PINNED = 100
+
+
+def test_a_pinned_sensor_and_its_neighbours_are_fetched_under_one_leader_and_the_next(tmp_path, processes):
+    # In such a crowd no reading comes by name.
+    readings = np.random.default_rng(0).integers(1000, 1030, (2000, 200))
+    channels = {"strain": {"k": 3, "threshold": 40}}
+    site = random_site(tmp_path / "site", sensors=200, readings=readings, channels=channels)
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    leader = cluster[until(lambda: processes.status(cluster["a"]["url"])["leader"])]
+    url = next(each["url"] for each in cluster.values() if each["url"] and each is not leader)
+
+    def values(sensor, after):
+        answer = processes.http.get(f"{url}/api/sensor/values", params={"name": f"S{sensor}", "after": after})
+        return answer.json() if answer.is_success else []
+
+    def fetched_from_now_on():
+        after = len(processes.rounds(url, at_least=5))
+
+        def unnamed(sensor):
+            """Not of a round that names everyone, as one without a plan does."""
+            own, named = values(sensor, after), {each["round"] for each in values(0, after)}
+            return [each for each in own if each["round"] not in named][2:]
+
+        for sensor in PINNED, *nearest(site, PINNED):
+            found = until(partial(unnamed, sensor))
+            assert [each["value"] for each in found] == [readings[each["round"], sensor] for each in found]
+
+    pin = {"url": f"{url}/api/sensor/pin", "json": {"name": f"S{PINNED}"}}
+    until(lambda: processes.http.post(**pin).is_success)
+    fetched_from_now_on()
+    kill(leader)
+    fetched_from_now_on()
