@@ -226,6 +226,7 @@ class Duty:
                 self._await_call(link.now)
                 return
             self._done, self._errands[None] = True, call.errands
+            link.close_detours()
             self._await_post()
             memory.unsure_of_plan = call.plan is not None
             if call.plan and call.queries:
@@ -310,8 +311,7 @@ class Duty:
                 link.route.doubt_children()
             self._note_beacon(wave.errands)
             if wave.way == Way.DONE:
-                if link.detours:
-                    link.detours.close()
+                link.close_detours()
                 yield from run_errands(link, self._memory.around, window, wave.errands)
                 return
             if self.reach != Reach.OPEN:

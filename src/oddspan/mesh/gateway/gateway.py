@@ -265,8 +265,9 @@ class Gateway:
             link, number | AGGREGATOR, cell, feeds, link.base + link.timeline.deadline
         )
         yield from uplink.close(link, number | AGGREGATOR, closing, feeds)
-        # A standing pass also waits for forwarders, and for the dead.
-        self._overrun = (closing - cell) // (1 if STANDING_PASS < number < RESCUE_PASS else 4)
+        # A standing pass also waits for forwarders, and for the dead. A fade is soon over.
+        recurs = STANDING_PASS < number < RESCUE_PASS and not link.timeline.sweeps
+        self._overrun = (closing - cell) // (1 if recurs else 4)
 
     def _next_query(self, queries: list[bytes]) -> Call:
         """Replies begin when the call will have reached the furthest aggregator."""

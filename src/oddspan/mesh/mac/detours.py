@@ -21,7 +21,7 @@ from oddspan.mesh.radio import LISTEN, SEND, Steps
 Ways = dict[int, list[tuple[int, ...]]]
 """For each neighbour, the relays of a few paths to it. No two paths share one."""
 _BEATS: Final = 2
-"""A hop is tried on so many. A node that is seldom needed therefore listens on only one in as many."""
+"""A hop is given up after so many without progress. A seldom needed node listens on one in as many."""
 _MOST_FRAMES: Final = 24
 """A longer message would seldom pass three hops, and its copies would crowd a sensor's memory."""
 
@@ -70,11 +70,14 @@ class Detours:
             out.blob(payload)
         self._serial = (self._serial + 1) % 256
         parts = [bytes((DETOUR,)) + part for part in frames.parts(self._serial, out.to_bytes(), 1)]
-        for _ in range(_BEATS):
+        failures = 0
+        while parts and failures < _BEATS:
+            failures += 1
             # It goes on past a lost acknowledgement, since the way back may have faded alone.
             for slot, part in enumerate(parts.copy(), self._next_cell(to, self._slots.step)):
                 if (yield SEND, slot, frequency(~to, slot), to, part, True):
                     parts.remove(part)
+                    failures = 0
 
     def _attend(self, stride: int) -> Steps[None]:
         node, coming = self._node, dict[tuple[int, bytes], Assembly | None]()
@@ -89,7 +92,7 @@ class Detours:
                     with suppress(DecodeError):
                         self._take(Reader(message))
                     break
-                frame = yield LISTEN, slot, cells(~node, slot, 1)
+                frame = yield LISTEN, slot, cells(~node, slot, min(_MOST_FRAMES, len(assembly.lacking())))
 
     def _take(self, source: Reader) -> None:
         path = [self._node + source.signed(8) for _ in range(source.number() + 1)]

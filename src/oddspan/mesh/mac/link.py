@@ -119,6 +119,11 @@ class Link:
         stop = self.origin + timeline.top + timeline.delay * (2 if seldom else 3)
         self.detours = Detours(self, self.node, ways, range(start, stop, timeline.detour_beat), jobs, seldom)
 
+    def close_detours(self) -> None:
+        """It can still send by one."""
+        if self.detours:
+            self.detours.close()
+
     def next_cell(self, first: int, stride: int) -> int:
         """The earliest of `first`, `first + stride`... that has not passed."""
         return first if first >= self.now else self.now + (first - self.now) % stride

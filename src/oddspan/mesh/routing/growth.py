@@ -264,7 +264,9 @@ class Growth:
                 first = step + (REST_STEPS if self._tag == GROWTH else 1)
                 self._offers = list(range(first, first + around.offers))
             elif not self._landmarks and route.ring:
-                self._offers = self._offers[: max(around.offers, self._offers.index(step) + 1)]
+                # A neighbour that a fade keeps from joining would relay no detour.
+                least = max(around.offers, link.timeline.growth_pace + 1 if around.ways else 0)
+                self._offers = self._offers[: max(least, self._offers.index(step) + 1)]
 
     def _appoint(self, route: Route, start: int, requests: dict[int, Request]) -> Steps[None]:
         link = self._link
