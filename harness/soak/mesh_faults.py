@@ -94,9 +94,10 @@ class MeshFaults:
         self.kinds.append("wrong_survey")
 
     def _keep_batteries_full(self):
+        last = self._scenario.script.plans[-1]
         for number in range(self._scenario.stormy_rounds, self._scenario.rounds, _BATTERY_ROUNDS):
             slot = number * self._round_slots
-            self.events += [(slot, "battery_change", sensor) for sensor in range(self._scenario.sensors)]
+            self.events += [(slot, "battery_change", last.names[sensor]) for sensor in sorted(last.roster)]
         self.kinds.append("small_batteries")
 
     def _one_way(self, start, stop, pairs):

@@ -65,8 +65,8 @@ class Scenario:
         self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
         self.positions, self.links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
         self.readings = _readings(self)
-        self.faults = MeshFaults(self)
         self.script = Revisions(self)
+        self.faults = MeshFaults(self)
 
     def __str__(self):
         return (

@@ -6,7 +6,7 @@ from numpy.testing import assert_array_equal
 
 from harness.sites import edit_site, with_cells, write_site
 from oddspan.errors import UserError
-from oddspan.site.history import History
+from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 
 CHANNELS = {"strain": {"k": 1, "threshold": 40, "unit": "ue"}, "tilt": {"k": 1, "top": 2}}
@@ -125,3 +125,11 @@ def test_an_unfit_revision_is_refused_with_its_cause(site, path, text, complaint
     (site.folder / "revisions" / path).write_text(text)
     with pytest.raises(UserError, match=complaint):
         History.played(load_site(site.folder))
+
+
+def test_a_history_may_be_longer_than_the_stack_is_deep(site, tmp_path):
+    history = revised(History.begin(site), tmp_path / "1", sensors=lambda rows: rows[::-1])
+    for number in range(2, 1100):
+        history = history.then(Revision(number, history.revisions[-1].files))
+    assert_array_equal(history.site.share(2, 1), site.share(2, 1))
+    assert history.site.timed is site and not history.site.installed_after(0)

@@ -6,6 +6,7 @@ import pytest
 
 from harness.log.stations import BrokenPromise
 from harness.soak import planted
+from harness.soak.revisions import KINDS
 from harness.soak.simulation import simulate
 
 QUICK = {"stormy_rounds": 16, "speed": 10, "round_seconds": 30}
@@ -24,6 +25,19 @@ def test_random_faults_break_no_promise_and_rounds_become_complete_again():
     assert len({kind for result in results for kind in result.faults}) >= 20
     assert sum(result.aggregator_rings >= 3 for result in results) >= 5
     assert sum(result.refined_rounds for result in results) >= 20
+
+
+def test_revisions_among_faults_break_no_promise_and_the_last_comes_into_force():
+    results = [simulate(seed, **QUICK | {"revisions": 5}) for seed in range(12)]
+    faults = sum((result.faults for result in results), Counter())
+    assert set(KINDS) <= faults.keys()
+    assert faults["death_in_a_revision"] >= 10
+
+
+@pytest.mark.parametrize("seed", [28, 67, 73, 95])
+def test_revisions_that_once_stranded_sensors(seed):
+    """By ports that clashed or were out of range, by a turn before the parent's, and by a deeper mesh."""
+    assert simulate(seed, **QUICK | {"revisions": 5}).statuses["complete"]
 
 
 def test_hosts_that_meet_again_never_wait_for_each_other():

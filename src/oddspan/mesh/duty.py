@@ -69,6 +69,7 @@ class Memory:
         "around",
         "digest",
         "known",
+        "late",
         "loss",
         "mailbox",
         "sent",
@@ -87,6 +88,8 @@ class Memory:
         """The share of its recent reports that met a loss."""
         self.unsure_of_plan = False
         """It, or an aggregator below it, may have missed a new plan, so it listens for a briefing."""
+        self.late: Wave | None = None
+        """News that came after its own turn in the last round, and keeps: post, and errands for beacons."""
         self.sent: Contributors | None = None
         """Those of its last report."""
         self.known: Contributors | None = None
@@ -291,6 +294,7 @@ class Duty:
 
     def _attend(self, first: int, wave: Wave | None) -> Steps[None]:
         link, relay, timeline = self._link, self._relay, self._link.timeline
+        late, self._memory.late, early = self._memory.late, None, False
         for window, start in list(enumerate(timeline.windows))[first:]:
             if self._aggregator:
                 if link.origin + start + timeline.lag(link.route.slot) < link.now:
@@ -300,12 +304,16 @@ class Duty:
             else:
                 # A sensor that kept its slot in a rescue may have its turn before its parent's.
                 early = timeline.lag(link.route.slot) <= timeline.lag(link.route.parent_slot)
-                if early and link.keeps and link.route.children and self.reach == Reach.OPEN:
-                    yield from waves.send(link, start, Wave(Way.OPEN), 1)
+                if early and (link.keeps or late) and link.route.children and self.reach == Reach.OPEN:
+                    yield from waves.send(link, start, late or Wave(Way.OPEN), 1)
+                    link.post = late.post if late else link.post
                 wave = yield from self._wave_of_parent(start, wave)
             passed = [errand for own in relay.errands_below(wave.errands).values() for errand in own]
             news = self._aggregator or passed or link.keeps or wave.way in (Way.CUT, Way.ADRIFT)
-            if (self._await_post() or news) and link.route.children.keys() - relay.reports.keys():
+            post, trains = self._await_post(), [each for each in passed if each.means >= Means.BEACONS]
+            if early and ((post and wave.post) or trains):
+                self._memory.late = Wave(Way.OPEN, trains, post=wave.post)
+            if (post or news) and link.route.children.keys() - relay.reports.keys():
                 yield from waves.send(link, start, Wave(wave.way, passed), WAVE_REPEATS)
             if wave.way in (Way.CUT, Way.ADRIFT):
                 link.route.doubt_children()

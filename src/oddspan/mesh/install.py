@@ -22,7 +22,7 @@ from oddspan.mesh.routing.offers import Neighbourhood
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.timeline import Timeline
-from oddspan.site.survey import Extent, Survey
+from oddspan.site.survey import Extent
 
 
 class _Parts(NamedTuple):
@@ -62,9 +62,9 @@ class Kit:
         self._kinds = Kinds(settings.channels)
         self._digest = self._parts.digest(self._kinds)
 
-    def lay_out(self, survey: Survey) -> dict[int, Flash]:
+    def lay_out(self, graph: paper.Graph) -> dict[int, Flash]:
         """The flash of a gateway and its own sensors, by address, as far as it follows from the survey."""
-        graph = paper.Graph(survey)
+        survey = graph.survey
         around = paper.neighbourhoods(graph, survey.row, self.timeline.sweeps > 0)
         routes = self._parts.first_tree(graph, around, self.timeline)
         return {int(survey.nodes[at]): Flash(around[at], routes[at]) for at in routes}
@@ -74,7 +74,7 @@ class Kit:
         survey = edition.layout.survey(row)
         if self.settings.protocol == "raw":
             return raw.commission(survey, self.settings)
-        laid = edition.layout.flash(row) if edition.revision else self.lay_out(survey)
+        laid = edition.layout.flash(row) if edition.revision else self.lay_out(paper.Graph(survey))
         nodes = laid.keys() if only is None else laid.keys() & only
         wanted = edition.wanted(nodes - {survey.gateway}) if edition.revision else {}
         written = {}

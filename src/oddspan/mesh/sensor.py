@@ -188,7 +188,7 @@ class Sensor:
     def _reported(self, receipt: Receipt) -> Steps[Duty | None]:
         link, relay, memory = self.link, self.relay, self.memory
         memory.note(receipt)
-        busy = self._ringing >= link.round or link.timeline.crowded or link.keeps
+        busy = self._ringing >= link.round or link.timeline.crowded or link.keeps or bool(memory.late)
         busy |= link.timeline.sweeps > 0 and memory.relays_detours
         if not receipt.confirmed or memory.wave_listens > 1 or busy:
             doubt = Reach.ADRIFT if self.misses and link.synced < link.base else Reach.UNSURE

@@ -20,12 +20,15 @@ another. The claim lapses once the neighbour sends a frame that it did not take 
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from heapq import heappop, heappush
-from typing import Annotated
+from typing import Annotated, Final
 
 from msgspec import Meta, Struct
 
-from oddspan.mesh.radio import FREQUENCIES, MAX_PAYLOAD
+from oddspan.mesh.radio import FREQUENCIES, MAX_PAYLOAD, SLOTS_PER_SECOND
 from oddspan.net.port import NEVER, Slot
+from oddspan.site import limits
+
+_LAST_SLOT: Final = limits.MAX_ROUNDS * limits.MAX_ROUND_SECONDS * SLOTS_PER_SECOND
 
 ClockError = Annotated[float, Meta(ge=-NEVER, le=NEVER)]
 """By how many slots a clock is fast."""
@@ -90,20 +93,30 @@ class Border:
         self.frames: dict[int, list[Transmission]] = {}
         self.acks: dict[tuple[int, int], float] = {}
         self._send = send
+        self._changes: list[int] = []
         self._width = 0
         """The fewest hops between the borders with two different neighbours."""
 
-    def expect(self, host_of: Mapping[int, int], halves: Iterable[int]) -> None:
-        """From each of these halves on, other nodes may be on the border. So no promise passes them."""
-        for host in sorted(set(host_of.values()) - self.neighbours.keys()):
-            self.neighbours[host] = Neighbour()
-        self.across.update((node, self.neighbours[host]) for node, host in host_of.items())
-        for half in halves:
-            self.watch(self.neighbours.values(), half)
-            for host, neighbour in self.neighbours.items():
-                if neighbour.told.promise > half:
-                    neighbour.told = Crossing(half)
-                    self._send(host, neighbour.told)
+    def add(self, host: int) -> Neighbour:
+        """A host that is a neighbour under some revision of the site."""
+        if host not in self.neighbours:
+            self.neighbours[host] = neighbour = Neighbour()
+            for half in self._changes:
+                self.watch([neighbour], half)
+        return self.neighbours[host]
+
+    def widen(self, host_of: Mapping[int, int]) -> None:
+        """These nodes too may send to this host."""
+        self.across.update((node, self.add(host)) for node, host in host_of.items())
+
+    def expect_change(self, half: int) -> None:
+        """From this half on, other nodes may be on the border. So no promise passes it."""
+        self._changes.append(half)
+        self.watch(self.neighbours.values(), half)
+        for host, neighbour in self.neighbours.items():
+            if neighbour.told.promise > half:
+                neighbour.told = Crossing(half)
+                self._send(host, neighbour.told)
 
     def sides(self, peers: Iterable[int]) -> tuple[Neighbour, ...]:
         """The neighbours that a node with these peers borders on."""
@@ -131,10 +144,12 @@ class Border:
         neighbour = self.neighbours[host]
         neighbour.said = crossing
         for frame in crossing.frames:
-            if self.across.get(frame[2]) is neighbour:
-                neighbour.last_frame_from = frame[0]
-                if frame[0] >= now:
-                    self.frames.setdefault(frame[0], []).append(frame)
+            if frame[0] > _LAST_SLOT:
+                continue
+            neighbour.last_frame_from = frame[0]
+            # Under another revision it may have senders that no link here leads to.
+            if frame[0] >= now and self.across.get(frame[2]) is neighbour:
+                self.frames.setdefault(frame[0], []).append(frame)
         self.acks.update(((slot, sender), error) for slot, sender, error in crossing.acks if slot >= now)
 
     def forget(self, before: int) -> None:

@@ -30,9 +30,9 @@ class Installer:
         self, site: Site, settings: Settings, nodes: NDArray[np.int64], before: "Installer | None" = None
     ) -> None:
         self._site, first = site, site.lineage()[0]
-        self.kit: Kit = before.kit if before else Kit(settings, first.extent)
+        self.kit = Kit(settings, site.timed.extent)
         self._editions: Editions = before._editions if before else Editions(site, self.kit.lay_out)
-        self._edition = self._editions.of(site) if before else self._editions.current
+        self._edition = self._editions.of(site, self.kit.lay_out) if before else self._editions.current
         self._addresses = site.addresses(nodes).tolist()
         gateways, sensors = nodes[nodes >= site.sensors], nodes[nodes < first.sensors]
         self._row = dict(

@@ -150,7 +150,8 @@ class Medium:
         earliest = max(self.now, self._wires_from, self._turned + 1)
         slot = max(change.round * round_slots, earliest + -earliest % round_slots)
         self.changes.append(change._replace(round=slot // round_slots))
-        self.border.expect(change.around, [2 * each.round * round_slots for each in self.changes])
+        self.border.widen(change.around)
+        self.border.expect_change(2 * slot)
 
     def deliver(self, gateway: int, slot: int, message: object) -> None:
         """A station's message reaches the gateway of this row in `slot`, or as soon after as it still can."""

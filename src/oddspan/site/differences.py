@@ -20,7 +20,7 @@ def differences(old: Site, new: Site) -> list[str]:
     """`new` must be a revision of `old`. The list is empty if they mean the same."""
     lines = [*_settings(old, new), *_channels(old, new)]
     if not (new.settings.bridge and (new.settings.bridge, new.lanes) == (old.settings.bridge, old.lanes)):
-        lines += [*_nodes(old, new), *_links(old, new)]
+        lines += [*_nodes(old, new), *_links(old, new), *_by_hand(old, new)]
     return lines
 
 
@@ -111,6 +111,15 @@ def _listing(kind: str, change: str, nodes: Ints, describe: Callable[[int], str]
         more = f" and {len(nodes) - NAMED:,} more" if len(nodes) > NAMED else ""
         named = ", ".join(map(describe, nodes[:NAMED].tolist()))
         yield f"{len(nodes):,} {kind}{'s' * (len(nodes) > 1)} {change}: {named}{more}"
+
+
+def _by_hand(old: Site, new: Site) -> Iterator[str]:
+    if new.timed is new:
+        yield f"the mesh is now {new.extent.hops} hops deep, so every node is installed afresh, and reboots"
+        return
+    stayed = new.numbers_of(old)[old.in_use(np.arange(len(old.names)))]
+    afresh = stayed[np.isin(new.addresses(stayed), list(new.installed))]
+    yield from _listing("node", "installed afresh, with other neighbours", afresh, new.names.__getitem__)
 
 
 def _links(old: Site, new: Site) -> Iterator[str]:

@@ -26,6 +26,8 @@ __all__ = ["Action", "Channel", "Event", "Links", "Readings", "Site", "hop_bytes
 
 SURVEY_FOREIGN: Final = 2000
 """A gateway is told of at least this many sensors beyond its own, so that it can adopt them."""
+SPARE_HOPS: Final = 6
+"""A new tree has time to grow so far beyond the depth that a mesh was timed for."""
 
 Action = Literal[
     "sensor_off",
@@ -170,6 +172,15 @@ class Site(ABC):
     def installed(self) -> frozenset[int]:
         """The addresses of the nodes whose flash an installer writes by hand for this revision."""
         return frozenset()
+
+    @cached_property
+    def timed(self) -> "Site":
+        """The revision whose depth the mesh's timing was made for. Another means that all is reinstalled."""
+        timed, *later = self.lineage()
+        for site in later:
+            if site.resurveyed and site.extent.hops > timed.extent.hops + SPARE_HOPS:
+                timed = site
+        return timed
 
     def installed_after(self, revision: int) -> frozenset[int]:
         return frozenset[int]().union(*(site.installed for site in self.lineage()[revision + 1 :]))

@@ -9,7 +9,7 @@ leaves a gap, and so does a gateway. Gateways keep their rows, and channels thei
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import datetime
-from functools import cache, cached_property
+from functools import cached_property
 from itertools import count
 from typing import Any
 
@@ -32,7 +32,8 @@ class RevisedSite(Site):
         self.names, self.sensors, self.gateways = listed.names, listed.sensors, listed.gateways
         self._numbers: Ints | None = None
         """Of the listed nodes. None while those are their own, which spares a vast site any table."""
-        self._owners = cache(self._find_owners)
+        self._owners: dict[tuple[int, bool], Ints] = {}
+        self._first: Site = previous._first if isinstance(previous, RevisedSite) else previous or listed
         if previous:
             self.revision = previous.revision + 1
             self.lanes = _lanes(previous, [channel.name for channel in self.channels])
@@ -123,6 +124,8 @@ class RevisedSite(Site):
         if self.settings.bridge and self.settings.bridge == old.settings.bridge:
             return frozenset()
         nodes, numbers = np.arange(len(self.names)), self.numbers_of(old)
+        if self.timed is self:
+            return frozenset(self.addresses(nodes[self.in_use(nodes)]).tolist())
         stays = np.zeros(len(nodes), bool)
         stays[numbers] = old.in_use(np.arange(len(numbers))) & self.in_use(numbers)
         before, after = old.links(np.arange(len(numbers))), self.links(nodes)
@@ -226,20 +229,29 @@ class RevisedSite(Site):
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:
         """A node stays on its first host for ever."""
         if self._numbers is None:
-            return (self.previous or self._listed).owner(hosts, nodes, cut_across)
-        return self._owners(hosts, cut_across)[np.asarray(nodes, np.int64)]
+            return self._first.owner(hosts, nodes, cut_across)
+        return self._all_owners(hosts, cut_across)[np.asarray(nodes, np.int64)]
 
     def share(self, hosts: int, index: int, cut_across: bool = False) -> Ints:
         if self._numbers is None:
-            return (self.previous or self._listed).share(hosts, index, cut_across)
-        nodes = np.flatnonzero(self._owners(hosts, cut_across) == index)
+            return self._first.share(hosts, index, cut_across)
+        nodes = np.flatnonzero(self._all_owners(hosts, cut_across) == index)
         return nodes[(nodes >= self.sensors) | ~np.isin(nodes, self._addresses[self.sensors :])]
+
+    def _all_owners(self, hosts: int, cut_across: bool) -> Ints:
+        """Oldest first, as a call from each revision to the one before would overflow the stack."""
+        for site in self.lineage() if (hosts, cut_across) not in self._owners else ():
+            if isinstance(site, RevisedSite) and site.renumbered and (hosts, cut_across) not in site._owners:
+                site._owners[hosts, cut_across] = site._find_owners(hosts, cut_across)
+        return self._owners[hosts, cut_across]
 
     def _find_owners(self, hosts: int, cut_across: bool) -> Ints:
         """A newcomer goes to the host of a node that it has a link to."""
         assert self.previous
         owner, old = np.full(len(self.names), -1), self.numbers_of(self.previous)
         owner[old] = self.previous.owner(hosts, np.arange(len(old)), cut_across)
+        if (owner >= 0).all():
+            return owner
         links = self.links(np.flatnonzero(owner < 0))
         tails, heads = np.append(links.a, links.b), np.append(links.b, links.a)
         while (edge := (owner[tails] >= 0) & (owner[heads] < 0)).any():

@@ -10,7 +10,9 @@ from oddspan.mesh.radio import BROADCAST, LISTEN, SEND, TAKE_TIME, Frame, Steps
 def send(link: Link, start: int, wave: Wave, repeats: int) -> Steps[None]:
     """`start` is when, in the round, the wave leaves the gateway."""
     first = link.origin + start + link.timeline.lag(link.route.slot)
-    payload = wave._replace(gateway=link.route.gateway, keeps=link.keeps, post=link.post).encode()
+    payload = wave._replace(
+        gateway=link.route.gateway, keeps=link.keeps, post=wave.post or link.post
+    ).encode()
     for slot in range(max(first, link.now), min(first + repeats, link.end)):
         yield SEND, slot, frequency(link.node, slot), BROADCAST, payload, False
         link.now = slot + 1

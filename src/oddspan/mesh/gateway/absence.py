@@ -120,8 +120,8 @@ class Absence:
             ):
                 if (helper := helpers[target].pop()) in errands:
                     continue
-                peers = self._nodes[self._graph.peers(self._graph.survey.position(helper))].tolist()
-                named = {peer: port for port, peer in enumerate(peers) if peer in taken}
+                ports = self._graph.ports_of(self._graph.survey.position(helper))
+                named = {peer: port for port, at in ports if (peer := int(self._nodes[at])) in taken}
                 clashes = Counter(place for peer in named for place in taken[peer])
                 place = min({*range(_HELPERS)} - taken[target], key=clashes.__getitem__)
                 others = sum({port_bit(port) for peer, port in named.items() if peer != target})

@@ -4,22 +4,18 @@ All of it follows from the revisions alone. So every gateway works out the same,
 it has sent.
 """
 
-from collections.abc import Callable, Iterable
-from functools import cache
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import structs
 
+from oddspan.mesh.post.layouts import Commission, Layout
 from oddspan.mesh.post.letters import Calibration, Letter
 from oddspan.mesh.routing.commission import Graph
-from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.routing.offers import Neighbourhood
 from oddspan.site.model import Site
-from oddspan.site.survey import Survey
-
-Commission = Callable[[Survey], dict[int, Flash]]
 
 
 class Wanted(NamedTuple):
@@ -30,26 +26,6 @@ class Wanted(NamedTuple):
     """The revision that last changed each field of its Neighbourhood, if any has."""
 
 
-class Layout:
-    """The survey of one or more successive revisions, and the flash that an installer would make from it."""
-
-    def __init__(self, site: Site, commission: Commission) -> None:
-        self.site = site
-        self.survey = cache(site.survey)
-        self.flash: Callable[[int], dict[int, Flash]] = cache(lambda row: commission(self.survey(row)))
-
-    def around(self, sensors: list[int]) -> list[Neighbourhood | None]:
-        """None for a sensor that is not there, or has no path."""
-        nodes = np.array(sensors, np.int64)
-        homes = np.where(
-            nodes < self.site.sensors, self.site.home_of(nodes.clip(max=self.site.sensors - 1)), -1
-        )
-        return [
-            self.flash(row)[sensor].around if row >= 0 else None
-            for sensor, row in zip(sensors, homes.tolist(), strict=True)
-        ]
-
-
 class Edition:
     def __init__(self, site: Site, layouts: list[Layout]) -> None:
         self.revision, self.lanes, self.layout = site.revision, site.lane_count, layouts[-1]
@@ -57,7 +33,7 @@ class Edition:
         self._wanted: dict[int, Wanted | None] = {}
 
     def graph(self, row: int) -> Graph:
-        return Graph(self.layout.survey(row))
+        return self.layout.graph(row)
 
     def resurvey(self, around: Neighbourhood) -> None:
         """Bring a gateway's own up to date, by wire."""
@@ -113,14 +89,13 @@ class Editions:
     """The gateways of one process share this. Whoever learns of revisions sets `current`, between rounds."""
 
     def __init__(self, site: Site, commission: Commission) -> None:
-        self._commission = commission
         self._layouts: list[Layout] = []
         self._seen = 0
-        self.current = self.of(site)
+        self.current = self.of(site, commission)
 
-    def of(self, site: Site) -> Edition:
+    def of(self, site: Site, commission: Commission) -> Edition:
         for each in site.lineage()[self._seen :]:
             if each.resurveyed:
-                self._layouts.append(Layout(each, self._commission))
+                self._layouts.append(Layout(each, commission, self._layouts.copy()))
             self._seen += 1
         return Edition(site, [layout for layout in self._layouts if layout.site.revision <= site.revision])

@@ -65,12 +65,18 @@ class Graph:
         ]
         self.tails, self.heads = tails[usable], heads[usable]
         self.starts = np.searchsorted(self.tails, np.arange(size + 1))
-        """A link's port at its tail is its place among the tail's links."""
+        self.ports, self.links = np.arange(len(usable)) - self.starts[self.tails], np.diff(self.starts)
+        """Each link's port at its tail, and each node's number of ports. A later survey keeps the first's."""
         own = self.home[self.tails] & self.home[self.heads]
         self._own = self._matrix(self.tails[own], self.heads[own], np.ones(own.sum()))
 
     def _matrix(self, tails: Ints, heads: Ints, weights: NDArray[np.float64]) -> csr_array:
         return csr_array((weights, (tails.astype(np.int32), heads.astype(np.int32))), (self.root + 1,) * 2)
+
+    def ports_of(self, position: int) -> list[tuple[int, int]]:
+        """Each of its ports in use, with the peer there."""
+        own = slice(self.starts[position], self.starts[position + 1])
+        return list(zip(self.ports[own].tolist(), self.heads[own].tolist(), strict=True))
 
     def peers(self, position: int) -> Ints:
         return self.heads[self.starts[position] : self.starts[position + 1]]
@@ -132,13 +138,13 @@ class Graph:
 
 def neighbourhoods(graph: Graph, row: int, fades: bool) -> dict[int, Neighbourhood]:
     """Of the gateway and its own sensors, by position."""
-    survey, links = graph.survey, np.diff(graph.starts)
+    survey, links = graph.survey, graph.links
     hops = graph.hops([graph.root]).tolist()
     landmarks = np.array(graph.landmarks(), np.int64).reshape(-1, len(links)).T
     # Sorted by head, the links give each node's possible parents in rising order, with its port at each.
     order = np.lexsort((survey.nodes[graph.tails], graph.heads))
     parents = survey.nodes[graph.tails[order]].astype(np.uint32)
-    ports = (order - graph.starts[graph.tails[order]]).clip(max=0xFFFF).astype(np.uint16)
+    ports = graph.ports[order].clip(max=0xFFFF).astype(np.uint16)
     found = {}
     for position in np.flatnonzero(graph.home).tolist():
         own, count = slice(*graph.starts[position : position + 2]), int(links[position])
@@ -177,7 +183,7 @@ def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timelin
             nodes[peer]: Request(
                 port, timeline.child_slot(route.slot, port, route.spine), wear[peer], around[peer].landmarks
             )
-            for port, peer in enumerate(graph.peers(position).tolist())
+            for port, peer in graph.ports_of(position)
             if peer in around and peer not in routes
         }
         joined: list[tuple[int, int, int, bool]] = []

@@ -247,7 +247,8 @@ def join(
     for sender, content in offers:
         port = around.port_at(sender)
         if port is None and content.target == link.node:
-            port = 0  # A neighbour that only a later survey knows. Its letter will give it a port of its own.
+            # Only a later survey knows the link. This port has the first join slot, and nobody's bit.
+            port = MOST_PORTS * timeline.ports
         if port is not None and port % content.pages == content.page:
             choices.append((port // content.pages % timeline.ports, sender, port, content))
     if not choices:

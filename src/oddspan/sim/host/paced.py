@@ -102,8 +102,8 @@ class PacedHost(Host):
 
     def _renew_border(self) -> None:
         old, self._border = self._border, Border(self._around, self._cross)
-        for host in old.neighbours.keys() & self._border.neighbours.keys():
-            neighbour, before = self._border.neighbours[host], old.neighbours[host]
+        for host, before in list(old.neighbours.items()):
+            neighbour = self._border.add(host)
             neighbour.said, neighbour.last_frame_from = before.said, before.last_frame_from
 
     def _prepare(self, number: int) -> list[Change]:
@@ -137,7 +137,7 @@ class PacedHost(Host):
             await asyncio.to_thread(self._furnish, number)
         for change in await asyncio.to_thread(self._prepare, number):
             self._around |= change.around
-            self._border.expect(change.around, [])
+            self._border.widen(change.around)
             (self._changes.append if afresh else self._medium.plan)(change)
         for host in self._border.neighbours.keys() - known:
             self._greet(host)
@@ -146,7 +146,7 @@ class PacedHost(Host):
 
     def _greet(self, host: int) -> None:
         """A new radio neighbour."""
-        self._border.neighbours[host].silent = True
+        self._border.add(host).silent = True
         if self._endpoint.is_up(host_name(host)):
             self._neighbour_up(host_name(host))
         elif host > self._index:
@@ -330,6 +330,12 @@ class PacedHost(Host):
         if self._running:
             self._heed(self._voice())
         self._wake.set()
+
+    def _from_neighbour(self, name: str, message: Crossing | Heard) -> None:
+        """A host may be a neighbour under a revision that this one has not got yet, or has skipped."""
+        if isinstance(message, Heard) and (host := host_index(name)) not in self._border.neighbours:
+            self._greet(host)
+        super()._from_neighbour(name, message)
 
     def _crossing(self, host: int, crossing: Crossing) -> None:
         super()._crossing(host, crossing)

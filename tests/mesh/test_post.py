@@ -1,0 +1,156 @@
+"""Revisions on the air: stamps, letters, and what the mesh does with each kind of change."""
+
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from harness.log.stations import BrokenPromise
+from harness.scenes import event, power, unreached
+from harness.sites import edit_site, random_readings, write_site
+from harness.soak.checks import check_round
+from harness.soak.scenario import Scenario
+from oddspan.mesh.collect import values
+from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.mac.frames import purpose
+from oddspan.mesh.post import parcels
+from oddspan.mesh.post.letters import Calibration, Letter
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
+
+CALM = {"shape": "strip", "sensors": 90, "gateways": 1, "degree": 8, "loss": 0.02, "scale": 10}
+CALM |= {"mesh_faults": 0, "wrong_survey": 0, "capacity_mah": None, "burst_slots": None, "round_seconds": 30}
+CALM |= {"stormy_rounds": 6, "short_shifts": False, "revisions": 1}
+PROMISED_ROUNDS = 10
+AT_THE_STATIONS = "new_query", "sort_roster"
+BY_LETTER = "new_zeros", "new_season", "new_resolution", "add_channel"
+
+
+def revised(folder, kind, seed=1, events=lambda site, scenario: [], fixed=(), **options):
+    """A site with one revision of this kind, played until 14 rounds after it. Every round is checked."""
+    scenario = Scenario(seed, **CALM | {"revision_kinds": [kind], **dict(fixed)})
+    site, first = scenario.write(folder), scenario.script.plans[1].round
+    assert scenario.script.plans[1].kinds
+    with scenario.as_if_large():
+        result = play(site, rounds=first + 14, events=events(site, scenario), purpose=purpose, **options)
+    for decision in result.decisions:
+        check_round(scenario, decision)
+        assert decision.revision == (decision.round >= first)
+    return scenario, result, result.decisions[first:]
+
+
+def touched(scenario):
+    """The sensors whose readings mean something else, and the new ones."""
+
+    def gauges(plan):
+        resolution = {name: query["resolution"] for name, query in plan.channels.items()}
+        return {
+            (plan.numbers[s], plan.zero[s], plan.channel[s], resolution[plan.channel[s]]) for s in plan.roster
+        }
+
+    before, after = map(gauges, scenario.script.plans)
+    return {sensor for sensor, *_ in after - before}
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("kind", [*AT_THE_STATIONS, *BY_LETTER, "add_sensors", "add_gateway"])
+def test_a_revision_takes_effect_in_time_and_costs_no_sensor_that_it_does_not_touch(tmp_path, kind, seed):
+    scenario, _, decisions = revised(tmp_path, kind, seed)
+    assert unreached(decisions[0]) == touched(scenario)
+    assert all(
+        each.status in ("complete", "partial") and unreached(each) <= touched(scenario) for each in decisions
+    )
+    assert {each.status for each in decisions[PROMISED_ROUNDS:]} == {"complete"}
+
+
+@pytest.mark.parametrize(
+    "kind", ["retire_sensors", "replace_sensor", "move_sensor", "new_survey", "retire_gateway"]
+)
+def test_the_mesh_is_whole_again_soon_after_links_are_taken_away(tmp_path, kind):
+    _, _, decisions = revised(tmp_path, kind, fixed={"gateways": 2, "shape": "disc"})
+    assert "refused" not in {each.status for each in decisions}
+    assert {each.status for each in decisions[PROMISED_ROUNDS:]} == {"complete"}
+
+
+def test_the_checks_would_see_an_outdated_reading_that_was_judged(tmp_path):
+    with patch.object(Files, "outdate", lambda *_: None), pytest.raises(BrokenPromise):
+        revised(tmp_path, "new_zeros")
+
+
+def test_a_sensor_that_was_away_gets_its_letter_from_a_gateway_that_has_rebooted(tmp_path):
+    def events(site, scenario):
+        first, away = scenario.script.plans[1].round, sorted(touched(scenario))[:1]
+        gone = power(site, away, first, 0, "off") + power(site, away, first + 3, 0, "on")
+        return (
+            gone
+            + power(site, [site.sensors], first + 2, 28, "off")
+            + power(site, [site.sensors], first + 3, 0, "on")
+        )
+
+    scenario, _, decisions = revised(tmp_path, "new_zeros", events=events)
+    assert min(touched(scenario)) in unreached(decisions[3]) and decisions[-1].status == "complete"
+
+
+def test_a_reboot_keeps_the_letter(tmp_path):
+    def events(site, scenario):
+        number, sensor = scenario.script.plans[1].round + 4, min(touched(scenario))
+        return [event(site, number, 25, "sensor_off", sensor), event(site, number, 26, "sensor_on", sensor)]
+
+    _, result, decisions = revised(tmp_path, "new_zeros", events=events)
+    posted = [air.round for air in result.meters.airtime if "post" in air.purposes]
+    assert decisions[0].round == posted[0] and posted[-1] < decisions[4].round
+    assert decisions[-1].status == "complete"
+
+
+@pytest.mark.parametrize("kind", AT_THE_STATIONS)
+def test_a_change_at_the_stations_sends_no_letter(tmp_path, kind):
+    assert not any("post" in air.purposes for air in revised(tmp_path, kind)[1].meters.airtime)
+
+
+@pytest.mark.parametrize("kind", ["add_sensors", "move_sensor", "add_gateway"])
+def test_the_number_of_hosts_changes_nothing(tmp_path, kind):
+    one, three = (revised(tmp_path / str(hosts), kind, hosts=hosts, cut_across=True)[1] for hosts in (1, 3))
+    assert one.decisions == three.decisions and one.radio == three.radio
+    assert np.array_equal(one.meters.total_uc, three.meters.total_uc)
+
+
+def test_a_mesh_that_becomes_much_deeper_is_installed_afresh(tmp_path):
+    chain = [(sensor, other) for sensor in range(40) for other in range(sensor + 1, min(sensor + 3, 40))]
+    site = write_site(
+        tmp_path, random_readings(40, 80), [*chain, *((40, sensor) for sensor in range(0, 40, 4))]
+    )
+    edit_site(tmp_path, tmp_path / "revisions/2", links=lambda rows: rows[: len(chain) + 1])
+    result = play(load_site(site.folder))
+    assert "every node is installed afresh" in result.history.revisions[1].changes[-1]
+    assert {each.status for each in result.decisions[2 + PROMISED_ROUNDS :]} == {"complete"}
+
+
+readings = st.none() | st.integers(-(2**31), 2**31 - 1)
+stamps = st.tuples(st.integers(0, 5000), st.integers(0, 63), readings)
+
+
+@given(st.integers(1, 4), st.dictionaries(st.integers(0, 70_000), stamps, min_size=1))
+def test_stamped_values_keep_their_versions_channels_and_readings(channels, sensors):
+    kinds, named = values.Kinds(channels), {}
+    sensors = {
+        s: (version, lane if version else lane % channels, x) for s, (version, lane, x) in sensors.items()
+    }
+    for sensor, stamp in sensors.items():
+        kind, value = kinds.stamped(*stamp)
+        named[sensor * kinds.count + kind] = value
+        assert (
+            values.decode_own(sensor, values.encode_own(kind, value, kinds.count), kinds.count)
+            in named.items()
+        )
+    assert values.decode(values.encode(named, 9), 9) == named
+    assert kinds.readings(named) == [(s, lane, x) for s, (_, lane, x) in sensors.items() if x is not None]
+    assert kinds.marks(named) == {v << values.SENSOR_BITS | s for s, (v, _, _) in sensors.items() if v}
+
+
+@given(st.floats(allow_nan=False, allow_infinity=False), st.floats(1e-30, 1e30))
+def test_a_letter_carries_any_zero_and_resolution_exactly(zero, resolution):
+    letter = Letter(Calibration(3, 1, zero, resolution), {"hops": 4, "landmarks": (7, 9), "nodes": b"abcd"})
+    letters, last = parcels.decode(parcels.encode({5: letter.encode()}, True))
+    assert (Letter.decode(letters[5]), last) == (letter, True)
