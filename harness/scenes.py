@@ -50,19 +50,19 @@ def check(site, decision):
     steps = site.readings(sensors)(decision.round)
     blank = set(members(decision.no_reading))
     assert np.isnan(steps[sorted(blank)]).all()
-    covered = ~np.isin(sensors, [*unreached(decision), *blank])
+    covered = site.in_use(sensors) & ~np.isin(sensors, [*unreached(decision), *blank])
     assert covered.sum() == decision.covered
     saved = values_of(decision).values()
     assert all(covered[sensor] and steps[sensor] == value for sensor, value, _ in saved)
     for index, (channel, said) in enumerate(zip(site.channels, decision.channels, strict=True)):
         chosen = sensors[covered & (site.channel_of == index)]
         query = ChannelQuery(channel.k, channel.threshold_steps, channel.top)
-        truth = verdict(steps[chosen].astype(np.int64), query, chosen)
+        chosen = chosen if site.order is None else chosen[np.argsort(site.order[chosen])]
+        truth = verdict(steps[chosen].astype(np.int64), query)
         gaps = {} if truth.too_few else dict(zip(chosen, distances(steps[chosen], channel.k), strict=True))
         assert all(gap in (None, gaps.get(s)) for s, _, gap in saved if site.channel_of[s] == index)
-        got, wanted = (
-            [[entry[:3] for entry in part] for part in (v.threshold, v.top)] for v in (said, truth)
-        )
+        got = [[entry[:3] for entry in part] for part in said[1:]]
+        wanted = [[(chosen[row], value, gap) for row, value, gap, _ in part] for part in truth[1:]]
         if decision.status == "incomplete":
             assert set(got[0]) <= set(wanted[0])
             assert got[1] == wanted[1][: len(got[1])]
