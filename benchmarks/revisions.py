@@ -90,14 +90,17 @@ def measure(kind, sensors, rounds):
     shares = [row.air_bytes / result.radio[ROUND - 1].raw_bytes for row in result.radio[ROUND:]]
     relays = result.site.links([result.site.sensors]).a
     post = [air.purposes.get("post", 0) for air in meters.airtime]
-    print(
-        f"{kind}: unreached {lacking}; later {sum(len(unreached(each)) for each in after[12:])};"
-        f" not exact {sum(each.status not in ('complete', 'partial') for each in after)};"
-        f" post {sum(post):,} bytes in {np.count_nonzero(post)} rounds; peak {max(shares[:SETTLING]):.1%} of raw;"
-        f" afterwards {np.mean(shares[SETTLING:]):.2%} of raw, radio mean {meters.radio_uc.mean() / meters.rounds:.1f} µC,"
-        f" by the first gateway {meters.radio_uc[relays].mean() / meters.rounds:.1f} µC",
-        flush=True,
-    )
+    radio_uc = meters.radio_uc / meters.rounds
+    figures = [
+        f"unreached {lacking}",
+        f"later {sum(len(unreached(each)) for each in after[12:])}",
+        f"not exact {sum(each.status not in ('complete', 'partial') for each in after)}",
+        f"post {sum(post):,} bytes in {np.count_nonzero(post)} rounds",
+        f"peak {max(shares[:SETTLING]):.1%} of raw",
+        f"afterwards {np.mean(shares[SETTLING:]):.2%} of raw",
+        f"radio mean {radio_uc.mean():.1f} µC, by the first gateway {radio_uc[relays].mean():.1f} µC",
+    ]
+    print(f"{kind}: {'; '.join(figures)}", flush=True)
 
 
 if __name__ == "__main__":

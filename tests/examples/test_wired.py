@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.processes import assert_refused, oddspan, until
+from harness.sites import edit_site, with_cells
 from oddspan import UserError
 from oddspan.gateway import Port
 from oddspan.launch.ports import Ports
@@ -91,6 +92,19 @@ def test_lines_on_standard_input_become_saved_verdicts_also_after_the_gateway_re
     output = processes.log.read_text()
     assert "left out 'H9,1'" in output and "left out 'H1,strong'" in output
     assert "oddspan.station.desk" in output and "oddspan.sim" not in output
+
+
+def test_a_gateway_follows_a_revision_without_a_restart(processes, cluster):
+    url = start_stations(processes, cluster)
+    start_gateway(processes, cluster, LINES)
+    before = await_round(processes, url, covered=6)
+    site = cluster.with_name("site")
+    edit_site(
+        site, site, sensors=lambda rows: with_cells("zero", H4=-197.4)(rows[1:]), links=lambda rows: rows[1:]
+    )
+    assert oddspan("revise", site, "--to", url, "--yes").returncode == 0
+    after = until(lambda: next((each for each in processes.rounds(url) if each["revision"]), None))
+    assert (before["revision"], after["covered"], after["channels"]["strain"]["threshold"]) == (0, 5, [])
 
 
 def test_a_sensor_that_two_gateways_hear_counts_once_and_old_readings_in_the_site_are_ignored(

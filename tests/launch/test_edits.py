@@ -1,13 +1,15 @@
 """A site that is edited between two starts on the same data."""
 
 import hashlib
+import json
 import shutil
 
 import msgspec
 import numpy as np
+import polars as pl
 import pytest
 
-from harness.processes import assert_exact, assert_refused, oddspan, until
+from harness.processes import assert_exact, assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_readings, random_site, with_cells, write_site
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.port import Notice
@@ -52,6 +54,69 @@ def test_up_saves_an_edited_site_as_a_revision_and_an_earlier_one_changes_nothin
     _, cluster = processes.up(site, data, "--speed", 60)
     later = processes.rounds(cluster["c"]["url"], at_least=len(processes.rounds(cluster["c"]["url"])) + 3)
     assert {each["revision"] for each in later[len(rounds) :]} == {1}
+
+
+GROWN = {
+    "toml": {"threshold = 40": "threshold = 25"},
+    "sensors": lambda rows: [
+        {"sensor": "N", "channel": "strain", "x": 0, "y": 0, "z": 0},
+        *with_cells("zero", S3=900, S20=-7.5)(rows[:0:-1]),
+    ],
+    "gateways": lambda rows: [*rows, {"gateway": "H", "x": 0, "y": 0, "z": 0}],
+    "links": lambda rows: (
+        [row for row in rows if "S0" not in (row["a"], row["b"])]
+        + [{"a": a, "b": b, "loss": 0} for a, b in (("N", "S1"), ("N", "S29"), ("H", "S28"))]
+    ),
+}
+"""A new threshold, zeros, sensor and gateway, a retired sensor, and the roster the other way round."""
+
+
+def grown(site, folder):
+    """The site with those edits, in a folder of its own. Both get readings of N."""
+    header, *rows = (site.folder / "readings.csv").read_text().splitlines()
+    (site.folder / "readings.csv").write_text(f"{header},N\n" + "".join(f"{row},7000\n" for row in rows))
+    shutil.copy(site.folder / "readings.csv", edit_site(site.folder, folder, **GROWN))
+    return load_site(folder)
+
+
+def test_a_running_cluster_takes_a_revision_and_a_host_and_station_that_were_away_learn_it(
+    tmp_path, processes
+):
+    site = random_site(tmp_path / "site", "disc", 30, gateways=2, rounds=3000)
+    edited = grown(site, tmp_path / "edited")
+    _, cluster = processes.up(site, tmp_path / "data", "--hosts", 2, "--speed", 60)
+    rounds_under(processes, cluster["a"]["url"], 0)
+    for name in "host-1", "c":
+        kill(cluster[name])
+    assert oddspan("revise", edited.folder, "--to", cluster["a"]["url"], "--yes").returncode == 0
+    until(lambda: processes.rounds(cluster["a"]["url"])[-1]["revision"])
+    for name in "host-1", "c":
+        processes.spawn(cluster[name]["argv"])
+    rounds = rounds_under(processes, cluster["c"]["url"], 1)
+    assert rounds[-1]["channels"]["strain"]["top"][0]["sensor"] == "N"
+    assert_exact(site, rounds, revision=0)
+    assert_exact(edited, rounds, revision=1)
+
+
+def test_run_replays_revisions_alike_on_one_host_and_on_three(tmp_path):
+    site = random_site(tmp_path / "site", "disc", 30, gateways=2, rounds=16)
+    edited = grown(site, tmp_path / "edited")
+    edit_site(edited.folder, site.folder / "revisions/4")
+    for hosts in 1, 3:
+        done = oddspan("run", site.folder, "--out", tmp_path / str(hosts), "--hosts", hosts, "--trace")
+        assert done.returncode == 0, done.stderr
+    for name in "rounds.jsonl", "meters.csv", "radio.csv":
+        assert (tmp_path / "1" / name).read_text() == (tmp_path / "3" / name).read_text()
+    rounds = [json.loads(line) for line in (tmp_path / "3/rounds.jsonl").read_text().splitlines()]
+    assert [each["revision"] for each in rounds] == [0] * 4 + [1] * 12
+    assert (rounds[4]["unreached"], rounds[-1]["status"]) == (["N", "S20", "S3"], "complete")
+    assert_exact(edited, rounds, revision=1)
+    metered = dict(pl.read_csv(tmp_path / "3/meters.csv").select("sensor", "rounds").rows())
+    assert (metered["S0"], metered["S1"], metered["N"]) == (4, 16, 12)
+    assert set(pl.read_parquet(tmp_path / "3/trace.parquet")["node"]) == {*site.names, "N", "H"}
+    assert_refused(
+        oddspan("run", site.folder, "--out", tmp_path / "raw", "--protocol", "raw"), "only the detector"
+    )
 
 
 def test_up_refuses_another_length_of_round(tmp_path, processes):

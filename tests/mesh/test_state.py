@@ -6,14 +6,16 @@ from types import FunctionType, GeneratorType, MethodType
 import numpy as np
 
 from harness.scenes import event, played, routes_of, subtree
+from harness.sites import edit_site
 from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import messages, values
 from oddspan.mesh.radio import SEND
 from oddspan.mesh.timeline import Timeline
+from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.model import Event
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
+from oddspan.site.write import write_generated, write_tables
 from tests.mesh.patches import booted
 
 LIMIT_BYTES = 16 * 1024
@@ -139,3 +141,15 @@ def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):
     site = bridge(tmp_path / "site", lowered)
     assert {channel.threshold_steps for channel in site.channels} == {1}
     assert 2000 < peak_bytes(site, rounds=4) < LIMIT_BYTES
+
+
+def test_a_sensors_state_fits_while_every_sensor_gets_a_new_zero(tmp_path):
+    folder, rng, sizes = tmp_path / "site", np.random.default_rng(0), []
+    write_tables(folder, Bridge(spans=1, rounds=6, seed=3))
+    edit_site(
+        folder, folder / "revisions/2", sensors=lambda rows: [row | {"zero": rng.random()} for row in rows]
+    )
+    with booted(lambda sensor: Measured(sensor, sizes)):
+        covered = [decision.covered for decision in play(load_site(folder)).decisions]
+    assert covered[2] == 0 and covered[-1] > 2000
+    assert max(sizes) < LIMIT_BYTES

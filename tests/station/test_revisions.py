@@ -65,6 +65,19 @@ def test_files_are_saved_in_pieces_and_only_once(site, monkeypatch):
     assert [revision.files for revision in history.revisions] == [site.files, files]
 
 
+def test_a_station_with_an_edited_folder_goes_by_the_log_and_says_so(site):
+    stations, each = started(site)
+    files = with_threshold(site, 9)
+    edited = Revisions(
+        stations.machines["c"].replica_node, load_site(site.folder.parent / "9", need_readings=False)
+    )
+    assert edited.tend(0).site.channels[0].threshold_steps == 40
+    assert "edits that are not in force" in edited.warning and each["a"].warning is None
+    future = each["a"].propose(files, 0, "")
+    assert stations.run_until(lambda: future.done() and stations.settled(), 30)
+    assert edited.tend(0).site.channels[0].threshold_steps == 9 and edited.warning is None
+
+
 def test_saved_rounds_never_go_back_to_an_earlier_revision(site):
     stations, _ = started(site)
     for number, revision in enumerate([0, 2, 1, 2]):
