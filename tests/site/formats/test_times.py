@@ -115,6 +115,30 @@ def test_titles_units_and_a_repeated_head_are_no_records(load):
     assert "007 in mg, V4 in 1/s" in site.notes
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_rows_of_settings_under_the_header_are_no_records_even_with_a_time_in_them(load, order):
+    rows = [
+        ["Time  1 - default sample rate", "007 CH=2", "V4 CH=3"],
+        ["s", "mg", "mg"],
+        ["T0 =02.03.2027 08:00:00"] * 3,
+        ["dt =30000 ms"] * 3,
+        ["-", "fg = 0,1 Hz", "Zero: set at 07:55"],
+        [],
+        ["0", "1,5", "2,5"],
+        ["30", "3,5", "4,5"],
+    ]
+    title = "HBM_CATMAN_DATAFILE_40\n\n02.03.2027\n08:00\nCHANNELS: 3\n\n"
+    site = load(title + "".join("".join(f"{cell}\t" for cell in row[::order]) + "\n" for row in rows))
+    assert (column(site), column(site, "V4")) == ([1.5, 3.5], [2.5, 4.5])
+
+
+def test_a_first_record_with_a_setting_in_its_note_is_still_a_record(load):
+    assert column(load("time;007;note\n2 March 2027 08:00:00;1;gain = 2\n2 March 2027 08:00:30;2;\n")) == [
+        1,
+        2,
+    ]
+
+
 def test_other_columns_are_left_unread_once_every_sensor_has_its_own(load):
     site = load("time,H1,Süd 2,007,V4,Battery,End Of File\n0,1,2,3,4,3.6,Logged\n")
     assert column(site) == [3] and "not read: the column 'Battery'" in site.notes

@@ -28,6 +28,8 @@ SAMPLE_BYTES: Final = 2**20
 """A file's encoding is told from this much of it."""
 _OF_A_RECORD: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
 """A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
+_SETTING: Final = re.compile(r"\s*[^\W\d][^=:]*(=|(?<!\d):)")
+"""Such as `T0 =08:50:00` or `Zero: 08:50`, which catman writes for each column under the header."""
 
 
 def shown(cell: str) -> str:
@@ -116,10 +118,11 @@ class Table:
 
     def _describes_columns(self, line: str) -> bool:
         cells = _cells(line, self.separator)
+        plain = (cell for cell in cells if not _SETTING.match(cell))
         return (
             line.count('"') % 2 == 0
             and (self._logged or not cells or cells[0].strip() in ("", "-"))
-            and (cells[:1] == ["TS"] or not any(map(_OF_A_RECORD.search, cells)))  # TOA5 allows the unit 1
+            and (cells[:1] == ["TS"] or not any(map(_OF_A_RECORD.search, plain)))  # TOA5 allows the unit 1
         )
 
     def _find_header(self, file: TextIO, needed: list[list[str]]) -> tuple[int, str, list[str]]:
