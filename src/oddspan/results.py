@@ -68,7 +68,7 @@ class Results:
         return (decode(body, RoundValues) for body in self._source.values(self._within(rounds)))
 
     def values(self, sensor: str, rounds: range | None = None) -> Iterator[SensorValue]:
-        """One sensor's saved values."""
+        """One sensor's saved values. A name that no round holds has none."""
         return filter(None, (each.of(sensor) for each in self.round_values(rounds)))
 
     def events(self, rounds: range | None = None) -> Iterator[Event]:

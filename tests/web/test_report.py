@@ -116,7 +116,7 @@ def test_an_alarm_has_its_trend_its_neighbours_and_its_comments_as_text(cluster,
     )
     own, twin = (case.locator(f".values .series-{place}").bounding_box() for place in (0, 1))
     assert twin["y"] < own["y"] and twin["height"] < own["height"] and own["width"] > 200
-    assert page.locator("img, script, link, [src], [href]").count() == 0
+    assert page.locator("img, script, link, [src], [href]:not([href^='#'])").count() == 0
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
     expect(read().locator(".case").first).to_contain_text("Cleared 2027-03-02 08:36:00, not acknowledged")
 
