@@ -33,6 +33,11 @@ steadier than the worst-off sensor's life, which in so short a run depends on wh
 - Leaving sensors in alarm off the list, because the plan names them, would save some 50 bytes a plan. But a value
   would be lost in just the round in which a failing hanger enters the crowd.
 
+Half a day at commit fcb5e82, checked against a centralized computation, is in [the manual](../docs/trends.md#cost). The
+worst-off sensor lost a year on `steady` and gained 0.4 on `drift`. I take both for the luck of the trees: on `steady`
+the twenty worst-off spent the same as without a list, and on `drift` the gateway's neighbours spent 4.7% more. No whole
+day has been run both ways.
+
 The list is a field of the query, so the firmware did not change at all.
 
 ## Who keeps the list
