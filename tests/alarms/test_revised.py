@@ -125,6 +125,16 @@ def test_retiring_sensors_ends_their_alarms_of_every_kind_and_says_so(cluster):
     assert [(run["kind"], run["last_round"]) for run in history["runs"]] == [("unreached", GONE - 1)]
 
 
+def test_a_low_battery_that_a_larger_capacity_ends_says_so_and_one_that_stays_low_does_not(cluster):
+    for sensor in 5, 6:
+        cluster.save(charges=[(sensor, LOW_PARTS)])
+    cluster.edit(toml={"[alarms]": "[battery]\ncapacity_mah = 2100\n[alarms]"})
+    cluster.save(charges=[(5, LOW_PARTS - 1), (6, LOW_PARTS)])
+    cluster.save(charges=[(6, 0)])
+    reasons = [event["reason"] for event in events(cluster) if event["change"] == "cleared"]
+    assert reasons == ["no longer low since revision 1 raised the batteries' capacity", None]
+
+
 def test_refused_rounds_raise_no_alarm_for_retired_sensors(cluster):
     cluster.edit(**without("S1", "S7"))
     cluster.save(status="refused", times=GONE)

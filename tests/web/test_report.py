@@ -1,5 +1,6 @@
 """The owner's report, read in a browser."""
 
+import re
 import subprocess
 import sys
 from datetime import timedelta
@@ -144,6 +145,15 @@ def test_revisions_and_batteries_are_listed(cluster, read):
     assert second[:2] == ["1", "2027-03-02 08:30:30"] and "Winter" in second[2] and "threshold" in second[2]
     assert [row[:3] for row in rows(page, "#batteries")] == [["S7", "0.00%", "0"], ["S3", "50.00%", "1000"]]
     assert figures(page)[3] == "1"
+
+
+def test_a_case_that_spans_a_change_of_unit_gives_each_reading_in_its_own(cluster, read):
+    cluster.save(outliers={3: (1000, 50)}, times=3)
+    cluster.edit(toml={"microstrain": "mm/m", "resolution = 0.1": "resolution = 0.0001", "4.0": "0.004"})
+    cluster.save(outliers={3: (9000, 8050)}, times=4)
+    case = read().locator(".case")
+    expect(case).to_contain_text(re.compile("at 100 microstrain.*at 0.9 mm/m.*Value, in mm/m", re.S))
+    expect(case.locator(".legend li").first).to_have_text("S3 0.9 → 0.9")
 
 
 @pytest.mark.parametrize(

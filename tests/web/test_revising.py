@@ -89,6 +89,17 @@ def test_of_two_operators_who_compared_with_one_revision_only_one_saves(cluster,
     assert (cluster.site.revision, cluster.site.channels[0].top) == (1, 6 + statuses.index(200))
 
 
+def test_revise_does_not_undo_unseen_what_was_saved_while_it_checked(cluster, tmp_path, monkeypatch):
+    def preview(*arguments, ask=Remote.preview):
+        cluster.edit(toml=WINTER)
+        return ask(*arguments)
+
+    monkeypatch.setattr(Remote, "preview", preview)
+    with pytest.raises(UserError, match="someone else has saved revision 1"):
+        revise(cluster, edited(tmp_path, toml={"top = 5": "top = 6"}), "--yes")
+    assert cluster.site.revision == 1
+
+
 def test_a_revision_that_is_sent_again_is_saved_once(cluster, tmp_path):
     files = load_site(edited(tmp_path, toml=WINTER), need_readings=False).files
     assert [Remote(url).revise(files, 0, "Winter").revision for url in cluster.urls] == [1, 1]

@@ -2,7 +2,8 @@
 
 They carry over, with their acknowledgements and shelves. Only a retired sensor leaves its alarms at once. An
 outlier whose terms have changed goes on by the usual delays, but is *in doubt* until a round has confirmed it
-under the new terms. If it clears before that, the revision may have ended it, and the event says so.
+under the new terms. If it clears before that, the revision may have ended it, and the event says so. The same
+goes for a low battery whose capacity has been raised.
 """
 
 from functools import cache
@@ -16,7 +17,9 @@ from oddspan.site.model import Channel, Site
 SETTLING_ROUNDS: Final = 10
 """A revision has reached the sensors by then, so an outlier need no longer be `certain` to be confirmed."""
 
-Cause = Literal["retired", "some_retired", "channel", "zero", "threshold", "resolution", "k", "peers"]
+Cause = Literal[
+    "retired", "some_retired", "channel", "zero", "threshold", "resolution", "k", "peers", "capacity"
+]
 _UNCONFIRMED: Final = "no longer an outlier since revision {} changed"
 _WORDS: Final[dict[Cause, str]] = {
     "retired": "retired by revision {}",
@@ -27,6 +30,7 @@ _WORDS: Final[dict[Cause, str]] = {
     "resolution": f"{_UNCONFIRMED} the resolution",
     "k": f"{_UNCONFIRMED} k",
     "peers": f"{_UNCONFIRMED} other sensors of its channel",
+    "capacity": "no longer low since revision {} raised the batteries' capacity",
 }
 
 
@@ -43,10 +47,11 @@ class Ending(NamedTuple):
 
 
 class Terms:
-    """How the terms on which outliers are judged differ between two revisions."""
+    """How the terms on which sensors are judged differ between two revisions."""
 
     def __init__(self, old: Site, new: Site) -> None:
         self._sites = old, new
+        self.larger_batteries = new.battery.capacity_mah > old.battery.capacity_mah
         self._has_other_peers = cache(self._compare_peers)
 
     def changes(self, sensor: int) -> list[Cause]:

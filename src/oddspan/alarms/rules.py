@@ -148,6 +148,7 @@ class Tracker(Struct):
                 elif alarm.raised == decision.round:
                     severity = absence_severity(sum(stop - start for start, stop in sensors))
                     step.raised.append(Rise(alarm, sensors, None, severity, False, site.revision))
+        self._confirm_low_batteries(decision)
         for alarm in step.cleared:
             self.courses.pop(alarm.sensor, None)
             if ending := self.endings.pop(str(alarm), None):
@@ -200,7 +201,17 @@ class Tracker(Struct):
             elif alarm.kind == "outlier" and (changes := terms.changes(alarm.sensor)):
                 self.endings[str(alarm)] = Ending(site.revision, changes[0], round)
                 self.courses[alarm.sensor] = terms.carry(self.courses[alarm.sensor], alarm.sensor)
+            elif alarm.kind == "low_battery" and terms.larger_batteries:
+                self.endings[str(alarm)] = Ending(site.revision, "capacity", round)
         return skipped + [alarm for alarm in before if alarm not in after]
+
+    def _confirm_low_batteries(self, decision: Decision) -> None:
+        if not self.endings:
+            return
+        for _, _, timer, said in overlay(self.timers["low_battery"], _batteries(decision)):
+            doubt = self.endings.get(str(timer.alarm)) if timer else None
+            if timer and doubt and doubt.cause == "capacity" and said is Condition.PRESENT:
+                del self.endings[str(timer.alarm)]
 
     def _evidence(self, decision: Decision, site: Site) -> dict[RunKind, _Evidence]:
         """For each list, the sensors that are in it, and those of which the round cannot tell."""

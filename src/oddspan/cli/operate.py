@@ -35,7 +35,10 @@ def revise(
     from oddspan.remote import Remote
     from oddspan.site.load import load_site
 
-    station, edited = Remote(to, token), load_site(site, live=True, lenient=True)
+    # Asked first, as checking a large site leaves a colleague time to save a revision that this would undo.
+    station = Remote(to, token)
+    base = len(list(station.revisions())) - 1
+    edited = load_site(site, live=True, lenient=True)
     files, notices = edited.files, edited.check()
     preview = station.preview(files)
     latest = f"revision {preview.base}" + (f" ({preview.comment})" if preview.comment else "")
@@ -45,7 +48,7 @@ def revise(
     _say(*(f"Note: {notice}" for notice in notices))
     if not yes:
         typer.confirm(f"Save this as revision {preview.base + 1}?", abort=True)
-    saved = station.revise(files, preview.base, comment)
+    saved = station.revise(files, base if yes else preview.base, comment)
     _say(f"Saved revision {saved.revision}. It takes effect within a few rounds.")
 
 

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import jinja2
 
-from oddspan.api.models import RoundValues
+from oddspan.api.models import Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
 from oddspan.report.cases import Case, cases
@@ -32,6 +32,7 @@ class Trend(NamedTuple):
     distances: Plot
     times: list[Tick]
     step: int
+    unit: str
 
 
 def report(results: Results, start: When | None = None, end: When | None = None) -> str:
@@ -50,7 +51,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     found = cases(results.events(range(rounds.stop)), rounds)
     outliers = [case for case in found if case.worst.reading]
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
-    trends = [(case, _trend(case, rounds, values)) for case in outliers[:MOST_TRENDS]]
+    revisions = results.revisions(rounds)
+    trends = [(case, _trend(case, rounds, values, revisions)) for case in outliers[:MOST_TRENDS]]
     return _template().render(
         site=overview,
         rounds=rounds,
@@ -66,7 +68,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         trends=trends,
         lesser=_listed(outliers[MOST_TRENDS:]),
         others=_listed([case for case in found if not case.worst.reading]),
-        revisions=results.revisions(rounds),
+        revisions=revisions,
     )
 
 
@@ -76,7 +78,9 @@ def _listed(found: list[Case]) -> tuple[list[Case], int]:
     return shown, len(found) - len(shown)
 
 
-def _trend(case: Case, rounds: range, values: Callable[[range], list[RoundValues]]) -> Trend | None:
+def _trend(
+    case: Case, rounds: range, values: Callable[[range], list[RoundValues]], revisions: list[Revision]
+) -> Trend | None:
     """From a little before its first alarm to a little after its last."""
     latest = case.rises[-1]
     first, stop = case.rises[0].round, case.cleared.round + 1 if case.cleared else rounds.stop
@@ -85,8 +89,14 @@ def _trend(case: Case, rounds: range, values: Callable[[range], list[RoundValues
     if not span:
         return None
     names, samples = [*latest.sensors.names, *latest.neighbours], values(span)
-    series = [[each.of(name) for each in samples] for name in names]
-    # Under another channel it measured something else.
+    unit = latest.settings.unit if latest.settings else ""
+
+    def has_the_unit(round: int) -> bool:
+        channels = [each.channels for each in revisions if (each.round or 0) <= round][-1]
+        return any((each.name, each.unit) == (latest.channel, unit) for each in channels)
+
+    # In another unit or channel, a value would be drawn against the wrong axis.
+    series = [[each.of(name) if has_the_unit(each.round) else None for each in samples] for name in names]
     series = [[each if each and each.channel == latest.channel else None for each in own] for own in series]
     known = [[each.value for each in own if each] for own in series]
     times = [seconds(each.time) for each in samples]
@@ -99,6 +109,7 @@ def _trend(case: Case, rounds: range, values: Callable[[range], list[RoundValues
         plot(xs, [[each.distance if each else None for each in own] for own in series], threshold),
         time_ticks(times[0], times[-1]),
         span.step,
+        unit,
     )
 
 

@@ -69,7 +69,7 @@ function roundFigures(site, scene, works, stale) {
     show("Outliers", outliers(site, scene)),
     show("Verdict", verdict(site, scene)),
     show("Coverage", covered(site, scene, works)),
-    figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided + (revision ? ` · revision ${revision}` : "")),
+    figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided + (revision ? ` · revision\u00a0${revision}` : "")),
   ];
 }
 
