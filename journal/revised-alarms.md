@@ -51,7 +51,7 @@ battery change used 100 sensors with 0.04 mAh. `events.csv` and the readings pla
 | procedure | seen |
 |---|---|
 | A new season | In force 3 rounds after the command. One acknowledged alarm cleared 9 rounds later and said why; the other stayed acknowledged |
-| A replaced gauge | Off for 17 rounds without an alarm. With its new zero it was unreached for 1 round, and read 129 where the old one had read 131 |
+| A replaced gauge | Unreached for 17 rounds without an alarm. With its new zero it was unreached for 1 round, and read 129 where the old one had read 131 |
 | Added sensors | Two were unreached for 1 round, and no other sensor was lost |
 | Planned works | 272 sensors were off for 24 rounds, and took 8 to return. Only the one left off alarmed, in the tenth round after the end |
 | A battery change | The alarm cleared 3 rounds after the change |

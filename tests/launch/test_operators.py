@@ -34,6 +34,7 @@ def test_one_of_two_revisions_wins_and_outlives_the_leader_as_works_do(tmp_path,
     kill(cluster[leader])
     del stations[leader]
     url = min(stations.values())
+    until(lambda: (status := processes.status(url)).get("saving") and leader not in status["pair"])
     until(lambda: processes.rounds(url)[-1]["revision"] == 1)
     assert "does not differ from revision 1" in oddspan("revise", winner, "--to", url).stdout
     assert "works 1, active" in oddspan("works", url).stdout
