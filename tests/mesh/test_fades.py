@@ -13,6 +13,8 @@ from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.detours import Detours
 from oddspan.mesh.routing import growth
 from oddspan.mesh.routing.offers import Neighbourhood, Request
+from oddspan.mesh.timeline import Timeline
+from oddspan.station.setup import settings_for
 from tests.mesh.patches import booted, rewritten, watched
 
 SENSORS = 400
@@ -64,7 +66,7 @@ def test_13_values_outlast_two_spells_in_a_row(site, routes, branch):
     head = branch[0]
     events = fade(site, head, routes[head].parent, 0, 10) + fade(site, routes[head].parent, head, 0, 10)
     assert not lost(site, *events)[2]
-    with rewritten(Sweeps.run, "range(timeline.sweeps)", "range(6)"):
+    with rewritten(Sweeps.run, "range(sweeps)", "range(6)"):
         assert lost(site, *events)[2] == set(branch)
 
 
@@ -74,6 +76,23 @@ def test_13_a_report_is_repeated_though_the_parent_is_not_heard(site, routes, br
     assert not lost(site, *events)[2]
     with patch.object(sweeps, "_UNASKED_SWEEPS", 99):
         assert lost(site, *events)[2] == {leaf}
+
+
+def test_13_a_child_is_heard_though_its_cell_falls_on_its_parents_in_every_sweep(site):
+    usual, sweep = Timeline.child_slot, Timeline.of(settings_for(site, "detector"), site.extent).sweep
+
+    def a_sweep_earlier(timeline, parent_slot, port, on_spine):
+        clashes = on_spine and port == 7 and parent_slot >= sweep
+        return parent_slot - sweep if clashes else usual(timeline, parent_slot, port, on_spine)
+
+    with patch.object(Timeline, "child_slot", a_sweep_earlier):
+        routes = routes_of(site)
+        sharing = [node for node in range(SENSORS) if routes[node].parent_slot - routes[node].slot == sweep]
+        node = min(sharing, key=lambda node: len(subtree(routes, node)))
+        events = fade(site, node, routes[node].parent, 0, 4)
+        assert not lost(site, *events)[2]
+        with rewritten(Sweeps.run, "cell + sweep % 2", "cell"):
+            assert node in lost(site, *events)[2]
 
 
 def test_13_a_forwarder_that_becomes_an_aggregator_keeps_nothing_that_it_has_passed_on(site, branch):

@@ -146,6 +146,7 @@ class Timeline:
         """Make room for sweeps that outlast two spells in a row, and for polls that outlast most."""
         slots = self.round_slots
         sweep = max(spell // _SWEEPS_IN_A_SPELL, 2 * self.gap + SPINE_STRIDE * (self.ports + 2))
+        sweep -= sweep % SPINE_STRIDE  # Or a spine node's cell could fall on a child's in every sweep.
         further = min(max(3 * spell, _LEAST_SWEEPS * sweep), slots * 11 // 30) // sweep
         if spell <= _SHORT_SPELL_PERIODS * self.period or further < 2:
             return self

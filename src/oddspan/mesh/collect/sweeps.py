@@ -46,10 +46,12 @@ class Sweeps:
     def run(self, own: bytes = b"", ask_ack: bool = False) -> Steps[Receipt]:
         """`own` is its report, if it has nothing but its reading to send."""
         link, route, timeline = self._link, self._link.route, self._link.timeline
-        lacked = False
-        for sweep in range(timeline.sweeps):
-            cell, final = link.origin + route.slot + sweep * timeline.sweep, sweep == timeline.sweeps - 1
-            yield from self._hear_children(cell)
+        # A forwarder goes on for as long as its parent listens.
+        lead = 0 if self.aggregator else max(0, route.parent_slot - route.slot - 1)
+        lacked, sweeps = False, timeline.sweeps + lead // timeline.sweep
+        for sweep in range(sweeps):
+            cell, final = link.origin + route.slot + sweep * timeline.sweep, sweep == sweeps - 1
+            yield from self._hear_children(cell + sweep % 2)  # A child that shares its cell gets it in turn.
             for feed in self._pending.copy():
                 proven = feed.heard or route.children[feed.node].standing >= Standing.NEW
                 if final or not (proven or sweep < feed.polls):
