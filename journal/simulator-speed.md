@@ -176,3 +176,47 @@ There `benchmarks/one_machine.py`, over 12 rounds and confined to three cores, w
 hosts for 6,000 sensors, and on 1 and 10 for 60,000. The large run on one host peaked at 19.1 KB a sensor over
 all processes. With the index swept once a round it had been 23.4. The peak is in round 0, when each sensor runs
 its round and listens for a restart as two jobs. Three cores say nothing of how ten hosts scale.
+
+## Compiling the radios
+
+The target was still 0.25. All figures are of `steady` (seed 1) on the 32-core virtual EPYC, with an unoptimized build of
+Python 3.11. The same code took 0.39 and 0.51 a round side by side, so rivals again shared one core. Each row that was kept
+left the digest of decisions, airtime and meters as it was.
+
+| design | CPU a round, against its rival | kept |
+|---|---|---|
+| One table of each node's next cell in place of the index, and a SEND without acknowledgement resumed at once; plain Python | 5% more | yes, for the next row |
+| **The same, with `radios`, `node` and `links` compiled by Cython from typed `.pxd` files** (91152fb) | 19 to 24% less than in plain Python | yes |
+| Fifteen hot firmware modules compiled by mypyc too | 27% less | no |
+| Twelve of them compiled by Cython, without types | 5% less | no |
+| Before a step, a C walk that prefetches 20 to 150 of the node's objects | 0 to 6% more | no |
+| The same from a list of addresses: renewed at every step, every 17th, or never | 3 to 11% more; 1 to 2% less; 2% less | no |
+| Round bounds, lags and wave cells shared between sensors (1477f07) | 7% less | yes |
+| The heap on huge pages after round 1 (5f7871a) | 7 and 9% less in one process; 2% in the one whole run | yes |
+
+With a compiled scan, asking each neighbour is cheap enough, so the loser of the first section came back. The medium fell
+from 28% of the samples to 13%.
+
+mypyc is the only design that comes near the target, and it is not safe. It turned a `msgspec.Struct` into a dict, and raised
+`TypeError` in `gather`, where an attribute that it had narrowed changes across a `yield`. Both came only at run time, so a
+rare repair could hide a third. It takes 80 s to build, and the tests that rewrite a rule or weigh a sensor's state need the
+source. Untyped Cython was worse: with `bits`, `summary` and `hopping` compiled, it played another run without any error. The
+likely cause is that it infers C integers from `len` and `hash`, which then overflow.
+
+The guess behind prefetching was again memory. A forwarder's round takes 13 µs among 600 sensors and 26 µs among 6,000, so half
+of it may well be spent waiting. But finding the objects costs what fetching them saves.
+
+A C module was not written. It would be a second language, and would need either a compiler on every machine or a Python twin.
+With `.pxd` files there is one source, which also runs as it is. A build is filed under a digest of its sources, so an edit
+cannot leave a stale one in use.
+
+`oddspan run` on `steady` with even links, all processes, rounds 6 to 47, the three commits sharing one core at a load of 23 to 30:
+
+| code | host | stations | all |
+|---|---|---|---|
+| 06183f1, the first protocol | 0.41 | 0.07 | 0.48 |
+| 8b68117, before this work | 0.57 | 0.10 | 0.67 |
+| after it, with battery reports, watched sensors and revisions added meanwhile | 0.39 | 0.10 | 0.49 |
+
+So the target is missed. A round with growth is 17 million bytecodes in 600,000 calls and resumptions, and no function has over
+8% of those bytecodes.
