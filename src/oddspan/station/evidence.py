@@ -148,6 +148,8 @@ class Evaluator:
     def __init__(self, channels: Sequence[ChannelQuery], roster: Roster, order: Ints | None = None) -> None:
         self._channels, self._roster, self._order = channels, roster, order
         self._evaluations: dict[tuple[tuple[bytes, ...], tuple[ParsedAnswer, ...]], Evaluation] = {}
+        self._steady: dict[bytes, tuple[list[Summary], Summary]] = {}
+        """By query: the summaries of the gateways that have not been mending, and their sum."""
 
     def evaluate(self, queries: list[bytes], reports: Mapping[int, ParsedAnswer]) -> Evaluation | None:
         """From the reports that answer the first of `queries`, less any that repeat another's sensors."""
@@ -190,14 +192,23 @@ class Evaluator:
                 if evaluation and (gone := evaluation.owing - alive):
                     yield self.evaluate(own, {g: report for g, report in version.items() if g not in gone})
 
+    def _merged(self, data: bytes, reports: Sequence[ParsedAnswer]) -> Summary:
+        """Between two steps mostly the mending gateways' summaries change, so the others' sum is kept."""
+        query, steady, mended = Query.decode(data), list[Summary](), list[Summary]()
+        for report in reports:
+            if summary := (report.summaries or {}).get(data):
+                (mended if report.answer.mending or report.unmended else steady).append(summary)
+        if data not in self._steady or self._steady[data][0] != steady:
+            self._steady[data] = steady, merge(query, steady)
+        return merge(query, [self._steady[data][1], *mended])
+
     def _make(
         self, queries: list[bytes], answers: dict[int, Answer], reports: Sequence[ParsedAnswer]
     ) -> Evaluation:
         coverage = self._roster.coverage(answers.values())
         answered, unasked, owing = [], {}, set()
         for place, data in enumerate(queries):
-            query, parts = Query.decode(data), ((report.summaries or {}).get(data) for report in reports)
-            answered.append((query, merge(query, filter(None, parts))))
+            answered.append((Query.decode(data), self._merged(data, reports)))
             if behind := [report for report in reports if report.owes(data)]:
                 owing |= {report.answer.gateway for report in behind}
                 for channel in range(len(self._channels)):

@@ -1,0 +1,68 @@
+# A round with 1,000 gateways, of which 70 are mending
+
+At 06183f1, 6,000,000 sensors that each reboot about once a month took 15 to 29 s a round, and up to 18 CPU-seconds at a
+station. One round lacked 72,000 healthy sensors. Every step waited for every gateway, every query went to all of them, and a
+gateway that could not answer in time lost its whole mesh, as an exact verdict outranked an incomplete one.
+
+## What a reboot costs one mesh
+
+From the built-in bridge of 6,000 sensors: 400 rounds with a reboot in every third, and eight reboots chosen on the spine.
+
+| case | first answer | answer after the repair | sensors that it lacked meanwhile |
+|---|---|---|---|
+| no reboot | 4.1 to 5.3 s, and up to 8.7 s in one round of twenty | | |
+| most reboots | the same | 12.0 to 13.6 s | 1 in two cases of three, and up to 31 |
+| one of the 20 sensors with over 300 below it | 4.4 to 5.6 s, and 7.8 to 14.1 s in the next round | 19.0 to 21.9 s | 660 to 2,654 |
+
+So most repairs bring nothing: the only missing sensor is the rebooted one. And among 1,000 meshes the last row comes in one
+round of four or five. `benchmarks/model_gateway.py` has these times, and a second rescue in one repair of 200, which is a guess.
+
+## Whom to ask
+
+A gateway's first summary shows where its readings lie. A later query that touches none of those places has an empty answer,
+which the station need not fetch. A gateway that does owe an answer, and has not given it, still counts: its places stay as
+coarse as they were (`Picture.except_within`), and the bounds say whether that leaves a doubt.
+
+| a live gateway that has not answered a later query | result |
+|---|---|
+| Leave its mesh out, and be exact over the rest (06183f1) | Loses 6,000 sensors, although five gateways in six hold nothing that a warm round asks for |
+| Keep it, and drop the later query for all | Not built: every outlier of the site stays unproved |
+| **Keep it, with its places left coarse** (fb426b9) | Exact unless a doubt lies near its own readings. Then `incomplete`, with the rest proved |
+
+A gateway that is down, or silent for twice its pass, is still left out if that makes the round exact. So is one that holds
+another plan and has no time for a pass, since its counts add to nobody's. Treating its places as crowded to an unknown
+degree was thought through and not built: any reading of its own in a thin tail would be a doubt.
+
+## What to wait for
+
+`python -m benchmarks.station_rounds --seed 11`: one conductor, 1,000 model gateways, 20 rounds, all verdicts right.
+
+| design | cold round | median | worst | asks in a round of two queries | unreached, median |
+|---|---|---|---|---|---|
+| Wait for every repair (the conductor of b205a27) | 21.0 s | 13.4 s | 21.5 s | 1,000 | 68 |
+| **With over 50 gateways, wait for repairs only while they seek one sensor in 1,000** (3abea04) | 18.0 s | 8.6 s | 16.8 s | 160 | 380 |
+
+The price is about 300 sensors a round, or 0.005%, that a repair would have brought in 4 s later, and the cut-off part of a mesh
+whose spine broke. They are listed as unreached, and the repair serves the next round. Sites of up to 50 gateways wait as before.
+
+fb426b9 waited for any repair of one sensor in 20,000. With the model's first guess of 16 s for a repair of the spine, that
+looked fine. Real meshes took 19 to 22 s, which one round in four or five would then have taken too.
+
+A round of two queries still takes 16 to 17 s, as some mending gateway nearly always owes the second. Only firmware that
+answers a query before its rescue would shorten that.
+
+## The cold round
+
+It takes three queries at this size, and a dozen gateways are mending. They came back just before the others' second pass ended,
+and were asked the second query at once. The third then waited for them: 20.8 s with real stations. Now a gateway that returns
+at the end of a pass waits for the next step, which plans without the few that owe and sends them both queries together: 17.6 s
+with the same seed. Forcing a pull as the second query did not save the third.
+
+If a spine sensor reboots in the first seconds of round 0, or a mesh needs a second rescue then, the round takes 22 to 25 s. That
+happened with two seeds of eight.
+
+## The station's CPU
+
+The conductor was not the cost: 0.6 s of 5.4 s a round. Each of the 250 idle reports a second woke the desk's thread, and the
+threads then passed the interpreter back and forth. With over 250 peers the desk now takes reports ten times a second, and the
+median fell to 3.0 s. Summaries are decoded as they come, while the station would only wait.
