@@ -13,6 +13,7 @@ from harness.sites import edit_site, random_readings, write_site
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.collect import values
+from oddspan.mesh.collect.messages import Contributors, Report
 from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.post import parcels
@@ -154,3 +155,14 @@ def test_a_letter_carries_any_zero_and_resolution_exactly(zero, resolution):
     letter = Letter(Calibration(3, 1, zero, resolution), {"hops": 4, "landmarks": (7, 9), "nodes": b"abcd"})
     letters, last = parcels.decode(parcels.encode({5: letter.encode()}, True))
     assert (Letter.decode(letters[5]), last) == (letter, True)
+
+
+@given(*[st.dictionaries(st.integers(0, 300), st.sampled_from([0, 2, 2, 2, 7]))] * 2, st.booleans())
+def test_a_report_keeps_its_contributors_versions(before, now, known):
+    def contributors(versions):
+        marks = {version << values.SENSOR_BITS | sensor for sensor, version in versions.items() if version}
+        return Contributors(frozenset(versions), frozenset(), frozenset(marks))
+
+    report = Report({}, contributors(now), [], None, False, False, 0, 0)
+    data = report.encode(5, 0, 0, contributors(before) if known else None)
+    assert Report.decode(data, 5, 0, 0, contributors(before)) == report

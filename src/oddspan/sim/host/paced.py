@@ -67,6 +67,8 @@ class PacedHost(Host):
         self._notices: list[tuple[str, list[Notice]]] = []
         self._border = Border({}, self._cross)
         self._furnish(0)
+        self._renew_border()
+        self._install()
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
@@ -93,11 +95,13 @@ class PacedHost(Host):
         self._recommissioned = checkpoint is not None and flash is None
         self._world = share.with_flash(flash or share.installer.commission())
         self._around, self._latest, self._changes = dict(share.around), share, list[Change]()
-        self._renew_border()
         self._saved_slot = checkpoint.slot if checkpoint else 0
         if checkpoint:
             checkpoint.restore(self._world)
-        else:
+
+    def _install(self) -> None:
+        """Ahead of time, for a start in round 0."""
+        if not self._saved_slot:
             self._medium = Medium(self._world, self._border)
 
     def _renew_border(self) -> None:
@@ -135,6 +139,8 @@ class PacedHost(Host):
             if self._running:
                 self._lived, self._running = max(self._lived, self._medium.now + 1), False
             await asyncio.to_thread(self._furnish, number)
+            self._renew_border()
+            await asyncio.to_thread(self._install)
         for change in await asyncio.to_thread(self._prepare, number):
             self._around |= change.around
             self._border.widen(change.around)
