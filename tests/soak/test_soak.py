@@ -34,10 +34,13 @@ def test_revisions_among_faults_break_no_promise_and_the_last_comes_into_force()
     assert faults["death_in_a_revision"] >= 10
 
 
-@pytest.mark.parametrize("seed", [28, 67, 73, 95])
-def test_revisions_that_once_stranded_sensors(seed):
-    """By ports that clashed or were out of range, by a turn before the parent's, and by a deeper mesh."""
-    assert simulate(seed, **QUICK | {"revisions": 5}).statuses["complete"]
+@pytest.mark.parametrize(
+    ("seed", "fixed"),
+    [*((seed, QUICK | {"revisions": 5}) for seed in (28, 67, 73, 95)), (1029, {"revisions": 4})],
+)
+def test_revisions_that_once_stranded_sensors(seed, fixed):
+    """By ports that clashed or were out of range, by turns before the parents', and by a deeper mesh."""
+    assert simulate(seed, **fixed).statuses["complete"]
 
 
 def test_hosts_that_meet_again_never_wait_for_each_other():

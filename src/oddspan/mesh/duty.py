@@ -47,6 +47,8 @@ _POOR_LOSS: Final = 0.3
 _LOSS_ROUNDS: Final = 4
 _WEIGHTY_VALUES: Final = 8
 """With so many values, a sensor in doubt takes any offer: the gateway cannot name each often enough."""
+_LATE_POST_ROUNDS: Final = 4
+"""Late news of post is repeated for up to so many, so that it passes several early turns on one path."""
 _OVERDUE_PERIODS: Final = PATIENCE_PERIODS + 6
 
 
@@ -294,7 +296,9 @@ class Duty:
 
     def _attend(self, first: int, wave: Wave | None) -> Steps[None]:
         link, relay, timeline = self._link, self._relay, self._link.timeline
-        late, self._memory.late, early = self._memory.late, None, False
+        late, early = self._memory.late, False
+        lasts = late and late.post and link.round % _LATE_POST_ROUNDS
+        self._memory.late = Wave(Way.OPEN, post=late.post) if late and lasts else None
         for window, start in list(enumerate(timeline.windows))[first:]:
             if self._aggregator:
                 if link.origin + start + timeline.lag(link.route.slot) < link.now:
