@@ -1,9 +1,9 @@
 """What each kind of revision costs on the built-in bridge: in coverage, in time, and in charge afterwards.
 
-    python -m benchmarks.revisions [--sensors 6000] [--rounds 150] [KIND ...]
+    python -m benchmarks.revisions [--sensors 6000] [--rounds 338] [KIND ...]
 
-Each kind is one run, with its revision in round 30. `none` is the run to compare with. Every round is held
-against the centralized verdict.
+Each kind is one run, with its revision in round 30. `none` is the run to compare with, and `first_zeros`
+has the zeros of `every_zero` from the start. Every round is held against the centralized verdict.
 """
 
 import argparse
@@ -80,7 +80,9 @@ def measure(kind, sensors, rounds):
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch, "site")
         write_tables(folder, Bridge(sensors_per_span=sensors, rounds=rounds))
-        if kind != "none":
+        if kind == "first_zeros":
+            edit_site(folder, folder, **edits("every_zero", folder))
+        elif kind != "none":
             edit_site(folder, folder / "revisions" / str(ROUND), **edits(kind, folder))
         result = play(load_site(folder), warmup=ROUND + SETTLING, purpose=purpose)
         for decision in result.decisions:
@@ -98,7 +100,9 @@ def measure(kind, sensors, rounds):
         f"post {sum(post):,} bytes in {np.count_nonzero(post)} rounds",
         f"peak {max(shares[:SETTLING]):.1%} of raw",
         f"afterwards {np.mean(shares[SETTLING:]):.2%} of raw",
-        f"radio mean {radio_uc.mean():.1f} µC, by the first gateway {radio_uc[relays].mean():.1f} µC",
+        f"radio mean {radio_uc.mean():.1f} µC",
+        f"by the first gateway {radio_uc[relays].mean():.1f} µC",
+        f"dearest {radio_uc.max():.1f} µC",
     ]
     print(f"{kind}: {'; '.join(figures)}", flush=True)
 
@@ -106,7 +110,8 @@ def measure(kind, sensors, rounds):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     kinds = (
-        "none threshold sorted one_zero every_zero long_zeros channel add_one add_twenty replace_one gateway"
+        "none first_zeros threshold sorted one_zero every_zero long_zeros channel"
+        " add_one add_twenty replace_one gateway"
     )
     parser.add_argument("kinds", nargs="*", default=kinds.split())
     parser.add_argument("--sensors", type=int, default=6000)

@@ -49,11 +49,9 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
         cluster = _plan(site, folder, options, ports)
         if revision := _edits(site, folder):
             cluster = structs.replace(cluster, site_revision=revision.number)
-            for line in (
-                f"The site has been edited. Revision {revision.number} changes:",
-                *(f"  {change}" for change in revision.changes),
-            ):
-                tell(line)
+            tell(f"The site has been edited. Revision {revision.number} changes:")
+            for change in revision.changes:
+                tell(f"  {change}")
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

@@ -1,14 +1,13 @@
 """An aggregator's report, the gateway's call, and the wave that goes on from there to the forwarders."""
 
-from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Container
 from enum import IntEnum
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
-from oddspan.mesh.collect.values import SENSOR_BITS, Values
+from oddspan.mesh.collect.values import Values
 from oddspan.mesh.mac.frames import WAVE
 from oddspan.mesh.mac.ports import read_ports, write_ports
 from oddspan.mesh.radio import MAX_PAYLOAD
@@ -55,10 +54,8 @@ class Report(NamedTuple):
         out = Writer()
         out.blob(values.encode(self.named, origin))
         out.flag(known is not None)
-        sensors, blank, marks = map(frozenset.__xor__, self.contributors, known or NOBODY)
-        _write_set(out, sensors, sender)
-        _write_set(out, blank, sender)
-        _write_marks(out, marks, sensors)
+        for now, before in zip(self.contributors, known or NOBODY, strict=True):
+            _write_set(out, now ^ before, sender)
         _write_plan_id(out, self.plan, number)
         out.flag(self.stale)
         out.flag(self.short)
@@ -76,9 +73,7 @@ class Report(NamedTuple):
         known = last if source.flag() else NOBODY
         if known is None:
             raise DecodeError("a report refers to contributors that its parent has lost")
-        sensors, blank = _read_set(source, sender), _read_set(source, sender)
-        changes = sensors, blank, _read_marks(source, sensors)
-        sets = [before ^ change if change else before for before, change in zip(known, changes, strict=True)]
+        sets = [before ^ change if (change := _read_set(source, sender)) else before for before in known]
         plan, stale, short = _read_plan_id(source, number), source.flag(), source.flag()
         earliest = source.number(6)
         slot, count = earliest + source.number(6), source.number()
@@ -102,23 +97,6 @@ def _read_set(source: Reader, origin: int) -> set[int]:
     return {
         member for start, stop in zip(listed[::2], listed[1::2], strict=True) for member in range(start, stop)
     }
-
-
-def _write_marks(out: Writer, marks: frozenset[int], sensors: frozenset[int]) -> None:
-    """If most of the sensors have one version, as after a new season, only the exceptions are listed."""
-    out.flag(bool(marks))
-    if marks:
-        ((usual, count),) = Counter(mark >> SENSOR_BITS for mark in marks).most_common(1)
-        out.number(usual := usual * (2 * count > len(sensors)))
-        _write_set(out, marks ^ _marked(sensors, usual), 0)
-
-
-def _read_marks(source: Reader, sensors: set[int]) -> set[int]:
-    return _marked(sensors, source.number()) ^ _read_set(source, 0) if source.flag() else set()
-
-
-def _marked(sensors: Iterable[int], version: int) -> set[int]:
-    return {version << SENSOR_BITS | sensor for sensor in sensors} if version else set()
 
 
 def _write_plan_id(out: Writer, plan: PlanId | None, number: int) -> None:

@@ -18,7 +18,7 @@ from oddspan.mesh.routing.offers import Neighbourhood
 from oddspan.site.model import Site
 
 
-class Wanted(NamedTuple):
+class Expected(NamedTuple):
     calibration: Calibration
     valid_from: int
     """A reading that carries an earlier version was taken under an outdated zero, channel or resolution."""
@@ -30,7 +30,7 @@ class Edition:
     def __init__(self, site: Site, layouts: list[Layout]) -> None:
         self.revision, self.lanes, self.layout = site.revision, site.lane_count, layouts[-1]
         self._site, self._layouts = site, layouts
-        self._wanted: dict[int, Wanted | None] = {}
+        self._expected: dict[int, Expected | None] = {}
 
     def graph(self, row: int) -> Graph:
         return self.layout.graph(row)
@@ -47,20 +47,20 @@ class Edition:
         fresh = flash.keys() & self._site.installed_after(after) - {gateway}
         return {sensor: flash[sensor].route.parent for sensor in sorted(fresh)}
 
-    def wanted(self, sensors: Iterable[int]) -> dict[int, Wanted | None]:
+    def expected(self, sensors: Iterable[int]) -> dict[int, Expected | None]:
         """Has at least these sensors. None for one that is not in the roster."""
-        if unknown := sorted(set(sensors).difference(self._wanted)):
-            self._wanted.update(dict.fromkeys(unknown))
+        if unknown := sorted(set(sensors).difference(self._expected)):
+            self._expected.update(dict.fromkeys(unknown))
             nodes = np.array([sensor for sensor in unknown if 0 <= sensor < self._site.sensors], np.int64)
             self._work_out(nodes[self._site.in_use(nodes)].tolist())
-        return self._wanted
+        return self._expected
 
     def letter(self, sensor: int, held: int) -> bytes:
         """From the version that it holds to the one that it should."""
-        wanted, (around,) = self._wanted[sensor], self.layout.around([sensor])
-        assert wanted
-        changed = [name for name, since in wanted.around_since.items() if since > held and around]
-        return Letter(wanted.calibration, {name: getattr(around, name) for name in changed}).encode()
+        expected, (around,) = self._expected[sensor], self.layout.around([sensor])
+        assert expected
+        changed = [name for name, since in expected.around_since.items() if since > held and around]
+        return Letter(expected.calibration, {name: getattr(around, name) for name in changed}).encode()
 
     def _work_out(self, sensors: list[int]) -> None:
         nodes, valid_from, before = np.array(sensors, np.int64), np.zeros(len(sensors), np.int64), None
@@ -82,7 +82,7 @@ class Edition:
         columns = sensors, valid_from.tolist(), since, gauges.T.tolist()
         for sensor, valid, own, (lane, zero, resolution) in zip(*columns, strict=True):
             calibration = Calibration(max([valid, *own.values()]), int(lane), zero, resolution)
-            self._wanted[sensor] = Wanted(calibration, valid, own)
+            self._expected[sensor] = Expected(calibration, valid, own)
 
 
 class Editions:

@@ -39,9 +39,9 @@ class PostOffice:
             return
         self._screened |= fresh
         versions = {mark & (1 << SENSOR_BITS) - 1: mark >> SENSOR_BITS for mark in marks}
-        wanted, outdated = edition.wanted(fresh), []
+        expected, outdated = edition.expected(fresh), []
         for sensor in fresh:
-            want, held = wanted[sensor], versions.get(sensor, 0)
+            want, held = expected[sensor], versions.get(sensor, 0)
             # A later version than its own revision comes from a gateway that has learnt of one sooner.
             if want is None or not want.valid_from <= held <= edition.revision:
                 outdated.append(sensor)
@@ -64,12 +64,12 @@ class PostOffice:
 
     def _pack(self) -> list[Letters]:
         """Outdated readings first. Each round begins with another sensor, so that none starves."""
-        wanted, rising = self.edition.wanted(()), sorted(self._behind)
+        expected, rising = self.edition.expected(()), sorted(self._behind)
         start = self._relay.link.round * 7919 % len(rising)
         turn = chain(rising[start:], rising[:start])
         packed, size = [Letters()], 0
         for sensor in sorted(
-            turn, key=lambda each: self._behind[each] >= getattr(wanted[each], "valid_from", 0)
+            turn, key=lambda each: self._behind[each] >= getattr(expected[each], "valid_from", 0)
         ):
             letter = self.edition.letter(sensor, self._behind[sensor])
             if (size := size + len(letter) + 1) > PARCEL_BYTES and packed[-1]:

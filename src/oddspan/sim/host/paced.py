@@ -84,14 +84,10 @@ class PacedHost(Host):
         history, cluster = self._follower.history, self._cluster
         self._checkpoints = Checkpoints(self._folder, history, cluster.protocol)
         checkpoint = self._checkpoints.load()
-        known = checkpoint and checkpoint.fits(history)
-        site = history.sites[checkpoint.revision] if checkpoint and known else self._follower.in_force(number)
+        usable = checkpoint if checkpoint and checkpoint.fits(history) else None
+        site = history.sites[usable.revision] if usable else self._follower.in_force(number)
         self._enter(share := Share(site, self._staging))
-        flash = (
-            checkpoint.flash_for(share.world.nodes, share.installer.fingerprint)
-            if checkpoint and known
-            else None
-        )
+        flash = usable.flash_for(share.world.nodes, share.installer.fingerprint) if usable else None
         self._recommissioned = checkpoint is not None and flash is None
         self._world = share.with_flash(flash or share.installer.commission())
         self._around, self._latest, self._changes = dict(share.around), share, list[Change]()
@@ -112,11 +108,8 @@ class PacedHost(Host):
 
     def _prepare(self, number: int) -> list[Change]:
         """For the revisions that it has not planned yet. Of those that are due together, only the last."""
-        changes, sites, due = (
-            [],
-            self._follower.history.sites,
-            [max(each, number) for each in self._follower.due],
-        )
+        changes, sites = [], self._follower.history.sites
+        due = [max(each, number) for each in self._follower.due]
         for revision in range(self._latest.site.revision + 1, len(sites)):
             if due[revision + 1 : revision + 2] != [due[revision]]:
                 self._latest, change = self._latest.revised(sites[revision], due[revision])
