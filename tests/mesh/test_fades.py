@@ -7,10 +7,12 @@ import pytest
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.collect import relay, sweeps
+from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.collect.sweeps import Sweeps
 from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.detours import Detours
+from oddspan.mesh.mac.link import Link
 from oddspan.mesh.routing import growth
 from oddspan.mesh.routing.offers import Neighbourhood, Request
 from oddspan.mesh.timeline import Timeline
@@ -38,6 +40,10 @@ def branch(routes):
     found = max((each for each in branches if len(each) <= relay.MOST_FORWARDED), key=len)
     assert len(found) > 10
     return found
+
+
+def timeline_of(site):
+    return Timeline.of(settings_for(site, "detector"), site.extent)
 
 
 def fade(site, sender, listener, start, stop):
@@ -79,7 +85,7 @@ def test_13_a_report_is_repeated_though_the_parent_is_not_heard(site, routes, br
 
 
 def test_13_a_child_is_heard_though_its_cell_falls_on_its_parents_in_every_sweep(site):
-    usual, sweep = Timeline.child_slot, Timeline.of(settings_for(site, "detector"), site.extent).sweep
+    usual, sweep = Timeline.child_slot, timeline_of(site).sweep
 
     def a_sweep_earlier(timeline, parent_slot, port, on_spine):
         clashes = on_spine and port == 7 and parent_slot >= sweep
@@ -120,7 +126,26 @@ def test_14_a_call_that_a_later_one_has_overtaken_is_dropped():
         later = [frames.is_later(tag, tags[at]) for tag in tags[at - 3 : at + 3]]
         assert later == [False, False, False, False, True, True]
     assert frames.is_later(tags[3], 0)
-    assert not frames.is_later(frames.BRIEFING, 0)
+    assert not any(frames.is_later(frames.BRIEFING, tag) for tag in tags)
+
+
+def test_14_a_new_spines_briefing_goes_round_a_dead_link(tmp_path):
+    site = random_site(tmp_path, "strip", SENSORS, rounds=40, loss=0, **FADES)
+    first = next(filter(timeline_of(site).opens_shift, range(site.rounds)))
+    with booted() as sensors:
+        played(site, rounds=first + 1)
+    link = next(each.link for each in sensors.values() if each.link.route.spine and each.link.route.ring == 3)
+
+    def briefed():
+        with watched(Relay, "brief", lambda relay, _: (relay.link.round, relay.link.node)) as briefings:
+            played(
+                site, event(site, first, 0, "link_loss", link.node, link.route.parent, 1.0), rounds=first + 1
+            )
+        return (first, link.node) in briefings
+
+    assert briefed()
+    with rewritten(Link.open_detours, "timeline.opens_shift(self.round)", "False"):
+        assert not briefed()
 
 
 def test_14_the_spine_takes_a_slightly_shorter_stride_that_has_ways_round_it():

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Final
 
-from oddspan.mesh.mac.frames import CALL, KIND, PASS, POST, Assembly, is_later
+from oddspan.mesh.mac.frames import BRIEFING, CALL, KIND, PASS, POST, Assembly, is_later
 from oddspan.mesh.mac.hopping import cells, frequency
 from oddspan.mesh.mac.jobs import PAUSE
 from oddspan.mesh.mac.link import Link
@@ -81,7 +81,7 @@ def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
         due.earliest = at
         if link.detours and due.owed and due.sent < len(due.parts) and due.parts[0][0] & ~PASS != POST:
             due.detours += link.detours.send(due.child, due.parts)
-            if due.detours == _BLIND_DETOURS and not due.feed:
+            if due.detours == _BLIND_DETOURS and not due.feed and due.parts[0][0] != BRIEFING:
                 due.most_beats = 0
         if due.feed and not due.owed and not due.feed.heard and not due.sent:
             due.feed.polls = min(due.feed.polls, _SILENT_PERIODS)

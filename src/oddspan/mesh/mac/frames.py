@@ -65,7 +65,7 @@ def called_pass(number: int) -> int:
 
 def is_later(tag: int, last: int) -> bool:
     """Whether a call is news after the last one. One that took a detour may have been overtaken."""
-    return bool(tag & PASS) and (not last & PASS or (tag - last) % (RESCUE_PASS - 1) in (1, 2))
+    return not last & PASS or (tag != BRIEFING and (tag - last) % (RESCUE_PASS - 1) in (1, 2))
 
 
 def is_sweep(payload: bytes) -> bool:

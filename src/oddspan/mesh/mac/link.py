@@ -116,6 +116,8 @@ class Link:
         """From when the spine reports here. One that is `seldom` needed may hear no wave to end them."""
         route, timeline = self.route, self.timeline
         start = self.origin + timeline.delay + max(route.slot, route.parent_slot) - timeline.gap
+        if timeline.opens_shift(self.round):  # A new spine needs its briefing before it reports.
+            start = self.origin
         stop = self.origin + timeline.top + timeline.delay * (2 if seldom else 3)
         self.detours = Detours(self, self.node, ways, range(start, stop, timeline.detour_beat), jobs, seldom)
 
