@@ -37,48 +37,42 @@ rounds in a row. Now an aggregator always assumes that its block arrived.
 
 ## Rotation
 
-One shift of `steady`, seed 1, with the number of spines fixed. *Neighbours* is the mean charge of the gateway's
-six, which a perfect rotation would give each of them. One shift is a small sample: the row for two includes
-the five late rounds above, and an earlier shift without them gave 1,411.
+At first `packed` took one spine for each 3,200 sensors, and wider gaps between slots. One spine was known to be
+cheaper, but a shift's first round is 14 KB at the top relays, and it lost 1,843 sensors. The wider gaps left no time to
+start round 0 again, and the first tree had no spine at all. All three were measured anew once the detector's relays
+waited more patiently. *Neighbours* is the mean charge of the gateway's six, which a perfect rotation gives each of them.
 
-| spines at once | neighbours, µC a round | the shift's first round |
-|---|---|---|
-| one | 1,329 | 1,843 sensors lost, at 29.7 s |
-| **two** | 1,516 | whole, at 15.9 s |
-| three | 1,523 | whole, at 13.4 s |
-| all, of which five formed | 1,598 | whole, at 12.8 s |
+`steady`, 70 rounds, one seed:
 
-One spine would live 6 to 14% longer. But its first round is 14 KB at each of the top relays, which fits neither
-their memory nor, on most shifts, the round. So `packed` takes one spine for each 3,200 sensors.
+| spines | gaps | neighbours in the first shift | in the second | the second's first round |
+|---|---|---|---|---|
+| two | 25 slots | 2,833 | 1,384 | 2,689 lost |
+| two | the detector's | 1,799 | 1,352 | whole, at 12 s |
+| one | 25 slots | 1,226 | 1,179 | whole, at 25 s |
+| **one** | **the detector's** | 1,237 | 1,205 | whole, at 22 s |
 
-With no spine at all, the branches race and one takes 40% of the mesh. Siblings' slots are also adjacent, so one
-long report hides the next, and a hidden child stayed lost for the shift. The first tree of a large mesh is
-still of this kind, as the installer plans only one spine, but its slots are spaced by each report's length.
+So `packed` now has the detector's timeline, and up to 6,400 sensors the detector's very tree. It gets every gain of
+the routing without a line of its own. The last row has the two rules that follow.
 
-The gap between a child's slot and its parent's is 25 slots, where the detector has 16. With 37 the median
-verdict came at 11.9 s and not 8.5 s, for no less charge.
+- **Memory.** A limit on each report does not bound a fork, which holds two at once. A report may now take only its own
+  sensors' part of 9,000 bytes. The rest of a shift's first blocks come in a second pass.
+- **Round 0.** The gateway judges the survey after 7 s, when long reports are still on their way. With the restart
+  simply switched on, a healthy mesh restarted and lost 1,919 sensors. Long reports now leave their blocks out of that one
+  pass, and the gateway counts their contributors. On `field`, round 1 lacks 55 sensors, where it lacked 2,904 and round 11 still 490.
 
-## Results
+At 24,000 sensors on one gateway, an aggregator's blocks, model and lists peak at 15.5 KB with four spines, and at
+11.7 KB with six, for 14% more charge. Six it is: each spine after the first gets 4,000 sensors. The first tree gets its
+spines from the installer's own code, by dealing the landmarks out among the gateway's neighbours.
 
-Half a day, 1,440 rounds after 40 of warm-up, on seed 11. Both ran before the wrong guess above was undone.
-
-| site | worst-off sensor, µC a round | years | neighbours' mean | share of raw | coverage |
-|---|---|---|---|---|---|
-| `steady` | 1,491 | 4.6 | 1,447 | 13.8% | 0.9997 |
-| `drift` | 1,533 | 4.5 | 1,441 | 13.8% | 0.9997 |
-
-Rotation is thus within 3 to 6% of perfect.
+The measure of state changed along the way. It had packed each running mean in full, beside the value that it lies
+within a few steps of. By that measure the four spines took 17.8 KB.
 
 ## What is still weak
 
-- A shift's first round has little time to spare. On `faults` one of them lacked 2,083 sensors. Each run above
-  also lost over 2,000 in one round; on `drift` one of the two spines had not formed. The gateway now passes an
-  unacknowledged appointment on, which took such a round of `field` from 2,200 lost to 149.
-- On `field`, rounds 30 to 49 cover 0.996. The wider gaps leave round 0 no time to grow a tree at once, so
-  `packed` starts on the survey's tree and takes 8 rounds to get within 25 sensors.
-- At 6,000 sensors a test holds an aggregator's blocks, model and lists under 12 KiB. At 24,000 on one gateway,
-  with six spines, they are 10.8 KB in most rounds. They are 16.7 KB in a shift's first round, which lacks a
-  quarter of the sensors, and 18 to 31 KB in the first shift. So `packed` does not keep to 16 KiB there.
+- A shift's first round has little time to spare. On `field` one lacked 866 sensors, and at 24,000 sensors it lacks 4,200.
+  Two spines would cover more on poor links, and last a ninth less. Life is what `packed` is quoted for, so it has one.
+- At 24,000 sensors the neighbours spend 5,800 µC, where their bytes explain about 3,200. The likely cause is that
+  six long reports reach the gateway's one radio at once, and are sent again. It was not traced.
 - Shorter first blocks would ease both. Their names and values each look about 1.5 bits longer than they need be.
 
 ## `classic` needs the same spines
