@@ -1,5 +1,7 @@
 # Projecting battery life from a short record
 
+## One-off costs
+
 The dashboard gave 0.6 years for a sensor that had rebooted once and then drew 313 µC a round, which is 15 years. In 40
 simulated reboots, the scan for the clock cost up to 470,000 µC, over one to four rounds. A plain mean remembers that
 for thousands of rounds.
@@ -22,5 +24,59 @@ that the median looked best. But repairs really do double the busiest relays' ch
 Metering scans apart was not built. It would also excuse a sensor that reboots every few minutes, or scans for ever
 because it is cut off, and those batteries do run down.
 
-The record begins again when a host restarts, as the dearest rounds are not in its checkpoint. A record shorter than a
-whole rotation of relays still misjudges them, whichever the rule.
+The record begins again when a host restarts, as the dearest rounds are not in its checkpoint.
+
+## Shifts
+
+With shifts, that rule gave a fifth of the true life after 25 rounds, and under half after 100 on most sites. It caught
+some relay on shift, and took that for its lot. But the mean of the gateway's six neighbours was within a few percent of
+its final value after 40 rounds. Each rule below was tried on the same recorded runs.
+
+| rule | result |
+|---|---|
+| each sensor takes its ring's mean radio charge | Up to 15% low under drift. A neighbour that is dear to sample takes fewer shifts, so the first ring evens out its total |
+| that for the outer rings, and the total for the first | Within 10% on three of four small sites. On the built-in bridge 1.2, and on `field` up to 1.5: turns are not even |
+| the same, plus 2 deviations of a day's mean | The bridge comes to 1.0. With 3 or 4, good links read 0.7 to 0.9 |
+| **the same, and no less than its own quiet stretches** | `field` at 1,500 sensors goes from 1.28 to 0.98 after 200 rounds. A relay that nobody can relieve shows after three shifts |
+
+Pooling over each sensor's radio neighbours would follow `field`'s poor regions better. It was not built, as the result
+would then depend on where hosts cut the mesh.
+
+The projected life over that of the whole run, by the rounds that it rests on; above 1 is false comfort.
+`python -m benchmarks.battery_life errors SITE` makes such rows. One seed each, and 6,000 sensors unless it says otherwise.
+
+| site | rounds | years | own mean, 25 | own mean, 100 | 25 | 50 | 100 | 200 | 400 | 800 | 1,600 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `steady`, 1,500 | 2,880 | 12.5 | 0.27 | 0.43 | 0.96 | 1.00 | 0.93 | 0.93 | 0.95 | 0.95 | 0.97 |
+| `drift`, 1,500 | 2,880 | 7.7 | 0.19 | 0.34 | 1.04 | 1.03 | 1.00 | 1.02 | 1.00 | 1.03 | 0.98 |
+| `faults`, 1,500 | 2,880 | 12.8 | 0.25 | 0.41 | 0.91 | 0.97 | 0.91 | 0.90 | 0.92 | 0.91 | 0.96 |
+| `field`, 1,500 | 2,880 | 6.9 | 0.34 | 0.63 | 1.27 | 1.35 | 1.28 | 0.98 | 1.10 | 1.10 | 1.03 |
+| built-in bridge | 1,200 | 9.4 | 0.21 | 0.49 | 0.88 | 1.00 | 1.01 | 1.04 | 1.05 | 1.14 | |
+| `drift` | 1,200 | 8.8 | 0.14 | 0.25 | 0.95 | 0.95 | 0.92 | 0.93 | 0.92 | 0.98 | |
+| `field` | 1,200 | 6.0 | 0.21 | 0.52 | 0.91 | 1.12 | 1.26 | 1.17 | 1.20 | 1.14 | |
+
+The rule was chosen on those, with shifts of 48 rounds. These came afterwards, all but the first with shifts of 96:
+
+| site | rounds | years | own mean, 25 | own mean, 100 | 25 | 50 | 100 | 200 | 400 | 800 | 1,600 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `steady` | 1,200 | 9.2 | 0.26 | 0.43 | 1.19 | 1.29 | 1.21 | 1.18 | 1.20 | 1.25 | |
+| `steady` | 2,880 | 10.5 | 0.19 | 0.27 | 0.91 | 1.02 | 1.03 | 1.01 | 1.02 | 0.99 | 1.05 |
+| `drift` | 1,000 | 7.2 | 0.16 | 0.22 | 1.11 | 1.13 | 1.03 | 0.99 | 1.05 | 1.06 | |
+| `field` | 2,880 | 5.5 | 0.13 | 0.29 | 0.64 | 0.82 | 0.98 | 1.13 | 1.23 | 1.30 | 1.13 |
+| built-in bridge | 1,300 | 7.4 | 0.29 | 0.37 | 1.04 | 1.23 | 1.31 | 1.29 | 1.27 | 1.27 | |
+
+The rule assumes a fair rotation, and errs by a third where there is none. In the first and last of these runs, the two
+or three sensors nearest to a landmark ended the spine again and again. On `field`, a short run is
+mostly the repair of the survey, and later a few sensors beside poor links work harder than their ring.
+
+## Until the batteries run out
+
+`python -m benchmarks.battery_life deaths`, with other sizes and seeds. Each projection is from 50 rounds.
+
+| sensors | battery, mAh | first death, projected | in fact |
+|---|---|---|---|
+| 600 | 0.25 | 1,701 | 1,745 |
+| 200 | 0.1 | 619 | 676 |
+| 200 | 0.05 | 325 | 259 |
+
+The last battery holds only five shifts, so one shift too many empties it.

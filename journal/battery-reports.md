@@ -17,7 +17,11 @@ lowest bit tells them apart.
 ## When
 
 By the calendar, a report a day would cost a 24,000-sensor gateway eight a round, and a small battery could run out
-between two. So a sensor reports for each 2 C that it spends. COST
+between two. So a sensor reports for each 2 C that it spends.
+
+Over a day of `steady`, 1.2 reports reached the station in a round, and on `field`, with its reboots, 2.2. By calculation
+that is 6 and 9 bytes, or 7 and 10 µC for the neighbour on shift. It has a sixth of the shifts, so the reports take
+about 0.2% of the worst-off sensor's charge. At 24,000 sensors the same sum gives 0.5%.
 
 A host's restart reboots every sensor, and each must then report, as it may have a new battery. All at once they would
 pass a relay's limit of named values, and cost readings. Turns bound that to 64 a round on a 6,000-sensor bridge.
