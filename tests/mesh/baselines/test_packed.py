@@ -16,7 +16,6 @@ from oddspan.mesh.baselines.packed.firmware import Packer, Unpacker
 from oddspan.mesh.baselines.packed.ranges import SPREAD_UNIT
 from oddspan.mesh.collect.messages import Purpose
 from oddspan.mesh.mac.link import Link, Route
-from oddspan.mesh.routing.commission import Graph, neighbourhoods
 from oddspan.mesh.routing.growth import Appointment
 from oddspan.mesh.routing.offers import Neighbourhood, Request
 from oddspan.mesh.settings import Settings
@@ -122,11 +121,11 @@ def test_as_few_neighbours_as_can_carry_the_load_take_each_shift(tmp_path, monke
     assert shifts[0].isdisjoint(shifts[1])
 
 
-def test_the_first_tree_has_as_many_spines_as_the_later_ones(tmp_path):
+def test_the_first_tree_has_as_many_spines_as_the_later_ones(tmp_path, monkeypatch):
+    monkeypatch.setattr(firmware, "SPINE_SENSORS", 300)
+    monkeypatch.setattr(firmware, "_FURTHER_SPINE_SENSORS", 300)
     site = random_site(tmp_path, "disc", 900, rounds=2, degree=14)
-    graph = Graph(site.survey(0))
-    timeline = Timeline.of(Settings("packed", 3000, 1, 900), site.extent)
-    routes = rotation.first_tree(lambda sensors: 3, graph, neighbourhoods(graph, 0), timeline)
+    routes = routes_of(site, "packed")
     spines = [node for node in routes[site.sensors].children if routes[node].spine]
     assert len(routes) == site.sensors + 1
     assert [len(subtree(routes, node)) > site.sensors // 10 for node in spines] == [True] * 3
