@@ -381,9 +381,8 @@ class Conductor:
             return set()
         if (owing := evaluation.owing & able) and len(owing) * SLOW_PART > len(evaluation.answers):
             return owing
-        if (
-            evaluation.owing
-        ):  # No query can settle what lies near their readings, so it is planned without them.
+        # No new query can settle what lies near their readings, so it is planned without them.
+        if evaluation.owing:
             others = {g: report for g, report in reports.items() if g not in evaluation.owing}
             evaluation = this.evaluator.evaluate(this.queries, others)
         if not evaluation or evaluation.decided or not evaluation.consistent:
