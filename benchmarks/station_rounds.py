@@ -63,6 +63,7 @@ def main():
     gateways = [ModelGateway(site, row, settings.first_plan, options.seed) for row in range(site.gateways)]
     for number in range(options.rounds):
         decision, after_s, cpu_s, asks = play_round(conductor, gateways, number, settings.round_slots)
+        first = decision.explanation.passes[0]
         rows.append(
             {
                 "round": number,
@@ -70,6 +71,7 @@ def main():
                 "unreached": sum(stop - start for start, stop in decision.unreached),
                 "queries": len(decision.explanation.passes),
                 "asks": asks,
+                "plan, bytes down / up": f"{first.query_bytes} / {first.summary_bytes // site.gateways}",
                 "decided after, s": round(after_s, 1),
                 "CPU-s": round(cpu_s, 1),
                 "verdict": oracle.decision_fault(decision) or "right",

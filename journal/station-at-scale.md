@@ -49,7 +49,17 @@ fb426b9 waited for any repair of one sensor in 20,000. With the model's first gu
 looked fine. Real meshes took 19 to 22 s, which one round in four or five would then have taken too.
 
 A round of two queries still takes 16 to 17 s, as some mending gateway nearly always owes the second. Only firmware that
-answers a query before its rescue would shorten that.
+answers a query before its rescue would shorten that. With real stations (seed 32), three such rounds took 19, 22 and 24 s, and 5
+to 8 CPU-seconds: in each, a gateway with a long repair or a deep tree owed an answer. So they had better be rare.
+
+| plans with over 50 gateways | rounds 2 to 19 with a further query, seeds 11, 31 and 32 | a gateway's first summary in round 19, seed 32 |
+|---|---|---|
+| The usual margins | 2, 2 and 2 | 287 bytes |
+| **The wide margins of a mesh that has no time for a pass** | 0, 0 and 1 | 301 bytes |
+
+The figure for seed 31 with the usual margins is from real stations. The run of seed 32 also showed that a gateway which answered
+after the verdict could get a newer plan than the others had got. It was then asked again in the next round, before anybody else.
+Now it gets the same plan, and while such gateways are few, the others' next query does not wait for them.
 
 ## The cold round
 

@@ -311,6 +311,24 @@ def test_only_the_gateway_that_lacks_the_plan_is_asked_again(other_plan):
     assert (decision.status, asked(said)) == ("complete", [1])
 
 
+def test_one_gateway_of_many_that_lacks_the_plan_does_not_put_off_the_others_next_query():
+    steps = np.rint(np.random.default_rng(0).normal(0, 3000, 20_000))
+    mesh = cold(np.arange(len(steps)) % 10, steps)
+    mesh.gateways[4].plan = None
+    decision, said = paced(mesh, steps=steps)
+    assert decision.status == "complete"
+    assert {4} < {row for row, slot, _ in said if slot == said[0][1]}
+
+
+def test_a_gateway_that_answers_after_the_verdict_gets_the_plan_that_the_others_got(monkeypatch):
+    mesh = warm()
+    _, said = paced(mesh)
+    monkeypatch.setattr(mesh.conductor._planner, "plan", Query((blind(mesh.channels[0]),)))
+    mesh.conductor.receive(mesh.gateways[2].answer())
+    ((_, _, finish),), _ = mesh.conductor.drain()
+    assert finish.plan == said[-1][2].plan
+
+
 def test_a_sensor_heard_by_three_gateways_stays_with_its_home():
     mesh, lonely = warm(), int(np.argmax(STEPS[:EACH]))
     decision, said = paced(mesh, before=lambda: [gateway.heard.add(lonely) for gateway in mesh.gateways])

@@ -48,7 +48,7 @@ MOST_JUDGING: Final = 0.2
 FEW_GATEWAYS: Final = 50
 REPAIR_PART: Final = 1000
 """With more gateways nearly every round has a repair. A paced verdict then waits for repairs only while they
-could add one in so many of the site's sensors."""
+could add one in so many of the site's sensors, and plans get wide margins."""
 SLOW_PART: Final = 10
 """While fewer than one gateway in so many is slow, queries and plans are made without regard to them."""
 MOST_STEPS: Final = 48
@@ -104,6 +104,8 @@ class Conductor:
         self._planner = self._strategy.planner(self._channels)
         self.watcher = watcher
         self._inherit = True
+        self._standing = b""
+        """The plan of the last Finish. A late gateway gets it too, even if a review has made another."""
         self._term: int | None = None
         self._now = 0
         self._up = set(range(gateways))
@@ -151,7 +153,7 @@ class Conductor:
         if answer.round == self._round.number:
             self._note(report)
         elif answer.round < self._round.number and self._term is not None and not self._inherit:
-            finish = Finish(answer.round, self._term, self._plan())
+            finish = Finish(answer.round, self._term, self._standing or self._plan())
             self._words.append((gateway, slot + EXCHANGE_SLOTS, finish))
         for kept in self._reports, self._arrivals:
             while len(kept) > KEPT_ROUNDS:
@@ -335,7 +337,9 @@ class Conductor:
         }
 
     def _slow(self, evaluation: Evaluation) -> bool:
-        """Whether standing passes took so long that the round could seldom hold another."""
+        """Whether a further pass would come late: after slow standing passes, or after somebody's repair."""
+        if self._roster.gateways > FEW_GATEWAYS:
+            return True
         arrivals, most = self._arrivals[self._round.number], FIRST_ANSWER * self._round_slots
         slow = sum(arrivals[g] > most for g, answer in evaluation.answers.items() if answer.branches)
         return self._round.number > 0 and slow * SLOW_PART >= len(evaluation.answers)
@@ -354,7 +358,9 @@ class Conductor:
         if not audience.able or this.steps >= MOST_STEPS:
             return False
         this.queries = this.queries or self._opening([answers[g].queries for g in sorted(audience.able)])
-        asked = self._out_of_step(answers, audience) or self._in_doubt(reports, audience)
+        asked = self._out_of_step(answers, audience)
+        if len(asked) * SLOW_PART <= len(answers):
+            asked |= self._in_doubt(reports, audience)
         if not asked:
             return False
         this.slot, this.steps = slot, this.steps + 1
@@ -416,6 +422,7 @@ class Conductor:
             self._plan(),
             self._roster.by_home(evaluation.coverage.unreached if evaluation else []),
         )
+        self._standing = plan
         for gateway in sorted(self._heard.keys() & self._up):
             held = self._heard[gateway].answer.queries
             standing = held[0] if self._inherit and held else plan
