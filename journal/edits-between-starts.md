@@ -1,5 +1,7 @@
 # A site that is edited between two starts
 
+[Revisions](revisions.md) have since replaced the refusal of zeros, and the fresh start after new links.
+
 ## Zeros
 
 A changed `zero` closed a sensor's alarm with no trace of why, as the site's fingerprint left zeros out.

@@ -1,0 +1,85 @@
+# Revisions of a site in one log
+
+A log belonged to one site. A new zero, channel or sensor was refused, so each season meant a new log and the loss of
+history and alarms. The change had to be saved once, reach sensors by radio, and never let a reading under an old zero
+be judged as current. It also had to cost no battery in the rounds between revisions.
+
+Only the ports and the lists of versions were built both ways. The other options lost on paper, and have no numbers.
+
+## What the log holds
+
+| option | verdict |
+|---|---|
+| A new kind of entry | Changes log format 1 and the replicas' protocol |
+| Differences only | Every reader must replay them, and every kind of edit needs a format |
+| **The four files as notes, in pieces named by digest, and a note `revision-N`** | The log already saves each id once, which is the compare-and-set. A revision is read by the loader of any site |
+
+## When it comes into force
+
+A first round that is fixed in the revision needs a lead time, and is wrong whenever a leader dies or a gateway is cut
+off for longer. So a gateway takes a revision up when it has it, and says so in each Answer. The stations follow.
+
+Sending letters ahead of that round would have spared the wait, but each sensor would hold two settings and a date. We
+took the wait: one sensor is back in 2 rounds, and all 6,000 in 5.
+
+## Numbers and ports
+
+Renumbering sensors by each roster would have changed every route, alarm and stored list. So a number is for life, and
+the roster's order is kept apart, for ties.
+
+A node's *ports*, its short numbers for its neighbours, at first followed each survey's order (`2cc0a7c`). A sensor that
+had its letter then disagreed with a neighbour that had none yet, and the letter for that one could need the very link.
+
+| ports | seeded soak runs with revisions that failed |
+|---|---|
+| Follow each survey | 6 of 60, of which 3 were faults of the harness or a host |
+| The same, with a poll for the sensors that were cut off | 5 of 100, with sensors stranded |
+| **Stable: a new link takes a new port** (`8cd40b9`) | 1 of 70 |
+
+That last failure was not about ports. A relay that rescues a sensor takes its turn early, before the post has come,
+and the mesh had grown deeper than it was timed for. Relays now keep late post for the next round, and a mesh that is over
+6 hops deeper is installed afresh. A later seed had two early turns on one path, which `c52e9d1` mends.
+No seed ever gave a wrong verdict: each failure was a sensor that stayed unreached, or a crash.
+
+## Knowing that a reading is current
+
+| option | verdict |
+|---|---|
+| The gateway remembers who has acknowledged | Wrong after its reboot, or when a sensor boots from an older flash |
+| One epoch for the whole mesh | One new zero costs 6,000 letters |
+| A sum of versions in each summary | Says that someone is behind, but not who, and two errors can cancel |
+| **A revised sensor stamps each reading, and summaries list the versions** | The gateway needs no memory. The next reading is the acknowledgement |
+
+A site without revisions pays 1 bit in each aggregator's report, 2 in each call and 1 in each wave that is not empty.
+
+Stamps stay for good. On the built-in bridge, in rounds 50 to 338 after a revision in round 30:
+
+| zeros | share of raw | radio µC a round, mean | dearest sensor |
+|---|---|---|---|
+| Never changed | 10.34% | 241.4 | 811 |
+| All changed before round 0, so no stamps | 10.36% | 241.7 | 814 |
+| All revised | 10.88% | 243.4 | 767 |
+
+The dearest sensor is another in each run, and revisions that send nothing by radio move it between 807 and 865 µC.
+
+We guessed that the half point came from the lists of versions, and listed only the exceptions to the usual version
+(`61264fc`). That gave 10.87%, so it went again. A report already sends only what changed in its lists, which leaves the stamps.
+
+## Carrying letters
+
+Errands in waves were there already, but a wave's frame holds about 110 bytes and goes to every forwarder. A new season is
+1.4 MB on the air. So letters go in parcels after the verdict, where they delay nothing, and only down the branches that have post.
+
+## What still costs a round
+
+On small meshes with 5% loss, over 16 seeds for each kind:
+
+| change | seeds in which an untouched sensor lost a round |
+|---|---|
+| Add, move or replace a sensor; add a gateway | 0 |
+| Retire sensors | 3 |
+| Retire a gateway | 2, and 3 more were installed afresh |
+| A new survey | 5 |
+
+The simulated link or relay goes at once, before any letter can warn its children. Keeping the old and new links side by
+side for a while would hide that, but no installer's work is so tidy.
