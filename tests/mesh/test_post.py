@@ -14,6 +14,7 @@ from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.messages import Contributors, Report
+from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.post import parcels
@@ -115,6 +116,31 @@ def test_the_number_of_hosts_changes_nothing(tmp_path, kind):
     one, three = (revised(tmp_path / str(hosts), kind, hosts=hosts, cut_across=True)[1] for hosts in (1, 3))
     assert one.decisions == three.decisions and one.radio == three.radio
     assert np.array_equal(one.meters.total_uc, three.meters.total_uc)
+
+
+def test_a_new_gateway_gets_its_sensors_with_the_next_change_of_tree(tmp_path):
+    chain = [(sensor, other) for sensor in range(60) for other in range(sensor + 1, min(sensor + 7, 60))]
+    write_site(tmp_path, random_readings(60, 80), [*chain, *((60, sensor) for sensor in range(6))])
+
+    def far_end(rows):
+        names = {row[column] for row in rows[len(chain) - 6 : len(chain)] for column in "ab"}
+        return rows + [rows[-1] | {"a": "new", "b": name} for name in sorted(names)]
+
+    edit_site(
+        tmp_path,
+        tmp_path / "revisions/2",
+        gateways=lambda rows: [*rows, rows[0] | {"gateway": "new"}],
+        links=far_end,
+    )
+    heard, close = {}, Absence.close_round
+
+    def note(absence, number, sensors, *rest):
+        heard[absence.own] = len(sensors)
+        close(absence, number, sensors, *rest)
+
+    with patch.object(Absence, "close_round", note):
+        assert play(load_site(tmp_path)).decisions[-1].status == "complete"
+    assert min(heard.values()) >= 15
 
 
 def test_a_mesh_that_becomes_much_deeper_is_installed_afresh(tmp_path):

@@ -51,6 +51,8 @@ class Absence:
         """While a region is waking up, helpers send trains in every round: up to this one."""
         self._parents: dict[int, int] = {}
         """Those of them that a parent has reported silent."""
+        self._leaving: Set[int] = frozenset()
+        """Those that a revision has given to another gateway. They need a change of tree to go."""
 
     def resurveyed(self, graph: Graph, newcomers: dict[int, int]) -> "Absence":
         """Under a new survey. The newcomers' parents send them beacons."""
@@ -58,7 +60,7 @@ class Absence:
         known = frozenset(new._nodes[:-1].tolist()) - newcomers.keys()
         new._expected, new._waking = self._expected & known, self._waking
         new._since = {each: since for each, since in self._since.items() if each in known}
-        new._parents = self._parents | newcomers
+        new._parents, new._leaving = self._parents | newcomers, (self.own | self._leaving) - new.own
         return new
 
     def expect_nobody(self) -> None:
@@ -69,7 +71,7 @@ class Absence:
     @property
     def guests(self) -> int:
         """How many sensors of other gateways it heard in the last round."""
-        return len(self._expected - self.own)
+        return len(self._expected - self.own - self._leaving)
 
     def newly_missing(self, heard: Set[int]) -> Set[int]:
         return self._expected - heard
@@ -87,7 +89,7 @@ class Absence:
         if sum(number - self._since[each] > 1 for each in self._since.keys() & heard) >= _WAKING_SENSORS:
             self._waking = number + 1
         self._since = {each: self._since.get(each, number) for each in absent if each not in heard}
-        self._expected = heard
+        self._expected, self._leaving = heard, self._leaving & heard
         self._parents = {each: parent for each, parent in self._parents.items() if each in self._since}
 
     def note_silent(self, parents: dict[int, int]) -> None:
