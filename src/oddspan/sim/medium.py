@@ -13,8 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from functools import lru_cache
 from heapq import heappop
-from operator import attrgetter
-from typing import Any, Final, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,8 +28,6 @@ from oddspan.sim.node import NO_STEP, WAKES, Node
 from oddspan.sim.radios import Radios
 from oddspan.sim.trace import Trace
 from oddspan.site.model import Event, Readings, to_step
-
-_DEPTH: Final = attrgetter("depth")
 
 
 @dataclass(frozen=True)
@@ -300,15 +297,12 @@ class Medium:
 
     def _quiet_until(self) -> int:
         """The first slot in which a border node could send, unless another host's frame is heard."""
-        agenda, slot = self._radios.agenda, self.now
+        slot = self.now
         if slot >= self._renew_quiet:
             quiet = slot + -slot % self.world.round_slots
             quiet = min(quiet, self._events[0].slot) if self._events else quiet
             quiet = min([quiet, *(slot + node.depth for node in self._waiting)])
-            while slot < quiet:
-                for due in filter(None, agenda.get(slot, ())):
-                    quiet = min(quiet, slot + min(map(_DEPTH, due)))
-                slot += 1
+            quiet = self._radios.reach_border(slot, quiet)
             self._quiet, self._renew_quiet = quiet, (self.now + quiet + 1) // 2
         return self._quiet
 

@@ -4,10 +4,10 @@ cimport cython
 cdef class Node:
     cdef public int kind, row
     cdef public bint has_clock
-    cdef public long long base, passed, tuned, charged, charge, scan_end, own_now, booted
+    cdef public long long base, passed, tuned, charged, charge, scan_end, own_now, booted, depth
     cdef public double drift, clock_offset
     cdef public tuple step, following
     cdef public dict queue
-    cdef public object number, resume, sides, depth, inbox, firmware, flash
+    cdef public object number, resume, sides, inbox, firmware, flash
 
     cdef tuple take_step(self, result)

@@ -29,6 +29,8 @@ cdef class Radios:
     cdef _skip_overrun(self, Node node, earliest)
     @cython.locals(index=number_t, cell=number_t, slot=number_t, last=number_t)
     cdef _tune(self, Node node)
+    @cython.locals(node=Node, due=dict)
+    cpdef reach_border(self, number_t slot, number_t until)
     cpdef start_scan(self, Node node, slot)
     cpdef settle(self, Node node, before)
     cdef _charge_cells(self, Node node, number_t count)

@@ -236,6 +236,15 @@ class Radios:
         self.agenda[half >> 1]
         Border.watch(node.sides, half)
 
+    def reach_border(self, slot: int, until: int) -> int:
+        """The first slot, from here up to `until`, by which a pending step could reach a border."""
+        while slot < until:
+            for due in self.agenda.get(slot, ()):
+                for node in due:
+                    until = min(until, slot + node.depth)
+            slot += 1
+        return until
+
     def start_scan(self, node: Node, slot: int) -> None:
         node.charged, node.tuned = slot, slot + node.step[2]
         self._next_cells[node.row] = _ANY_CELL
