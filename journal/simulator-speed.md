@@ -220,3 +220,11 @@ cannot leave a stale one in use.
 
 So the target is missed. A round with growth is 17 million bytecodes in 600,000 calls and resumptions, and no function has over
 8% of those bytecodes.
+
+At a load of 16 to 20, side by side, `steady`, `drift` and `field` took 0.36, 0.51 and 0.56 over all processes.
+
+60,000 sensors peaked at 19.5 KB a sensor on one host, and wrote the same files on ten. Thirty rounds took 132 s on one host at a
+load of 8, and 37 s on ten at a load of 20, start-up included. At a load of 7 to 9, two runs on ten hosts took 0.75 and 0.87 s a
+round without start-up, against about 3.8 s on one: four to five times as fast, where the target is six. Each of the ten takes 0.53
+to 0.71 CPU-seconds for what costs one host 0.38. Borders and sockets are about an eighth of that, and the rest of the rise is
+unexplained. Compiling the search for quiet claims saved 2% on three hosts.

@@ -76,3 +76,18 @@ happened with two seeds of eight.
 The conductor was not the cost: 0.6 s of 5.4 s a round. Each of the 250 idle reports a second woke the desk's thread, and the
 threads then passed the interpreter back and forth. With over 250 peers the desk now takes reports ten times a second, and the
 median fell to 3.0 s. Summaries are decoded as they come, while the station would only wait.
+
+## With real stations
+
+`benchmarks.scale_rehearsal`, 20 rounds each, with ten hosts and the leader killed, at loads of 6 to 28. No verdict was wrong or late.
+
+| code | seed | cold round | median | worst | station's CPU, median / most |
+|---|---|---|---|---|---|
+| 3abea04 | 31 | 18.4 s | 8.8 s | 16.7 s | 2.9 / 5.2 s |
+| fa661e9 | 32 | 17.9 s | 8.8 s | 24.1 s | 2.9 / 8.3 s |
+| d011c9c, with wide margins | 33 | 21.5 s | 8.9 s | 17.1 s | 3.4 / 6.4 s |
+
+The target of 4 CPU-seconds holds for the median, and not for a round with further queries.
+
+52 real meshes, with ten times the reboots, ran on four busy cores at 3abea04. They took 22.2 s cold, then 9.0 s in the median and
+20.3 s at worst. That round waited for a repair of 1,329 sensors, which at that size is over one in 1,000.
