@@ -115,7 +115,7 @@ class Scenario:
             (commission, "LEAST_SPINE_SENSORS", self.scale, 2),
             (commission, "_SPINE_REACH_HOPS", self.scale, 2),
             (absence, "_MOST_ERRANDS", self.scale, 24),
-            (absence, "_MOST_NAMED", self.scale, 8),
+            (absence, "_FEW_BEYOND", self.scale, 2),
             (plan, "_BLIND_NAMES", self.byte_cost, 1),
             (plan, "_BLIND_CELLS", self.byte_cost, 8),
         ]

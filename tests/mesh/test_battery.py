@@ -56,9 +56,9 @@ def test_a_low_battery_and_a_new_one_are_each_reported_at_once_and_again():
 
 def test_both_sorts_of_note_share_a_list_and_cover_nobody():
     kinds = Kinds(2)
-    notes = kinds.silence_note(9, 4) | kinds.silence_note(5, 8) | kinds.charge_note(7, 0)
+    notes = kinds.silence_note(9, 4, True) | kinds.silence_note(5, 8, False) | kinds.charge_note(7, 0)
     named = values.decode(values.encode(notes | kinds.charge_note(2, code_of(255)), 0), 0)
-    assert (kinds.silent(named), kinds.charges(named)) == ({9: 4, 5: 8}, [(2, 255), (7, 0)])
+    assert (kinds.silent(named), kinds.charges(named)) == ({9: (4, True), 5: (8, False)}, [(2, 255), (7, 0)])
     assert not kinds.sensors(named)
 
 

@@ -56,8 +56,9 @@ def test_a_call_confirms_a_report_only_if_no_later_pass_has_been_left_unfinished
 
 
 def test_a_child_that_never_acknowledges_keeps_its_sibling_from_one_beat_only(relay):
-    order = [to for to, _ in sent(relay, Call(Purpose.FINAL), deaf=[ELDER])]
-    assert order[:3] == [ELDER, ELDER, YOUNGER]
+    (first, _), (second, _) = sent(relay, Call(Purpose.FINAL))
+    order = [to for to, _ in sent(relay, Call(Purpose.FINAL), deaf=[first])]
+    assert order[:3] == [first, first, second]
 
 
 @pytest.mark.parametrize(("to", "next_step"), [(YOUNGER, TAKE_TIME), (ELDER, LISTEN)])

@@ -15,9 +15,9 @@ from oddspan.mesh.routing.offers import Offer, Request
 
 EXTREMES = [0, 1, -1, 2**31 - 1, -(2**31)]
 ERRANDS = [
-    Errand(3, 900_000, 5),
-    Errand(4, 0, 0, Means.OPEN_OFFER, 1 << 23 | 1),
-    Errand(70_000, 69_999, 0, Means.PARENTS_BEACONS),
+    Errand(3, Means.OFFER, 5, 1),
+    Errand(4, Means.SEARCH, 0, 1 << 23 | 1),
+    Errand(70_000, Means.PARENTS_BEACONS),
 ]
 
 
@@ -108,7 +108,7 @@ def test_a_wave_survives(way, errands, gateway):
 
 
 def test_a_wave_keeps_the_first_of_its_errands_that_fit_one_frame():
-    errands = [Errand(10 * helper, helper, 1) for helper in range(100)]
+    errands = [Errand(10 * helper, Means.OFFER, 1, helper) for helper in range(100)]
     payload = Wave(Way.OPEN, errands).encode()
     kept = Wave.decode(payload).errands
     assert MAX_PAYLOAD - 8 < len(payload) <= MAX_PAYLOAD
@@ -116,8 +116,8 @@ def test_a_wave_keeps_the_first_of_its_errands_that_fit_one_frame():
 
 
 def test_offers_requests_and_appointments_survive():
-    for offer in Offer(0, 0, 0), Offer(160, 4000, 90, True, True, 30_000, 6, 7, 0, 23, False, 1 << 23 | 2):
-        assert Offer.decode(offer.encode(500), 500) == offer
+    for offer in Offer(0, 0, 0), Offer(160, 4000, 90, True, True, 30_000, 6, 7, 1 << 23 | 2, 19, 20):
+        assert Offer.decode(offer.encode()) == offer
     for request in Request(0, 0), Request(999, 4000, 30_000, (0, 800, 3)):
         assert Request.decode(request.encode()) == request
     appointment = Appointment(frozenset({0, 11}), 4000)
@@ -146,7 +146,7 @@ def test_a_long_report_is_put_together_from_parts_in_any_order(size):
             lambda data: Call.decode(data, 5),
         ),
         (Wave(Way.OPEN, ERRANDS).encode(), Wave.decode),
-        (Offer(1, 400, 9, target=3).encode(5), lambda data: Offer.decode(data, 5)),
+        (Offer(1, 400, 9, named=3, depth=1).encode(), Offer.decode),
         (Request(9, 400, 30_000, (0, 800)).encode(), Request.decode),
     ],
     ids=["values", "report", "call", "wave", "offer", "request"],

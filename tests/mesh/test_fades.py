@@ -94,7 +94,7 @@ def test_13_a_child_is_heard_though_its_cell_falls_on_its_parents_in_every_sweep
     with patch.object(Timeline, "child_slot", a_sweep_earlier):
         routes = routes_of(site)
         sharing = [node for node in range(SENSORS) if routes[node].parent_slot - routes[node].slot == sweep]
-        node = min(sharing, key=lambda node: len(subtree(routes, node)))
+        node = max(sharing, key=lambda node: len(subtree(routes, node)))
         events = fade(site, node, routes[node].parent, 0, 4)
         assert not lost(site, *events)[2]
         with rewritten(Sweeps.run, "cell + sweep % 2", "cell"):

@@ -1,7 +1,6 @@
 """The rules of docs/mesh.md. Each test builds a rule's situation, and plays it with the rule and without."""
 
 from collections import Counter
-from itertools import pairwise
 from unittest.mock import patch
 
 import numpy as np
@@ -9,7 +8,7 @@ import pytest
 
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
-from oddspan.mesh import duty, timeline
+from oddspan.mesh import timeline
 from oddspan.mesh.collect.messages import FIRST_PLAN, Contributors, Report
 from oddspan.mesh.collect.relay import MOST_FORWARDED, Relay
 from oddspan.mesh.collect.values import Kinds
@@ -20,7 +19,7 @@ from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.mac import hopping, uplink
 from oddspan.mesh.mac.link import Link, Route
 from oddspan.mesh.radio import TAKE_TIME
-from oddspan.mesh.routing import beacons, growth
+from oddspan.mesh.routing import beacons, doors, growth, offers, search
 from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.sensor import Sensor
 from oddspan.sim.local import play
@@ -125,20 +124,29 @@ def test_2_a_report_that_arrives_costs_no_acknowledgement(tmp_path):
 
 
 def test_3_a_named_value_is_counted_only_if_no_summary_has_counted_it(tmp_path):
-    """A cut-off aggregator finds a way, after some of its children have sent their values by others.
+    """Some helpers have heard no confirmation, so they send their own values again with the rescued one.
 
     Every reading is an outlier, unless it is counted twice.
     """
     readings, channels = [np.arange(SENSORS) * 100] * 3, {"strain": {"k": 1, "threshold": 50}}
     site = random_site(tmp_path, "strip", SENSORS, degree=14, loss=0, readings=readings, channels=channels)
     routes = routes_of(site)
-    death = cut(site, routes, max(routes[SENSORS].children, key=lambda node: len(subtree(routes, node))))
+    leaf = next(node for node in range(SENSORS) if not routes[node].children and routes[node].ring > 4)
+    links = site.links(np.array([leaf]))
+    helpers = {*links.a.tolist(), *links.b.tolist()} - {leaf, routes[leaf].parent}
+    events = [cut(site, routes, leaf)]
+    for node in sorted(helpers):
+        deaf = (
+            event(site, 2, at, "one_way_loss", routes[node].parent, node, loss)
+            for at, loss in ((0, 1), (7, 0))
+        )
+        events += deaf
 
     def both(files, file, queries):
         return len(file.contributors.sensors & files._kinds.sensors(files.named))
 
     def outliers():
-        return len(play(site, events=[death]).decisions[2].channels[0].threshold)
+        return len(play(site, events=events).decisions[2].channels[0].threshold)
 
     with watched(Files, "answer", both) as doubles:
         assert outliers() == SENSORS
@@ -197,7 +205,7 @@ def test_5_a_sensor_sends_again_by_a_new_way_what_it_has_sent(site, routes, forw
     with booted() as sensors:
         assert not any(lost(site, cut(site, routes, forwarder), rounds=3))
     assert sensors[forwarder].link.route.parent != routes[forwarder].parent
-    with rewritten(Duty._seek, "held = self._relay.named", "held = {}"):
+    with rewritten(Duty._reply, "if self._owed else", "if False else"):
         assert forwarder in lost(site, cut(site, routes, forwarder), rounds=3)[2]
 
 
@@ -208,7 +216,8 @@ def test_6_the_gateway_sends_errands_to_the_neighbours_of_those_that_it_lacks(si
     (errands,) = rescues
     links = site.links(np.array(sorted(branch)))
     pairs = {frozenset(pair) for pair in zip(links.a.tolist(), links.b.tolist(), strict=True)}
-    assert all(each.target in branch and {each.helper, each.target} in pairs for each in errands)
+    for each in errands:
+        assert 0 < each.named.bit_count() <= sum({each.helper, node} in pairs for node in branch)
     assert sum({each.helper, forwarder} in pairs for each in errands) > 3
     with no_offers():
         assert lost(site, cut(site, routes, forwarder), rounds=3)[2] == branch
@@ -227,30 +236,75 @@ def test_7_a_sensor_that_takes_an_offer_brings_its_children_and_keeps_its_slot(s
     assert route.parent != before.parent
     assert (route.slot, rounds) == (before.slot, [2])
     assert route.children.keys() >= before.children.keys() - {route.parent}
-    with rewritten(Duty._seek, "link.route if link.route.children else None", "None"):
+    with rewritten(search.follow, "route if route.children or passes_on else None", "None"):
         assert 3 in rescues()[1]
 
 
-def test_7_whoever_takes_an_open_offer_offers_in_turn(tmp_path):
-    """Sensor 0 dies. Its children stand in a row, and only the first of them hears anyone else."""
-    row = range(3, 9)
-    links = [(9, 0), (9, 1), (1, 2), (2, 3), *((0, node) for node in row), *pairwise(row)]
-    site = write_site(tmp_path, random_readings(9, 4), links, events=[(2, 0, "sensor_off", 0)])
-    assert list(routes_of(site)[0].children) == list(row)
-    with watched(duty, "_recruit", lambda *arguments: arguments[-1] is None) as passed_on:
-        assert lost(site)[3] == {0}
-    assert sum(passed_on) > 3
-    with rewritten(Duty._seek, "= parent.open,", "= False,"):
-        assert lost(site)[3] > {0}
+@pytest.fixture(scope="module")
+def middle(routes):
+    """Of the spine."""
+    return max(
+        (node for node in range(SENSORS) if routes[node].ring == 4), key=lambda n: len(subtree(routes, n))
+    )
+
+
+def test_7_a_search_is_passed_on_and_only_the_sensors_on_its_way_move(site, routes, middle):
+    below = subtree(routes, middle)
+    with (
+        booted() as sensors,
+        watched(offers, "send", lambda link, _, content, *more: content.level and link.node) as passed_on,
+    ):
+        assert not any(lost(site, cut(site, routes, middle), rounds=4))
+    moved = [each for each in below if sensors[each].link.route.parent != routes[each].parent]
+    assert 1 <= len(moved) <= timeline.SEARCH_STEPS < len(below) // 4 < len(set(passed_on))
+    with rewritten(search.follow, "if not (needs or requests):", "if False:"), booted() as sensors:
+        played(site, cut(site, routes, middle), rounds=4)
+    assert sum(sensors[each].link.route.parent != routes[each].parent for each in below) > len(below) // 4
+
+
+def test_7_a_search_finds_an_aggregator_that_no_helper_hears(site, routes, middle):
+    below = set(subtree(routes, middle))
+    links = site.links(np.array([middle]))
+    outside = {*links.a.tolist(), *links.b.tolist()} - below
+    deaths = [event(site, 2, 0, "link_loss", middle, each, 1.0) for each in outside]
+    assert not any(lost(site, *deaths, rounds=3))
+    with rewritten(search.follow, "step < search.depth", "False"):
+        assert middle in lost(site, *deaths, rounds=3)[2]
+
+
+def test_7_a_sensor_asks_each_that_it_heard_until_one_acknowledges(site, routes, forwarder):
+    """The one that it asks first cannot hear it."""
+    links = site.links(np.array([forwarder]))
+    others = sorted({*links.a.tolist(), *links.b.tolist()} - {*subtree(routes, forwarder)})
+    with watched(offers, "request", lambda link, route, *_: link.node == forwarder and route.parent) as asked:
+        played(site, cut(site, routes, forwarder), rounds=3)
+    (first,) = set(asked) & set(others)
+    events = cut(site, routes, forwarder), event(site, 2, 0, "one_way_loss", forwarder, first, 1.0)
+    with booted() as sensors:
+        assert not any(lost(site, *events, rounds=3))
+    assert sensors[forwarder].link.route.parent in set(others) - {first, routes[forwarder].parent}
+    with rewritten(offers.join_any, "key=itemgetter(0))", "key=itemgetter(0))[:1]"), booted() as sensors:
+        played(site, *events, rounds=3)
+    assert sensors[forwarder].link.route.parent not in set(others) - {routes[forwarder].parent}
+
+
+def test_7_a_sensor_that_no_offer_reaches_knocks_at_its_neighbours_doors(site, routes, forwarder):
+    with no_offers(), patch.object(beacons, "train", lambda *_, **__: iter(())):
+        with watched(doors, "knock", lambda link, *_: link.node) as knocks:
+            rounds = lost(site, cut(site, routes, forwarder))
+        assert forwarder in knocks and forwarder in rounds[2]
+        assert not rounds[-1]
+        with patch.object(doors, "keep", lambda _: iter(())):
+            assert forwarder in lost(site, cut(site, routes, forwarder))[-1]
 
 
 def test_8_children_take_an_aggregators_silence_for_its_death(site, routes, aggregator):
     """It dies just after confirming their reports, and before its own has got through."""
     second = (routes[aggregator].slot + 5) / 100
     events = cut(site, routes, aggregator), event(site, 2, second, "sensor_off", aggregator)
-    with watched(Duty, "_seek", lambda self, _: (self._link.node, self.reach)) as seekers:
+    with watched(Duty, "_seek", lambda self, *_: (self._link.node, self.reach)) as seekers:
         assert lost(site, *events, rounds=3)[2] == {aggregator}
-    assert set(seekers) >= {(node, Reach.ADRIFT) for node in subtree(routes, aggregator)[1:]}
+    assert set(seekers) >= {(node, Reach.ADRIFT) for node in routes[aggregator].children}
     with rewritten(Duty._wave_of_parent, "if expected:", "if False:"):
         assert lost(site, *events, rounds=3)[2] == set(subtree(routes, aggregator))
 

@@ -5,9 +5,10 @@ In each it learns whether it has a way to a gateway, and tells its children. If 
 it has not, it listens for offers, joins one, and sends what it holds by the new way.
 """
 
-from collections.abc import Callable
+from bisect import bisect_left
 from contextlib import suppress
 from enum import Enum
+from itertools import takewhile
 from typing import Final, Self
 
 from oddspan.errors import DecodeError
@@ -22,31 +23,30 @@ from oddspan.mesh.collect.messages import (
     Wave,
     Way,
     errands_for,
-    replied,
+    search_depth,
 )
 from oddspan.mesh.collect.relay import Digest, Relay
 from oddspan.mesh.collect.sweeps import Sweeps
 from oddspan.mesh.mac import downlink, frames, uplink
 from oddspan.mesh.mac.frames import AGGREGATOR, RESCUE_PASS, STANDING_PASS
-from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.jobs import PAUSE, Job, Jobs
-from oddspan.mesh.mac.link import Link
+from oddspan.mesh.mac.link import Link, Route
 from oddspan.mesh.mac.uplink import LONG_PATIENCE_PERIODS, Feed, Receipt
 from oddspan.mesh.post import parcels
 from oddspan.mesh.post.letters import Calibration, Mailbox
 from oddspan.mesh.radio import Steps
-from oddspan.mesh.routing import offers
+from oddspan.mesh.routing import search
 from oddspan.mesh.routing.offers import Neighbourhood, Offer
-from oddspan.mesh.timeline import PATIENCE_PERIODS, WAVE_REPEATS
+from oddspan.mesh.timeline import PATIENCE_PERIODS, SEARCH_STEPS, WAVE_REPEATS, Search
 
-_CUT_STEPS: Final = 2
-"""The children of an aggregator that is cut off listen only this long: enough to let an offer in to it."""
-_EAGER_ROUNDS: Final = 4
-"""After so many rounds without a way, a sensor listens through a whole window only once in as many."""
+_EAGER_ROUNDS: Final = 3
+"""After so many rounds without a way, a sensor listens for a search in only one window a round."""
 _POOR_LOSS: Final = 0.3
 _LOSS_ROUNDS: Final = 4
-_WEIGHTY_VALUES: Final = 8
-"""With so many values, a sensor in doubt takes any offer: the gateway cannot name each often enough."""
+WEIGHTY_VALUES: Final = 8
+"""With so many values, a sensor in doubt listens in every window, and gives its parent up sooner."""
+_UNSURE_WINDOWS: Final = 2
+"""The others listen in so many. Later ones are held only for a large gap."""
 _LATE_POST_ROUNDS: Final = 4
 """Late news of post is repeated for up to so many, so that it passes several early turns on one path."""
 _OVERDUE_PERIODS: Final = PATIENCE_PERIODS + 6
@@ -97,10 +97,9 @@ class Memory:
         self.known: Contributors | None = None
         """The same, once a call has shown that its parent has that report."""
 
-    @property
-    def wave_listens(self) -> int:
-        """Over a poor link a single listen would miss too many errands."""
-        return WAVE_REPEATS if self.under_aggregator or self.loss > _POOR_LOSS else 1
+    def wave_listens(self, route: Route) -> int:
+        """Over a poor link a single listen would cost its whole branch too many errands."""
+        return WAVE_REPEATS if self.under_aggregator or (self.loss > _POOR_LOSS and route.children) else 1
 
     @property
     def relays_detours(self) -> bool:
@@ -123,10 +122,10 @@ class Duty:
         self._owed = reach != Reach.OPEN
         """Whether the values that it named may be lost, unless it sends them again."""
         self._aggregator = self._done = self._joined = False
-        self._named = False
-        """An offer has said that the gateway lacks it, and it has not joined since."""
-        self._called = False
-        """Whether a call has come since the last window."""
+        self._heard_cut = False
+        """In the last window."""
+        self._confirmed = False
+        """Its parent has its last report."""
         self._due: int | None = None
         """While it waits for a call: when that is overdue."""
         self._tag = 0
@@ -146,10 +145,31 @@ class Duty:
             return 2  # An aggregator that is cut off has no better clock.
         return 0 if self._link.synced >= self._link.base else 1 + (self.reach == Reach.ADRIFT)
 
+    @property
+    def stranded(self) -> bool:
+        """An aggregator's last call may only be late."""
+        return bool(self.misses) if self._aggregator else self.reach != Reach.OPEN
+
+    @property
+    def aggregator(self) -> bool:
+        return self._aggregator
+
+    @property
+    def is_spent(self) -> bool:
+        """Whether it aggregates for so few that it had better forward again."""
+        relay, route = self._relay, self._link.route
+        if (
+            route.spine
+            or relay.reports
+            or any(each.aggregator and each.standing for each in route.children.values())
+        ):
+            return False
+        return self._done and 0 < len(relay.kept) <= self._memory.digest.most_forwarded // 2
+
     def forward(self, window: int, wave: Wave | None) -> Self:
         """Attend the windows from this one on, of which it may already have the wave."""
         link, memory = self._link, self._memory
-        self.jobs.start(self._attend(window, wave))
+        self.jobs.meek = self.jobs.start(self._attend(window, wave))
         if link.timeline.sweeps and (self._aggregator or memory.relays_detours):
             by_spine = self._aggregator or (memory.under_aggregator and link.route.parent_ring > 0)
             link.open_detours(memory.around.ways, self.jobs, seldom=not by_spine)
@@ -178,7 +198,14 @@ class Duty:
         self._memory.unsure_of_plan = True
         if relay.plan or swept or len(relay.named) > self._memory.digest.most_planless:
             relay.keep()
-        yield from self._answer(STANDING_PASS, None, cell, feeds, start.__add__)
+        yield from self._answer(
+            STANDING_PASS,
+            None,
+            cell,
+            feeds,
+            start + link.route.parent_slot,
+            start + link.timeline.top,
+        )
 
     # Calls
 
@@ -193,10 +220,14 @@ class Duty:
 
     def _await_call(self, leaves_gateway: int) -> None:
         link, lag = self._link, self._link.timeline.lag(self._link.route.slot)
-        self._due = max(link.now + 2 * lag, leaves_gateway) + lag + _OVERDUE_PERIODS * link.timeline.period
+        self._due = (
+            max(link.now + 2 * lag * link.route.on_spine, leaves_gateway)
+            + lag
+            + _OVERDUE_PERIODS * link.timeline.period
+        )
         if self._listening:
             self.jobs.stop(self._listening)
-        self._listening = self.jobs.start(self._hear_call(leaves_gateway + lag))
+        self._listening = self.jobs.start(self._hear_call(leaves_gateway + lag * link.route.on_spine))
 
     def _hear_call(self, earliest: int) -> Steps[None]:
         link, relay, memory, timeline = self._link, self._relay, self._memory, self._link.timeline
@@ -211,7 +242,7 @@ class Duty:
                 continue
             if call.purpose != Purpose.RESCUE or 0 <= call.start < len(timeline.windows):
                 break
-        self._listening, self._due, self._called = None, None, True
+        self._listening, self._due = None, None
         self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent if call.confirms else None
         relay.named, link.route.gateway, link.keeps = {}, call.gateway, call.keeps
         link.post = call.post
@@ -228,7 +259,9 @@ class Duty:
         else:
             relay.pass_on(self.jobs, self._tag, call)
             if call.purpose == Purpose.HOLD:
-                self._await_call(link.now)
+                passed = link.now - link.origin - timeline.lag(link.route.slot)
+                self._errands.setdefault(bisect_left(timeline.windows, passed), call.errands)
+                self._await_call(link.origin + call.start)
                 return
             self._done, self._errands[None] = True, call.errands
             link.close_detours()
@@ -245,17 +278,12 @@ class Duty:
 
     def _query(self, call: Call) -> Steps[None]:
         link, relay, number = self._link, self._relay, self._tag & frames.PASS
-
-        def cell_of(slot: int) -> int:
-            return link.origin + call.reply_slot(link.timeline, slot)
-
+        end = link.origin + call.start
         relay.forget(call.forget)
         feeds = relay.pass_on(self.jobs, self._tag, call)
-        cell = yield from uplink.gather(
-            link, number | AGGREGATOR, cell_of(link.route.slot), feeds, link.limit
-        )
+        cell = yield from uplink.gather(link, number | AGGREGATOR, end - call.leads[0], feeds, link.limit)
         relay.absorb_answers(feeds)
-        yield from self._answer(number, call.queries, cell, feeds, cell_of)
+        yield from self._answer(number, call.queries, cell, feeds, end - call.leads[1], end)
 
     def _answer(
         self,
@@ -263,17 +291,21 @@ class Duty:
         queries: list[bytes] | None,
         cell: int,
         feeds: list[Feed],
-        cell_of: Callable[[int], int],
+        parent_cell: int,
+        gateway_cell: int,
     ) -> Steps[None]:
-        """Send the report of a pass. `cell_of` turns a node's first slot into its first cell in this pass."""
+        """Send the report of a pass."""
         link = self._link
         payloads = frames.report_frames(
             number | AGGREGATOR, uplink.confirmations(feeds) + self._report(queries)
         )
         yield PAUSE, cell
-        self._await_call(cell_of(link.timeline.top))
-        parent_cell = cell_of(link.route.parent_slot)
-        yield from uplink.report(link, number, cell, payloads, parent_cell, False, LONG_PATIENCE_PERIODS)
+        self._await_call(gateway_cell)
+        self._confirmed = False
+        receipt = yield from uplink.report(
+            link, number, cell, payloads, parent_cell, False, LONG_PATIENCE_PERIODS
+        )
+        self._confirmed = receipt.confirmed
 
     def _report(self, queries: list[bytes] | None) -> bytes:
         link, relay, memory = self._link, self._relay, self._memory
@@ -303,8 +335,7 @@ class Duty:
             if self._aggregator:
                 if link.origin + start + timeline.lag(link.route.slot) < link.now:
                     continue
-                yield PAUSE, link.origin + start + timeline.lag(link.route.slot)
-                wave = self._wave_of_calls(window)
+                wave = yield from self._wave_of_calls(window, start)
             else:
                 # A sensor that kept its slot in a rescue may have its turn before its parent's.
                 early = timeline.lag(link.route.slot) <= timeline.lag(link.route.parent_slot)
@@ -313,13 +344,14 @@ class Duty:
                     link.post = late.post if late else link.post
                 wave = yield from self._wave_of_parent(start, wave)
             passed = [errand for own in relay.errands_below(wave.errands).values() for errand in own]
-            news = self._aggregator or passed or link.keeps or wave.way in (Way.CUT, Way.ADRIFT)
             post, trains = self._await_post(), [each for each in passed if each.means >= Means.BEACONS]
             if early and ((post and wave.post) or trains):
                 self._memory.late = Wave(Way.OPEN, trains, post=wave.post)
-            if (post or news) and link.route.children.keys() - relay.reports.keys():
-                yield from waves.send(link, start, Wave(wave.way, passed), WAVE_REPEATS)
-            if wave.way in (Way.CUT, Way.ADRIFT):
+            news = post or self._aggregator or passed
+            if link.route.children.keys() - (() if self._is_overdue(link.now) else relay.reports.keys()):
+                repeats = WAVE_REPEATS if news else int(wave.way >= Way.CUT or link.keeps)
+                yield from waves.send(link, start, Wave(wave.way, passed), repeats)
+            if wave.way >= Way.CUT:
                 link.route.doubt_children()
             self._note_beacon(wave.errands)
             if wave.way == Way.DONE:
@@ -327,145 +359,156 @@ class Duty:
                 yield from run_errands(link, self._memory.around, window, wave.errands)
                 return
             if self.reach != Reach.OPEN:
-                yield from self._seek(window)
-            elif not self._aggregator and replied(passed + errands_for(wave.errands, [link.node])):
-                yield from self._help(window, wave.errands, [])
+                yield from self._seek(window, wave.way == Way.STRANDED)
+            elif not self._aggregator:
+                yield from self._help(window, passed + errands_for(wave.errands, [link.node]), [])
             wave = None
 
-    def _wave_of_calls(self, window: int) -> Wave:
-        """An aggregator that has a way gets a call between any two windows."""
-        called, self._called = self._called, False
-        called |= self._link.timeline.sweeps > 0 and not self._memory.stranded  # Fades often delay a call.
+    def _wave_of_calls(self, window: int, start: int) -> Steps[Wave]:
+        """An aggregator whose call is overdue is cut off. Unless its parent is too, it must find a way."""
+        link, timeline = self._link, self._link.timeline
+        own, parents = (
+            link.origin + start + timeline.lag(at) for at in (link.route.slot, link.route.parent_slot)
+        )
+        yield PAUSE, min(own, parents)
+        if not self._is_overdue(own):
+            self.reach = Reach.OPEN
+        elif parents < own:
+            yield from self._hear_if_cut(start, min(WAVE_REPEATS, own - parents))
+        else:
+            self.reach = Reach.ADRIFT
+            self.jobs.start(self._hear_if_cut(start, WAVE_REPEATS))
+        yield PAUSE, own
         if self._done:
             return Wave(Way.DONE, self._errands.get(None, []))
-        if self._due is None or (called and self._link.now < self._due):
+        if self.reach == Reach.OPEN:
             return Wave(Way.OPEN, self._errands.get(window, []))
-        self.reach = Reach.ADRIFT
-        return Wave(Way.CUT)
+        return Wave(Way.STRANDED if self._memory.stranded else Way.CUT)
+
+    def _is_overdue(self, slot: int) -> bool:
+        patient = self._link.timeline.sweeps > 0 and not self._memory.stranded  # Fades often delay a call.
+        return self._due is not None and self._due + patient * self._link.timeline.delay <= slot
+
+    def _hear_if_cut(self, start: int, listens: int) -> Steps[None]:
+        wave = yield from waves.hear(self._link, start, listens)
+        if self._due is None:
+            return
+        if wave is None or wave.way == Way.DONE or not (self._confirmed or wave.way >= Way.CUT):
+            self.reach = Reach.ADRIFT
+        else:  # With an open way, the gateway is only late.
+            self.reach = Reach.CUT if wave.way >= Way.CUT else Reach.OPEN
 
     def _wave_of_parent(self, start: int, wave: Wave | None) -> Steps[Wave]:
         link, expected = self._link, self._memory.under_aggregator and not self._done
         expected = expected and link.origin + start + link.timeline.lag(link.route.parent_slot) >= link.now
         if link.timeline.sweeps and link.synced >= link.base:
             expected = False  # A fade takes all of a wave's repeats, and is far likelier than a death.
-        wave = wave or (yield from waves.hear(link, start, self._memory.wave_listens))
+        wave = wave or (yield from waves.hear(link, start, self._memory.wave_listens(link.route)))
         self._done |= wave is not None and wave.way == Way.DONE
+        heard_cut, self._heard_cut = self._heard_cut, wave is not None and wave.way >= Way.CUT
         if wave is None:
             if expected:
                 self.reach, self._owed = Reach.ADRIFT, True
-        elif wave.way in (Way.CUT, Way.ADRIFT):
-            self.reach = Reach.CUT if wave.way == Way.CUT and self.reach != Reach.ADRIFT else Reach.ADRIFT
+            elif self.reach == Reach.CUT and not heard_cut:  # One such wave may have been lost.
+                self.reach = Reach.OPEN
+        elif wave.way >= Way.CUT:
+            self.reach = Reach.UNSURE if self._owed and self.reach == Reach.UNSURE else Reach.CUT
+            return wave
         elif not self._owed or errands_for(wave.errands, self._relay.kinds.sensors(self._relay.named)):
             # An errand goes only to a sensor that the gateway has heard.
             self.reach = Reach.OPEN
             return wave
         elif self.reach == Reach.ADRIFT:
             self.reach = Reach.UNSURE
-        if self.reach == Reach.CUT and self._memory.stranded:
-            return Wave(Way.CUT)
-        return Wave(Way.ADRIFT if self.reach == Reach.ADRIFT else Way.OPEN)
+        if self.reach != Reach.ADRIFT:
+            return Wave(Way.OPEN)
+        return Wave(Way.STRANDED if self._memory.stranded and self._weighty else Way.CUT)
 
     def _note_beacon(self, errands: list[Errand]) -> None:
         for errand in errands:
             if errand.helper == self._link.node and errand.means >= Means.BEACONS:
                 self.beacons = errand
 
-    def _rescue_cells(self, window: int) -> Callable[[int], int]:
-        link = self._link
-        return lambda slot: link.origin + link.timeline.rescue_reply(window, slot)
-
     def _help(self, window: int, errands: list[Errand], feeds: list[Feed]) -> Steps[None]:
         """Run its own errand, if it has one, and pass on whatever the errands below it bring in."""
-        link, relay, cell_of = self._link, self._relay, self._rescue_cells(window)
-        feeds = feeds + relay.waved(window, errands)
-        held, relay.named = relay.named, {}
-        feeds += yield from run_errands(link, self._memory.around, window, errands)
-        if self._owed:
-            relay.named |= held
-        yield from self._reply(
-            window, feeds, cell_of(link.route.slot), cell_of(link.route.parent_slot), False
-        )
-        relay.named |= held
-
-    def _seek(self, window: int) -> Steps[None]:
-        link, memory, timeline = self._link, self._memory, self._link.timeline
-        steps = {Reach.UNSURE: 1, Reach.CUT: _CUT_STEPS}.get(self.reach, timeline.window_steps)
-        if memory.stranded > _EAGER_ROUNDS and (link.round % _EAGER_ROUNDS or window):
-            steps = 1
-        for step in range(timeline.window_steps):
-            if step >= steps + self._named:
-                return
-            slot = link.origin + timeline.rescue_step(window, step)
-            if slot < link.now:
-                continue
-            heard = [
-                (sender, offer.heard_by(link.node, memory.around.port_at(sender)))
-                for sender, offer in (yield from offers.hear_offers(link, slot))
-            ]
-            heard = [each for each in heard if self._accepts(*each)]
-            self._named |= any(offer.target == link.node for _, offer in heard)
-            if self.reach == Reach.OPEN:
-                return
-            keep = link.route if link.route.children else None
-            joined = yield from offers.join(link, memory.around, slot + timeline.offer_slots, heard, keep)
-            if joined:
-                break
-        else:
+        link, relay = self._link, self._relay
+        if not (depth := search_depth(errands, link.timeline)):
             return
-        (link.route, parent), self._joined = joined, True
-        spreads, self.reach = parent.open, Reach.OPEN
-        self._owed, self._named = self._owed or self._named, False
-        memory.sent = memory.known = None
-        memory.under_aggregator, self._called, self._due = False, True, None
-        self._relay.reports.pop(link.route.parent, None)
-        held = self._relay.named
-        self._relay.named = held.copy() if self._owed else {}
-        feeds = (yield from _recruit(link, memory.around, window, step + 1, None)) if spreads else []
-        cell = (
-            link.origin + timeline.rescue_step(window, step + 1 + spreads) + link.route.port % timeline.ports
+        times = link.timeline.search(link.origin, window, depth)
+        feeds = feeds + relay.waved(window, errands)
+        feeds += yield from run_errands(link, self._memory.around, window, errands)
+        yield from self._reply(
+            times,
+            search.Way(feeds, times.reply(link.route.slot), times.reply(link.route.parent_slot), depth),
+            False,
         )
-        if step:
-            parent_cell = (
-                link.origin + timeline.rescue_step(window, step + 1) + parent.step_port % timeline.ports
-            )
-        else:
-            parent_cell = link.origin + timeline.rescue_reply(window, link.route.parent_slot)
-        yield from self._reply(window, feeds, cell, parent_cell, self._aggregator)
-        self._relay.named |= held
+
+    @property
+    def _weighty(self) -> bool:
+        return len(self._relay.named) >= WEIGHTY_VALUES
+
+    @property
+    def _in_doubt(self) -> bool:
+        """It has most likely missed one frame. With many values, and no wave to go by, it takes no risk."""
+        weighty = self._weighty and self._link.synced < self._link.base
+        return self.reach == Reach.UNSURE and (self._memory.under_aggregator or not weighty)
+
+    def _seek(self, window: int, from_afar: bool) -> Steps[None]:
+        link, memory, timeline = self._link, self._memory, self._link.timeline
+        steps = min(timeline.widest_search, timeline.widest_search if from_afar else SEARCH_STEPS)
+        if self._in_doubt:
+            steps = int(window < _UNSURE_WINDOWS or self._weighty)
+        elif memory.stranded >= _EAGER_ROUNDS:
+            steps *= window == link.round % _UNSURE_WINDOWS
+        elif window >= _UNSURE_WINDOWS:
+            steps = min(steps, SEARCH_STEPS)
+        cut_off = takewhile(lambda _: self.reach != Reach.OPEN, range(steps))
+        heard = yield from search.listen(link, window, cut_off, self._accepts)
+        if heard is None or self.reach == Reach.OPEN:
+            return
+        # An offer that cannot be passed on is of no use to its parent, so it goes by itself.
+        needs = self.reach != Reach.CUT or (heard.offers[0][1].depth == 1 and not self._aggregator)
+        # A few values are not worth a long way. They wait until their neighbours are back.
+        needs &= self._aggregator or heard.step < SEARCH_STEPS or self._weighty
+        way = yield from search.follow(link, memory.around, window, heard, needs)
+        if way is None:
+            self.reach = Reach.ADRIFT if self.reach == Reach.UNSURE else self.reach
+            return
+        self.reach, self._joined, self._owed = Reach.OPEN, True, self._owed or needs
+        memory.sent = memory.known = self._due = None
+        memory.under_aggregator = False
+        self._relay.reports.pop(link.route.parent, None)
+        yield from self._reply(timeline.search(link.origin, window, way.depth), way, self._aggregator)
 
     def _accepts(self, sender: int, offer: Offer) -> bool:
-        # While it hears its parent, its own gateway may only be late, and would then count it too.
-        in_touch = self._link.synced >= self._link.base and not self._memory.stranded
-        if offer.gateway != self._link.route.gateway and in_touch:
+        # Until a whole round has shown otherwise, its own gateway may only be late, and would count it too.
+        in_touch = self._in_doubt or not (self._memory.stranded or self._link.synced < self._link.base)
+        port = self._memory.around.port_at(sender)
+        if port is None or (offer.gateway != self._link.route.gateway and in_touch):
             return False
-        if offer.target == self._link.node or not offer.open:
-            return offer.target == self._link.node
-        if self.reach == Reach.UNSURE:
-            return self._named or len(self._relay.named) >= _WEIGHTY_VALUES
-        # A parent that has found a way brings its children along, unless it has none of their reports.
-        return sender != self._link.route.parent or (self._owed and not self._aggregator)
+        return offer.names(port) or (offer.depth > 1 and not self._in_doubt)
 
-    def _reply(
-        self, window: int, feeds: list[Feed], cell: int, parent_cell: int, grafted: bool
-    ) -> Steps[None]:
+    def _reply(self, times: Search, way: search.Way, grafted: bool) -> Steps[None]:
+        """With what the rescue has brought in, and what it holds if that may be lost."""
         link, relay = self._link, self._relay
-        cell = yield from uplink.gather(link, RESCUE_PASS, cell, feeds, link.limit)
-        grafted |= relay.absorb_rescued(feeds)
+        cell = yield from uplink.gather(link, RESCUE_PASS, way.cell, way.feeds, link.limit)
+        held, relay.named = relay.named, relay.named.copy() if self._owed else {}
+        grafted |= relay.absorb_rescued(way.feeds)
+        news = relay.named
+        relay.named = held | news
         payloads = frames.report_frames(
             RESCUE_PASS | AGGREGATOR * grafted,
-            uplink.confirmations(feeds) + values.encode(relay.named, link.node * relay.kinds.count),
+            uplink.confirmations(way.feeds) + values.encode(news, link.node * relay.kinds.count),
         )
         self._aggregator |= grafted
         yield PAUSE, cell
         if self._aggregator:
-            self._called = True
-            self._await_call(self._rescue_cells(window)(link.timeline.top))
+            self._await_call(times.reply(link.timeline.top))
         receipt = yield from uplink.report(
-            link, RESCUE_PASS, cell, payloads, parent_cell, False, PATIENCE_PERIODS + 1
+            link, RESCUE_PASS, cell, payloads, way.parent_cell, False, PATIENCE_PERIODS + 1
         )
-        if grafted and not receipt.confirmed:
-            self._called = False
-        if not self._aggregator and relay.named:
+        self._confirmed = receipt.confirmed
+        if not self._aggregator and news:
             self.reach, self._owed = Reach.OPEN if receipt.confirmed else Reach.UNSURE, not receipt.confirmed
 
 
@@ -473,28 +516,6 @@ def run_errands(link: Link, around: Neighbourhood, window: int, errands: list[Er
     """Make the offer that is asked of this node, if one is."""
     for errand in errands:
         if errand.helper == link.node and errand.means < Means.BEACONS:
-            return (yield from _recruit(link, around, window, 0, errand))
+            times = link.timeline.search(link.origin, window, search_depth([errand], link.timeline))
+            return (yield from search.begin(link, around, times, errand.place, errand.named))
     return []
-
-
-def _recruit(
-    link: Link, around: Neighbourhood, window: int, step: int, errand: Errand | None
-) -> Steps[list[Feed]]:
-    """Make an errand's offer, or without one pass an open offer on. Returns those who joined.
-
-    They reply after this step; or if the offer is open, after the next, in which they pass it on.
-    """
-    slot = link.origin + link.timeline.rescue_step(window, step)
-    content = Offer.of(link.route)._replace(spine=False, step_port=link.route.port)
-    if errand:
-        content = content._replace(
-            target=errand.target, others=errand.others, open=errand.means == Means.OPEN_OFFER
-        )
-    place = errand.place if errand else draw(link.timeline.offer_slots, link.node, slot)
-    requests = yield from offers.offer(link, slot, place, content, around.links)
-    offers.adopt(link.route, requests)
-    start = link.origin + link.timeline.rescue_step(window, step + content.open + 1)
-    return [
-        Feed(node, each.port, start + each.port % link.timeline.ports, PATIENCE_PERIODS * 2 // 3)
-        for node, each in requests.items()
-    ]

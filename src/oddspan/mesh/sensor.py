@@ -16,15 +16,15 @@ from oddspan.mesh.collect.messages import FIRST_PLAN, Errand, Means, Wave, Way
 from oddspan.mesh.collect.relay import Digest, Relay
 from oddspan.mesh.collect.sweeps import Sweeps
 from oddspan.mesh.collect.values import Kinds
-from oddspan.mesh.duty import Duty, Memory, Reach
+from oddspan.mesh.duty import WEIGHTY_VALUES, Duty, Memory, Reach
 from oddspan.mesh.mac import frames, uplink
 from oddspan.mesh.mac.frames import STANDING_PASS
 from oddspan.mesh.mac.hopping import cells_at
-from oddspan.mesh.mac.jobs import Jobs
+from oddspan.mesh.mac.jobs import PAUSE, Jobs
 from oddspan.mesh.mac.link import Link, Route, Standing
 from oddspan.mesh.mac.uplink import Feed, Receipt
 from oddspan.mesh.radio import FREQUENCIES, LISTEN, SAMPLE, Steps
-from oddspan.mesh.routing import beacons, offers
+from oddspan.mesh.routing import beacons, doors, offers
 from oddspan.mesh.routing.beacons import Beacon
 from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.routing.growth import Growth
@@ -37,10 +37,14 @@ CALLING_ROUNDS: Final = 9
 """How long a sensor that has found the clock sends beacons for its children, which lost it too."""
 _REBOOTED_ROUNDS: Final = 2
 """The same after a reboot. Its children have most likely moved on, unless they rebooted too."""
-_UNEASY_MISSES: Final = 2
+_UNEASY_MISSES: Final = 3
 """From this many on, it looks for beacons besides its usual round."""
 _UNEASY_STRANDED: Final = 8
 """The same after so many rounds without a way. It may still overhear a parent that has dropped it."""
+_TRUSTING_ROUNDS: Final = 2
+"""For so long a sensor that is cut off leaves it to those above it to find a way."""
+_SPARED_WINDOWS: Final = 2
+"""A sensor that is dear to sample listens in so many, by when most final calls have come."""
 _TRAIN_ROUNDS: Final = 8
 _MOST_TRAINS: Final = 12
 """A train costs 2,300 µC. A sensor sends one in so many rounds, and can save up so many."""
@@ -82,6 +86,7 @@ class Sensor:
         self._channel, self._first_plan = channel, settings.first_plan
         self._battery = Reporter(node, settings)
         self._growth = Growth(self.link, flash.around)
+        self._growth.route, self._growth.shift = flash.coming, flash.coming_shift
         self._calling = self._ringing = -1
         """The last rounds in which it sends beacons: at the round's end, and in its ring's turn."""
         self._sampled = flash.calibration
@@ -91,7 +96,13 @@ class Sensor:
 
     def flash(self) -> bytes:
         return msgspec.msgpack.encode(
-            Flash(self.memory.around, self.link.route, self.memory.mailbox.calibration)
+            Flash(
+                self.memory.around,
+                self.link.route,
+                self.memory.mailbox.calibration,
+                self._growth.route,
+                self._growth.shift,
+            )
         )
 
     def run(self, slot: int | None) -> Steps[None]:
@@ -104,7 +115,7 @@ class Sensor:
             self._sampled = self.memory.mailbox.calibration
             reading = yield SAMPLE, start, self._sampled
             link.enter(start)
-            if link.timeline.opens_shift(link.round) and (route := self._growth.take()):
+            if route := self._growth.due():
                 self._move(route)
             if not start:
                 yield from self._first_round(reading)
@@ -152,11 +163,17 @@ class Sensor:
                 start = link.base + timeline.train(link.route.ring)
                 duty.jobs.start(beacons.train(link, start, self.memory.around.links))
             duty.jobs.start(self._grow())
+            if duty.aggregator and not self.misses:  # It may await a call for the rest of the round.
+                duty.jobs.start(self._train_later(duty))
             yield from duty.jobs.run(link)
         else:
             yield from self._grow()
         self.misses = self.misses + duty.misses if duty and duty.misses else 0
-        self.memory.stranded = self.memory.stranded + 1 if duty and duty.reach != Reach.OPEN else 0
+        self.memory.stranded = self.memory.stranded + 1 if duty and duty.stranded else 0
+        if duty and duty.is_spent:
+            relay.plan = None
+        if timeline.doors and not (duty and duty.aggregator):
+            yield from self._at_doors(duty.reach if duty else Reach.OPEN)
         yield from self._upkeep(duty.beacons if duty else None)
 
     def _forward(self, feeds: list[Feed], own: bytes) -> Steps[Duty | None]:
@@ -190,8 +207,8 @@ class Sensor:
         memory.note(receipt)
         busy = self._ringing >= link.round or link.timeline.crowded or link.keeps or bool(memory.late)
         busy |= link.timeline.sweeps > 0 and memory.relays_detours
-        if not receipt.confirmed or memory.wave_listens > 1 or busy:
-            doubt = Reach.ADRIFT if self.misses and link.synced < link.base else Reach.UNSURE
+        if not receipt.confirmed or memory.wave_listens(link.route) > 1 or busy:
+            doubt = Reach.ADRIFT if memory.stranded > (len(relay.named) < WEIGHTY_VALUES) else Reach.UNSURE
             return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else doubt).forward(0, None)
         waved = yield from self._listen_for_waves()
         return Duty(link, relay, memory).forward(*waved) if waved else None
@@ -200,6 +217,7 @@ class Sensor:
         """Returns the first that comes, with its window. In a quiet round none does."""
         link = self.link
         parent, windows = link.route.parent, link.timeline.windows
+        windows = windows[:_SPARED_WINDOWS] if self.memory.around.spared else windows
         first = link.origin + link.timeline.lag(link.route.parent_slot)
         while cells := cells_at(parent, first, windows, link.now, link.end):
             if not (frame := (yield LISTEN, first, cells)):
@@ -219,18 +237,42 @@ class Sensor:
         if steps := timeline.growth(link.round):
             yield from self._growth.grow(steps)
 
+    def _at_doors(self, reach: Reach) -> Steps[None]:
+        link, memory = self.link, self.memory
+        if (
+            reach == Reach.OPEN
+            and not memory.around.spared
+            and (link.route.parent_ring or link.route.children)
+        ):
+            yield from doors.keep(link)
+        elif reach == Reach.ADRIFT or (reach == Reach.CUT and memory.stranded > _TRUSTING_ROUNDS):
+            below = self.relay.kinds.sensors(self.relay.named)
+            if route := (
+                yield from doors.knock(
+                    link, memory.around, below, reach == Reach.CUT or memory.stranded <= _TRUSTING_ROUNDS + 1
+                )
+            ):
+                link.route, memory.under_aggregator, self.misses, memory.stranded = route, False, 0, 0
+
     def _upkeep(self, errand: Errand | None) -> Steps[None]:
         """The end of the round: beacons, for itself or for the missing."""
-        link, timeline, number = self.link, self.link.timeline, self.link.round
         uneasy = self.misses >= _UNEASY_MISSES or self.memory.stranded >= _UNEASY_STRANDED
-        if uneasy and (beacon := (yield from beacons.scan_in_time(link))):
+        if uneasy and (beacon := (yield from beacons.scan_in_time(self.link))):
             yield from self._rejoin(beacon)
-        calling = self._calling >= number and not self.misses and self._misses_a_child()
+        yield from self._train(errand)
+
+    def _train_later(self, duty: Duty) -> Steps[None]:
+        yield PAUSE, self.link.base + self.link.timeline.train()
+        yield from self._train(duty.beacons)
+
+    def _train(self, errand: Errand | None) -> Steps[None]:
+        link, timeline, number = self.link, self.link.timeline, self.link.round
+        calling = self._calling >= number and self.misses < 2 and self._misses_a_child()
         if errand and errand.means == Means.PARENTS_BEACONS:  # The next round's errand may be lost.
-            self._calling = max(self._calling, number + 1)
+            self._calling = max(self._calling, number + _REBOOTED_ROUNDS)
         if (calling or errand) and (start := link.base + timeline.train()) >= link.now and self._may_train():
-            target = errand.target if errand and errand.means == Means.BEACONS else None
-            yield from beacons.train(link, start, self.memory.around.links, target)
+            helper = errand is not None and errand.means == Means.BEACONS
+            yield from beacons.train(link, start, self.memory.around.links, helper)
 
     def _move(self, route: Route) -> None:
         """Take its place in a new tree."""
@@ -268,13 +310,14 @@ class Sensor:
         """Join the sender of a beacon, and pass the clock on to its own children."""
         link = self.link
         keep = link.route if link.route.children else None
-        joined = yield from offers.join(link, self.memory.around, beacon.join_slot, [beacon[:2]], keep)
+        joined = yield from offers.join_any(link, self.memory.around, beacon.join_slot, [beacon[:2]], keep)
         link.route = joined[0] if joined else link.route
         yield from self._wake(0 if joined else _UNEASY_MISSES, rounds)
 
     def _wake(self, misses: int, rounds: int) -> Steps[None]:
         link, memory = self.link, self.memory
         self.misses, memory.sent, memory.known = misses, None, None
+        memory.stranded *= misses > 0
         if link.route.children:
             link.route.doubt_children()
             self._ringing, self._calling = link.round + 1, link.round + rounds

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from functools import cache, cached_property, lru_cache
 from itertools import count
 from math import ceil, gcd
-from typing import Final, Self
+from typing import Final, NamedTuple, Self
 
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.settings import Settings
@@ -21,14 +21,16 @@ MOST_PORTS: Final = 24
 """The neighbours that get a slot of their own to join in, and a bit of their own in a confirmation."""
 RETRY_SLOTS: Final = 4
 """After the join slots, for those whose acknowledgement was lost."""
-APPOINT_SLOTS: Final = 6
+APPOINT_SLOTS: Final = 8
 WAVE_REPEATS: Final = 3
 """An aggregator's children take its silence for its death, so it repeats its wave."""
 SPINE_STRIDE: Final = 3
 """Slots between the children of a spine node, whose reports can fill that many frames."""
-WINDOWS: Final = 3
+SEARCH_STEPS: Final = 5
+"""Enough to get round one dead aggregator. Each costs every sensor that is cut off up to 400 µC."""
+WINDOWS: Final = 4
 """Chances of rescue in a round. Each costs every forwarder's child one idle listen."""
-SHIFT_ROUNDS: Final = 48
+SHIFT_ROUNDS: Final = 96
 """Growing a tree costs a sensor about 1,500 µC. Longer shifts save on that, and wear relays less evenly."""
 _PERIOD_SLOTS: Final = 12
 _SHORT_SPELL_PERIODS: Final = 5
@@ -37,14 +39,23 @@ _SWEEPS_IN_A_SPELL: Final = 5
 _LEAST_SWEEPS: Final = 8
 _GAP_SLOTS: Final = 16
 """Between a child's slot and its parent's: enough for one poll, so that most losses delay nobody else."""
+_LEAST_GAP_SLOTS: Final = 4
+_LEAD_GAPS: Final = 3
+"""The gateway's neighbour reports this much later, as its charge is too dear to spend on waiting."""
+_FORWARDER_HOPS: Final = 4
+"""Nearly all sensors are this near to the spine, if they have ample links."""
+_AMPLE_LINKS: Final = 12
 _SPINE_SLOTS: Final = 600
 """A deeper spine gets narrower gaps."""
-_BEACON_SLOTS: Final = 36
+_BEACON_SLOTS: Final = 44
 """A longer train costs its sender more, and lets a rebooted sensor scan more sparsely."""
 _TICK_SLOTS: Final = 3000
 """Two clocks can part by the guard in 110 s, so this survives two lost ticks."""
 _GROWTH_ROUNDS: Final = 27
 """A tree grows over about this many rounds, which keeps each one's bytes low."""
+_DRAWN_OFFERS: Final = 3
+"""Times the usual slots for offers. With fewer, a sensor amid a search hears only collisions."""
+_DOOR_SLOTS: Final = 72
 _SPARE_STEPS: Final = 10
 _HURRIED_GAP_SLOTS: Final = 5
 
@@ -63,13 +74,16 @@ class Timeline:
     """An aggregator listens for a call this often. It is coprime with the period, so no clash recurs."""
     gap: int
     top: int
+    floor: int
+    """Forwarders report before this slot wherever they are, so one can move along the spine in order."""
     ports: int
     offer_slots: int
     crowd_slots: int
     """When a tree grows in a dense mesh, so many offer at once that they need this many slots more."""
     windows: tuple[int, ...]
     """When each wave leaves the gateway. Offers follow once it has reached the leaves."""
-    window_steps: int
+    widest_search: int
+    """Its steps: enough to run the length of a spine, if the round has room."""
     ticks: tuple[int, ...]
     """Further waves, in a long round, that only carry the time."""
     beacon_slots: int
@@ -96,7 +110,11 @@ class Timeline:
         levels = ceil(1.25 * hops) + 1
         gap = max(2, min(_GAP_SLOTS, min(_SPINE_SLOTS, slots // 5) // levels))
         gap -= gap == period  # Or every late child would share its parent's cell.
-        top = gap * levels + min(hops, 3) * (gap + ports // 2) + ports * SPINE_STRIDE
+        floor = (
+            min(hops, _FORWARDER_HOPS * ceil(_AMPLE_LINKS / max(1, extent.usual_links))) * (gap + ports // 2)
+            + ports * SPINE_STRIDE
+        )
+        top = gap * (levels + _LEAD_GAPS) + floor
         top = min(max(top, extent.gateway_links + 4 * gap), slots * 2 // 5)
         offer_slots = max(3, min(6, ports))
         crowd_slots = max(0, min(48, extent.usual_links // 10) - offer_slots)
@@ -104,19 +122,19 @@ class Timeline:
 
         beat = max(period + 1, min(2 * period, 2 * _PERIOD_SLOTS) - 1)
         down, slack = _hurry(top, gap), (2 * PATIENCE_PERIODS + 9) * period + 3 * beat
-        spacing = 2 * down + step + ports + slack - 16 * period
+        spacing = 2 * down + step + ports + slack - 27 * period
         # In a short round, a pass that has waited for the dead must still end before the only window.
         last, waited = (
             slots - down - step - WAVE_REPEATS - 1,
             top + (PATIENCE_PERIODS + 2) * period + 4 * beat,
         )
-        first = max(top + period, min(waited, last), min(top + slack, last - 3 * step))
+        first = max(top + period, min(waited, last), min(top + slack - 8 * period, last - 3 * step))
         starts = range(first, last + 1, spacing)
-        window_steps = max(2, (spacing - down) // step - 1)
+        widest_search = max(1, min(levels + 4, (slots - first - 2 * down) * 2 // 3 // (step + 3 * period)))
 
         beacon_slots = max(4, min(_BEACON_SLOTS, slots // 16 & ~1))
         train = 2 * beacon_slots + ports + RETRY_SLOTS
-        rings = max(0, min(levels + 3, (slots - top) // train - 2))
+        rings = max(0, min(levels + 3, (slots - top) // train - 2, slots * 3 // 4 // train - 1))
         steps = ceil(2.5 * hops) + 24
         pace = max(
             1, min(ceil(steps / _GROWTH_ROUNDS), slots // 5 // (step + crowd_slots + ports + APPOINT_SLOTS))
@@ -127,11 +145,12 @@ class Timeline:
             beat=beat,
             gap=gap,
             top=top,
+            floor=floor,
             ports=ports,
             offer_slots=offer_slots,
             crowd_slots=crowd_slots,
             windows=tuple(starts[:WINDOWS]),
-            window_steps=window_steps,
+            widest_search=widest_search,
             ticks=tuple(range(_TICK_SLOTS + top, slots - _TICK_SLOTS // 3, _TICK_SLOTS)),
             beacon_slots=beacon_slots,
             rings=rings,
@@ -182,19 +201,49 @@ class Timeline:
         start = self.top + self.delay + (PATIENCE_PERIODS + 6) * self.period
         length = self.step_slots + self.crowd_slots + APPOINT_SLOTS
         stop = start + self.restart_steps * length
-        return range(start, stop if stop + 3 * self.top + self.delay < self.round_slots else start, length)
+        return range(
+            start,
+            stop if stop + 2 * self.top + 2 * self.floor + self.delay < self.round_slots else start,
+            length,
+        )
 
     @cached_property
     def lag(self) -> Callable[[int], int]:
-        return cache(lambda slot: _hurry(max(0, self.top - slot), self.gap))
+        return cache(lambda slot: self.descent(max(0, self.top - slot)))
 
     def child_slot(self, parent_slot: int, port: int, on_spine: bool) -> int:
-        """Where time runs out, children share the first period, and their parents wait."""
-        if on_spine and port < MOST_PORTS:
-            slot = parent_slot - 2 * self.gap - SPINE_STRIDE * (port + 1)
-        else:
-            slot = parent_slot - self.gap - port - on_spine * (self.gap + (SPINE_STRIDE - 1) * MOST_PORTS + 3)
-        return slot if slot >= 0 else port % max(self.period, parent_slot)
+        """Where time runs short, children share slots, and their parents wait."""
+        slot = parent_slot - self.gap - port
+        if on_spine:
+            latest = max(self.floor, SPINE_STRIDE * MOST_PORTS + port) if port >= MOST_PORTS else self.floor
+            latest -= (latest - parent_slot + 1) % SPINE_STRIDE
+            slot = min(parent_slot - 2 * self.gap, latest) - port - (SPINE_STRIDE - 1) * min(port, MOST_PORTS)
+        elif 2 * slot < parent_slot < 2 * (self.gap + self.ports) and port < self.ports and not self.sweeps:
+            # A wave needs the child to be the earlier, so what time is left must last for more hops.
+            slot = parent_slot - _LEAST_GAP_SLOTS - port % (1 + parent_slot // 4)
+        else:  # Its retries must not fall on its parent's own cell.
+            slot -= (self.gap % self.period + port - 1) // (self.period - 1)
+        if slot >= 0:
+            return slot
+        return slot % self.sweep if self.sweeps else port % max(self.period, parent_slot)
+
+    def head_start(self, slot: int) -> int:
+        """By how much a node with this slot polls early for its forwarders, which are all in by then."""
+        periods = (slot - self.floor - self.gap) // self.period
+        return periods * self.period * (periods > 2 and not self.sweeps)
+
+    def lead(self, parent_slot: int, slot: int, port: int) -> int:
+        """By how much an aggregator answers a query before its parent. A slot may be of no use for that."""
+        usual = self.gap <= parent_slot - slot <= (1 + _LEAD_GAPS) * self.gap + SPINE_STRIDE * self.ports // 2
+        return parent_slot - slot if usual else self.gap + port % self.ports // 2
+
+    def descent(self, span: int) -> int:
+        """How long a call takes through leads that add up to this."""
+        return _hurry(span, self.gap)
+
+    def spine_slot(self, parent_slot: int, parent_ring: int, forks: int) -> int:
+        """For a spine node's successor, after it has appointed `forks` others."""
+        return max(0, parent_slot - self.gap * (1 + forks + _LEAD_GAPS * (parent_ring == 1)))
 
     @cached_property
     def join_slots(self) -> int:
@@ -205,12 +254,8 @@ class Timeline:
         """Offers, then the requests to join."""
         return self.offer_slots + self.join_slots
 
-    def rescue_step(self, window: int, step: int) -> int:
-        return self.windows[window] + self.lag(0) + WAVE_REPEATS + 1 + step * self.step_slots
-
-    def rescue_reply(self, window: int, slot: int) -> int:
-        """Few nodes reply, and briefly, so they need narrower gaps."""
-        return self.rescue_step(window, 1) + self.ports + _hurry(slot, self.gap)
+    def search(self, origin: int, window: int, depth: int = 1) -> "Search":
+        return Search(self, origin + self.windows[window] + self.lag(0) + WAVE_REPEATS + 1, depth)
 
     @cached_property
     def train_slots(self) -> int:
@@ -220,6 +265,17 @@ class Timeline:
         """When the nodes of a ring pass the clock on; or without one, the round's last train."""
         before_last = 0 if ring is None or not self.rings else self.rings - ring % self.rings
         return self.round_slots - (1 + before_last) * self.train_slots
+
+    @cached_property
+    def doors(self) -> range:
+        """The slots from which each sensor draws its door. A short round has none."""
+        count = min(_DOOR_SLOTS, self.round_slots // 40)
+        doors = range(self.train() - count - 2, self.train() - 2)
+        return (
+            doors
+            if self.windows and doors.start > self.windows[-1] + self.lag(0) + 2 * self.step_slots
+            else range(0)
+        )
 
     @cached_property
     def crowded(self) -> bool:
@@ -235,7 +291,7 @@ class Timeline:
     def _growth_start(self) -> int:
         """Just before the last train; or in a short round, where that would meet the waves, before them."""
         slots = self.growth_pace * self._growth_slots
-        start = self.train() - slots
+        start = (self.doors.start or self.train()) - slots
         if len(self.windows) == 1 and self.windows[0] > max(self.top + slots, start - self.lag(0)):
             return min(start, self.windows[0] - slots)
         return start
@@ -261,6 +317,9 @@ class Timeline:
             for place in range(rounds)
         }
 
+    def shift(self, number: int) -> int:
+        return (number + self.rounds_left(number)) // self.shift_rounds
+
     @cached_property
     def opens_shift(self) -> Callable[[int], bool]:
         return lru_cache(2)(lambda number: not self.rounds_left(number - 1))
@@ -268,3 +327,32 @@ class Timeline:
     def rounds_left(self, number: int) -> int:
         """In this shift, after this round. The first shift ends early, as its tree is only the survey's."""
         return (ceil(self.growth_steps / self.growth_pace) + 2 - number) % self.shift_rounds
+
+
+class Search(NamedTuple):
+    """When things happen in one rescue. These slots count from round 0."""
+
+    timeline: Timeline
+    start: int
+    depth: int
+    """How many steps its offers take."""
+
+    def offers(self, step: int) -> range:
+        """The gateway gives each helper a slot. Those who pass offers on draw theirs, and need more."""
+        first = self.timeline.offer_slots
+        later = _DRAWN_OFFERS * first + self.timeline.crowd_slots
+        stop = self.start + first + step * later
+        return range(stop - (later if step else first), stop)
+
+    def joins(self, step: int) -> int:
+        """Those who offered last are asked first."""
+        return self.offers(self.depth - 1).stop + (self.depth - 1 - step) * self.timeline.join_slots
+
+    def joined_reply(self, level: int, node: int) -> int:
+        """Of a sensor that has joined so many hops from a helper."""
+        period = self.timeline.period
+        return self.joins(-1) + max(0, self.depth - level) * (period + 1) + node % (period - 1)
+
+    def reply(self, slot: int) -> int:
+        """Of a helper, or a node above one, whose first slot this is. Few reply, so the gaps are narrow."""
+        return self.joined_reply(0, 0) + _hurry(slot, self.timeline.gap)

@@ -20,4 +20,4 @@ class Audience(NamedTuple):
         # A pass often takes less than a gateway expects, and its last Answer stands if it fails.
         able = {g for g, a in present.items() if not (a.last or a.mending) and a.pass_slots // 2 < slots_left}
         pass_slots = max((answers[gateway].pass_slots for gateway in able), default=0) + EXCHANGE_SLOTS
-        return cls(able, pass_slots, max(1, slots_left // max(1, pass_slots)))
+        return cls(able, pass_slots, max(1, slots_left * 3 // 4 // max(1, pass_slots)))

@@ -11,7 +11,7 @@ from oddspan.mesh.collect.values import Values
 from oddspan.mesh.mac.frames import WAVE
 from oddspan.mesh.mac.ports import read_ports, write_ports
 from oddspan.mesh.radio import MAX_PAYLOAD
-from oddspan.mesh.timeline import Timeline
+from oddspan.mesh.timeline import SEARCH_STEPS, Timeline
 
 PlanId = tuple[int, int]
 """The row of the gateway that issued a plan, and the round. A gateway issues at most one in a round."""
@@ -44,8 +44,8 @@ class Report(NamedTuple):
     """Some aggregator below holds another plan, or none."""
     short: bool
     """Readings are kept here or below that the summaries lack. A query would bring them in."""
-    earliest: int
-    """The earliest first slot among those aggregators, which says how long a pass takes."""
+    span: int
+    """The greatest sum of leads from here down, which says how long a pass takes."""
     slot: int
     """The sender's own. Its parent cannot be sure whether an appointment to the spine got through."""
 
@@ -59,8 +59,8 @@ class Report(NamedTuple):
         _write_plan_id(out, self.plan, number)
         out.flag(self.stale)
         out.flag(self.short)
-        out.number(self.earliest, 6)
-        out.number(self.slot - self.earliest, 6)
+        out.number(self.span, 6)
+        out.number(self.slot, 8)
         out.number(len(self.summaries))
         for summary in self.summaries:
             out.blob(summary)
@@ -75,10 +75,9 @@ class Report(NamedTuple):
             raise DecodeError("a report refers to contributors that its parent has lost")
         sets = [before ^ change if (change := _read_set(source, sender)) else before for before in known]
         plan, stale, short = _read_plan_id(source, number), source.flag(), source.flag()
-        earliest = source.number(6)
-        slot, count = earliest + source.number(6), source.number()
+        span, slot, count = source.number(6), source.number(8), source.number()
         summaries = [source.blob() for _ in range(count)]
-        return Report(named, Contributors(*sets), summaries, plan, stale, short, earliest, slot)
+        return Report(named, Contributors(*sets), summaries, plan, stale, short, span, slot)
 
 
 def _write_set(out: Writer, members: frozenset[int], origin: int) -> None:
@@ -112,29 +111,31 @@ def _read_plan_id(source: Reader, number: int) -> PlanId | None:
 
 class Means(IntEnum):
     OFFER = 0
-    """For the target alone."""
-    OPEN_OFFER = 1
-    """So many are missing that any of them may take it, and pass it on."""
-    BEACONS = 2
-    PARENTS_BEACONS = 3
-    """From the target's last parent, on the frequencies that a sensor scans first."""
+    """For the neighbours that it names."""
+    SEARCH = 1
+    """So many are missing that an aggregator is. Those who are cut off pass the offer on."""
+    WIDE_SEARCH = 2
+    """The same, along the whole length of a spine."""
+    BEACONS = 3
+    PARENTS_BEACONS = 4
+    """From a missing sensor's last parent, on the frequencies that a sensor scans first."""
 
 
 class Errand(NamedTuple):
-    """The gateway asks `helper` to reach its neighbour `target`."""
+    """The gateway asks `helper` to reach its missing neighbours."""
 
     helper: int
-    target: int
-    place: int
-    """Which of the offer slots to use, so that one target's helpers do not collide."""
-    means: Means = Means.OFFER
-    others: int = 0
-    """A bit for each of the helper's ports at which a further sensor is missing. Its offer names them all."""
+    means: Means
+    place: int = 0
+    """Which of the offer slots to use, so that one sensor's helpers do not collide."""
+    named: int = 0
+    """A bit for each of the helper's ports at which a sensor is missing."""
 
 
-def replied(errands: list[Errand]) -> bool:
-    """Whether any of them may bring something back."""
-    return any(errand.means < Means.BEACONS for errand in errands)
+def search_depth(errands: list[Errand], timeline: Timeline) -> int:
+    """The steps of the search that they begin. With 0, nothing will come back."""
+    depths = {Means.OFFER: 1, Means.SEARCH: SEARCH_STEPS, Means.WIDE_SEARCH: timeline.widest_search}
+    return min(timeline.widest_search, max((depths.get(errand.means, 0) for errand in errands), default=0))
 
 
 def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
@@ -144,22 +145,15 @@ def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
 def _write_errands(out: Writer, errands: list[Errand]) -> None:
     errands = sorted(errands)
     out.rising(errand.helper for errand in errands)
-    for helper, target, place, means, others in errands:
-        out.signed(target - helper, 8)
-        out.number(place, 1)
+    for _, means, place, named in errands:
         out.number(means)
-        write_ports(out, others)
+        out.number(place, 1)
+        write_ports(out, named)
 
 
 def _read_errands(source: Reader) -> list[Errand]:
     return [
-        Errand(
-            helper,
-            helper + source.signed(8),
-            source.number(1),
-            Means(min(3, source.number())),
-            read_ports(source),
-        )
+        Errand(helper, Means(min(max(Means), source.number())), source.number(1), read_ports(source))
         for helper in source.rising()
     ]
 
@@ -175,10 +169,13 @@ class Purpose(IntEnum):
     """The round is over. Keep this plan, if there is one."""
 
 
+_TIMED: Final = Purpose.QUERY, Purpose.HOLD
+
+
 class Call(NamedTuple):
     purpose: Purpose
     start: int = 0
-    """Of a QUERY: what each node adds to its first slot, to get its reply's. Of a RESCUE: the window."""
+    """Of a RESCUE, the window. Otherwise the slot in which the gateway's own wait ends."""
     queries: list[bytes] = []  # noqa: RUF012
     """Those of a QUERY, or a FINAL's plan."""
     plan: PlanId | None = None
@@ -195,17 +192,15 @@ class Call(NamedTuple):
     """The present tree will serve the next shift too."""
     post: tuple[int, ...] = ()
     """The stretches of sensors for which letters will follow, as in post/parcels.py."""
-
-    def reply_slot(self, timeline: Timeline, slot: int) -> int:
-        """When the node with this first slot replies to a QUERY or a RESCUE."""
-        if self.purpose == Purpose.RESCUE:
-            return timeline.rescue_reply(self.start, slot)
-        return self.start + (slot >> self.hurried)
+    leads: tuple[int, int] = (0, 0)
+    """Of a QUERY: by how much the receiver's reply precedes `start`, and the sender's."""
 
     def encode(self, number: int) -> bytes:
         out = Writer()
         out.fixed(self.purpose, 2)
-        out.signed(self.start, 0 if self.purpose else 10)
+        out.signed(self.start, 10 * (self.purpose in _TIMED))
+        if self.purpose == Purpose.QUERY:
+            out.numbers(self.leads)
         out.number(len(self.queries))
         for query in self.queries:
             out.blob(query)
@@ -223,12 +218,26 @@ class Call(NamedTuple):
     def decode(data: bytes, number: int) -> "Call":
         source = Reader(data)
         purpose = Purpose(source.fixed(2))
-        start = source.signed(0 if purpose else 10)
+        start = source.signed(10 * (purpose in _TIMED))
+        own, parents = source.numbers(2) if purpose == Purpose.QUERY else (0, 0)
         queries = [source.blob() for _ in range(source.number())]
         plan, forget = _read_plan_id(source, number), sorted(_read_set(source, 0))
         errands, hurried, confirms = _read_errands(source), source.flag(), source.flag()
         gateway, keeps, post = source.number(), source.flag(), tuple(source.rising())
-        return Call(purpose, start, queries, plan, forget, errands, hurried, confirms, gateway, keeps, post)
+        return Call(
+            purpose,
+            start,
+            queries,
+            plan,
+            forget,
+            errands,
+            hurried,
+            confirms,
+            gateway,
+            keeps,
+            post,
+            (own, parents),
+        )
 
 
 class Way(IntEnum):
@@ -238,9 +247,9 @@ class Way(IntEnum):
     DONE = 1
     """Open, and this round has no more waves."""
     CUT = 2
-    """The sender is cut off, and still has its children's values."""
-    ADRIFT = 3
-    """The same, and the children pass it on: the whole branch looks for a way."""
+    """The sender is cut off, and still has its children's values. Its whole branch listens for a search."""
+    STRANDED = 3
+    """The same since an earlier round, with many others. The search may then come from afar."""
 
 
 class Wave(NamedTuple):
@@ -264,7 +273,7 @@ class Wave(NamedTuple):
 
     @staticmethod
     def decode(payload: bytes) -> "Wave":
-        if not payload or payload[0] & ~3 != WAVE:
+        if not payload or not WAVE <= payload[0] <= WAVE + max(Way):
             raise DecodeError("not a wave")
         way, source = Way(payload[0] & 3), Reader(payload[1:])
         if not payload[1:]:

@@ -21,7 +21,7 @@ from oddspan.mesh.collect.messages import (
     Purpose,
     Report,
     errands_for,
-    replied,
+    search_depth,
 )
 from oddspan.mesh.collect.values import Kinds, Values
 from oddspan.mesh.mac import downlink, frames
@@ -117,16 +117,32 @@ class Relay:
     def absorb_standing(self, feeds: list[Feed]) -> None:
         for feed in feeds:
             if reported := self._absorb(feed):
-                self.link.route.children[feed.node].aggregator = bool(feed.tag & AGGREGATOR)
+                self.learn_role(feed.node, bool(feed.tag & AGGREGATOR))
             self.judge(feed, reported)
+
+    def learn_role(self, node: int, aggregator: bool) -> None:
+        route = self.link.route
+        child = route.children[node]
+        if (
+            child.aggregator
+            and not aggregator
+            and child.standing != Standing.PROVEN
+            and child.slot > self.link.timeline.floor
+        ):
+            child.slot = self.link.timeline.child_slot(
+                route.slot, child.port, True
+            )  # Its appointment was lost.
+        child.aggregator = aggregator
 
     def judge(self, feed: Feed, reported: bool) -> None:
         child = self.link.route.children[feed.node]
         if reported:
             child.standing = Standing.PROVEN
             return
-        if child.standing == Standing.PROVEN:
-            self.named |= self.kinds.silence_note(feed.node, self.link.node)
+        if child.standing != Standing.LAPSED:
+            self.named |= self.kinds.silence_note(
+                feed.node, self.link.node, child.aggregator and child.standing >= Standing.NEW
+            )
         child.standing = child.standing if feed.heard else child.standing.after_silence()
 
     def after_sweeps(self, feeds: list[Feed]) -> list[Feed]:
@@ -210,7 +226,6 @@ class Relay:
                 parts.append(report.summaries)
             elif theirs.sensors:
                 short = True
-        earliest = min([self.link.route.slot, *(report.earliest for report in reports)])
         return Report(
             self.named,
             Contributors(sensors, blank, marks),
@@ -218,9 +233,23 @@ class Relay:
             plan,
             stale,
             short,
-            earliest,
+            self.span,
             self.link.route.slot,
         ), parts
+
+    @property
+    def span(self) -> int:
+        return max(map(self._span, self.reports), default=0)
+
+    def _span(self, node: int) -> int:
+        """Through this child. One that has only just joined may have a whole spine below it."""
+        report, timeline = self.reports[node], self.link.timeline
+        return self._lead(node) + (report.span if report else timeline.top - timeline.floor)
+
+    def _lead(self, node: int) -> int:
+        route = self.link.route
+        child = route.children.get(node)
+        return self.link.timeline.lead(route.slot, child.slot, child.port) if child else 0
 
     def drop_summaries(self) -> None:
         """Its own report holds them now."""
@@ -238,19 +267,31 @@ class Relay:
             jobs.stop(job)
         deliveries = []
         # Of two children with one beat the first gets it, so the branch that must reply soonest goes first.
-        for node, _ in sorted(self.reports.items(), key=lambda each: each[1].earliest if each[1] else 0):
+        for node in sorted(self.reports, key=self._span, reverse=True):
             if (child := link.route.children.get(node)) is None:
                 continue
-            feed = None
-            if call.purpose in (Purpose.QUERY, Purpose.RESCUE):
-                cell = link.origin + call.reply_slot(link.timeline, child.slot)
-                feed = Feed(node, child.port, cell, LONG_PATIENCE_PERIODS, call.purpose == Purpose.QUERY)
-                feeds.append(feed)
             errands = errands_for(call.errands, self.below(node)) if call.errands else []
             own = call._replace(
                 errands=errands, confirms=node in self.current, gateway=link.route.gateway, keeps=link.keeps
             )
             own = own._replace(forget=self._forget_below(node, call.forget), post=link.post)
+            feed = None
+            if call.purpose == Purpose.QUERY:
+                own = own._replace(leads=(call.leads[0] + (self._lead(node) >> call.hurried), call.leads[0]))
+                feed = Feed(
+                    node, child.port, link.origin + call.start - own.leads[0], LONG_PATIENCE_PERIODS, True
+                )
+            elif call.purpose == Purpose.RESCUE:
+                search = link.timeline.search(
+                    link.origin, call.start, search_depth(call.errands, link.timeline)
+                )
+                if search_depth(errands, link.timeline):
+                    feed = Feed(node, child.port, search.reply(child.slot), LONG_PATIENCE_PERIODS)
+                else:
+                    own = own._replace(
+                        purpose=Purpose.HOLD, start=search.reply(link.timeline.top) - link.origin
+                    )
+            feeds += [feed] if feed else []
             parts = frames.parts(tag, own.encode(link.round))
             deliveries.append(downlink.Delivery(node, child.slot, parts, feed))
         self.calls = [jobs.start(downlink.deliver(link, deliveries))] if deliveries else []
@@ -292,8 +333,8 @@ class Relay:
         """The forwarders that will reply in a window, if they hear its wave."""
         link, feeds = self.link, []
         for node, own in self.errands_below(errands).items():
-            if replied(own) and (child := link.route.children.get(node)):
-                cell = link.origin + link.timeline.rescue_reply(window, child.slot)
+            if (depth := search_depth(own, link.timeline)) and (child := link.route.children.get(node)):
+                cell = link.timeline.search(link.origin, window, depth).reply(child.slot)
                 feeds.append(Feed(node, child.port, cell, _WAVED_PATIENCE_PERIODS))
         return feeds
 

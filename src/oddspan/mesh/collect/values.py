@@ -57,15 +57,15 @@ class Kinds:
         count, note = self.count, self.note
         return {key // count for key in values if key % count != note}
 
-    def silence_note(self, sensor: int, parent: int) -> Values:
-        return {sensor * self.count + self.note: 2 * (parent - sensor)}
+    def silence_note(self, sensor: int, parent: int, aggregator: bool) -> Values:
+        return {sensor * self.count + self.note: 4 * (parent - sensor) + 2 * aggregator}
 
     def charge_note(self, sensor: int, code: int) -> Values:
         return {sensor * self.count + self.note: 2 * code + 1}
 
-    def silent(self, values: Values) -> dict[int, int]:
-        """The sensors that their parents miss, each with its parent."""
-        return {sensor: sensor + offset for sensor, offset in self._notes(values, 0)}
+    def silent(self, values: Values) -> dict[int, tuple[int, bool]]:
+        """The sensors that their parents miss, each with its parent and whether it was an aggregator."""
+        return {sensor: (sensor + (note >> 1), bool(note & 1)) for sensor, note in self._notes(values, 0)}
 
     def charges(self, values: Values) -> list[tuple[int, int]]:
         """The sensors that report on their batteries, each with the µC that it has spent."""

@@ -4,9 +4,9 @@ It never guesses why a sensor is missing. One that went missing lately may still
 offers. One that has been missing for longer has lost it, and gets beacons.
 """
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Set
-from itertools import product
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Set
+from itertools import islice, product
 from random import Random
 from typing import Final
 
@@ -18,16 +18,17 @@ from oddspan.mesh.mac.ports import port_bit
 from oddspan.mesh.routing.beacons import HELPED_ROUNDS
 from oddspan.mesh.routing.commission import Graph
 
-OFFERED_ROUNDS: Final = 12
+OFFERED_ROUNDS: Final = 6
 """For so long a sensor that is cut off listens for offers."""
 _HELPERS: Final = 6
 """For a sensor that holds what is missing. On poor links only half of the errands get through."""
 _FEW_HELPERS: Final = 3
 _MOST_ERRANDS: Final = 128
 """In one window: about 1% of raw."""
-_MOST_NAMED: Final = 96
-"""If more go missing in a round, an aggregator is. Then offers are open, and spread by themselves."""
-_OPEN_ROUNDS: Final = 5
+_SEARCHERS: Final = 14
+"""A search spreads by itself, and a call of one frame gets down the spine soonest."""
+_FEW_BEYOND: Final = 24
+"""If more have stayed beyond every helper since the last round, the break may be far away."""
 _PARENTS_ROUNDS: Final = 10
 """For so long a missing sensor gets a train of beacons from its parent in every round."""
 _MOST_TRAINS: Final = 16
@@ -41,8 +42,10 @@ class Absence:
     def __init__(self, graph: Graph) -> None:
         self._graph, self._nodes = graph, graph.survey.nodes
         self.own = frozenset(self._nodes[graph.survey.own].tolist())
+        self._surveyed = frozenset(self._nodes[:-1].tolist())
         self.has_neighbours = len(self.own) < graph.root
         """Its sensors may turn to other gateways."""
+        self._spared = {*np.flatnonzero(graph.spared).tolist(), *graph.peers(graph.root).tolist()}
         self._expected: Set[int] = self.own
         """Those that it heard in the last round."""
         self._since: dict[int, int] = {}
@@ -53,6 +56,8 @@ class Absence:
         """Those of them that a parent has reported silent."""
         self._leaving: Set[int] = frozenset()
         """Those that a revision has given to another gateway. They need a change of tree to go."""
+        self._aggregators: set[int] = set()
+        """Those of these that were aggregators."""
 
     def resurveyed(self, graph: Graph, newcomers: dict[int, int]) -> "Absence":
         """Under a new survey. The newcomers' parents send them beacons."""
@@ -73,6 +78,10 @@ class Absence:
         """How many sensors of other gateways it heard in the last round."""
         return len(self._expected - self.own - self._leaving)
 
+    @property
+    def has_a_new_cut(self) -> bool:
+        return not self._since.keys() >= self._aggregators
+
     def newly_missing(self, heard: Set[int]) -> Set[int]:
         return self._expected - heard
 
@@ -81,7 +90,7 @@ class Absence:
 
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` are the verdict's ranges of sensors, if a station has sent them."""
-        absent: Iterable[int] = self._since.keys() | self._expected
+        absent: Iterable[int] = self._since.keys() | (self._expected & self._surveyed)
         if unreached is not None:
             edges = np.array(unreached, np.int64).ravel()
             sensors = self._nodes[:-1]
@@ -91,55 +100,91 @@ class Absence:
         self._since = {each: self._since.get(each, number) for each in absent if each not in heard}
         self._expected, self._leaving = heard, self._leaving & heard
         self._parents = {each: parent for each, parent in self._parents.items() if each in self._since}
+        self._aggregators &= self._since.keys()
 
-    def note_silent(self, parents: dict[int, int]) -> None:
-        self._parents |= parents
+    def note_silent(self, notes: dict[int, tuple[int, bool]]) -> None:
+        self._parents |= {each: parent for each, (parent, _) in notes.items()}
+        self._aggregators.update(each for each, (_, aggregator) in notes.items() if aggregator)
 
-    def offers(self, targets: Collection[int], heard: Set[int], again: bool, number: int) -> list[Errand]:
-        """A helper's offer names all of its missing neighbours, in a slot in which they hear no other.
-
-        Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, any of
-        the others may hold it, so they hear a few offers too, and as many once a first try has missed them.
+    def offers(
+        self, targets: Collection[int], heard: Set[int], again: bool, number: int, has_time: bool = True
+    ) -> list[Errand]:
+        """Mostly a link has failed, and its lower end holds all that is missing. If a sensor has failed, its
+        missing neighbours may hold it. The rest hear offers only once a first try has missed them.
         """
         if not targets:
             return []
         rng = Random(2 * number + again)
         helpers = self._helpers(list(targets), heard, rng)
         age = {each: number - self._since.get(each, number) for each in targets}
-        order = sorted(rng.sample(list(helpers), len(helpers)), key=lambda each: each not in self._parents)
-        recent = {each for each in targets if age[each] < _OPEN_ROUNDS}
-        many = [*age.values()].count(0) > _MOST_NAMED or len(recent) > _OPEN_ROUNDS * _MOST_NAMED
-        beyond_helpers = many or not recent <= helpers.keys()
-        means = Means.OPEN_OFFER if beyond_helpers else Means.OFFER
-        taken: dict[int, set[int]] = {each: set() for each in helpers}
-        errands: dict[int, Errand] = {}
+        silent = self._parents.keys() & targets
+        hops = self._hops(silent, targets)
+        sought = {each for each in targets if again or age[each] or hops.get(each, 1) < 2}
+        beyond, cuts = sought - helpers.keys(), {each for each in self._aggregators & sought if age[each] < 2}
+        means, most, order = Means.OFFER, _MOST_ERRANDS, [each for each in helpers if each in sought]
+        if beyond or cuts:
+            wide = has_time and sum(age[each] > 0 for each in beyond) > _FEW_BEYOND
+            means = Means.WIDE_SEARCH if wide else Means.SEARCH
+            new = {each for each in silent if not age[each]}
+            most, order = min(most, _SEARCHERS + _HELPERS * len(new)), list(helpers)
+            hops = self._hops(new | cuts | beyond, targets)
+        order = sorted(rng.sample(order, len(order)), key=lambda each: hops.get(each, 2))
         # The longer a sensor has been missing the more likely it is dead, so the new ones are served first.
-        turns = sorted(product(range(1, _HELPERS + 1), order), key=lambda turn: min(2, age[turn[1]]))
-        for wanted, target in turns:
-            enough = _HELPERS if (again or target in self._parents) and age[target] < 2 else _FEW_HELPERS
-            while (
-                len(taken[target]) < min(wanted, enough) and helpers[target] and len(errands) < _MOST_ERRANDS
-            ):
-                if (helper := helpers[target].pop()) in errands:
-                    continue
-                ports = self._graph.ports_of(self._graph.survey.position(helper))
-                named = {peer: port for port, at in ports if (peer := int(self._nodes[at])) in taken}
-                clashes = Counter(place for peer in named for place in taken[peer])
-                place = min({*range(_HELPERS)} - taken[target], key=clashes.__getitem__)
-                others = sum({port_bit(port) for peer, port in named.items() if peer != target})
-                errands[helper] = Errand(helper, target, place, means, others)
-                for peer in {target, *named}:
-                    taken[peer].add(place)
-        return list(errands.values())
+        turns = [
+            (wanted, each)
+            for wanted, each in sorted(
+                product(range(1, _HELPERS + 1), order), key=lambda turn: min(2, age[turn[1]]) * (not beyond)
+            )
+            if wanted <= _FEW_HELPERS or ((again or each in self._parents) and age[each] < 2)
+        ]
+        return list(islice(self._errands(turns, helpers, sought, means), most))
 
-    def beacons(self, heard: Set[int], number: int) -> list[Errand]:
+    def _errands(
+        self, turns: list[tuple[int, int]], helpers: dict[int, list[int]], sought: set[int], means: Means
+    ) -> Iterator[Errand]:
+        """Each turn is how many offers a sensor should hear by then, and that sensor.
+
+        A helper's offer names all of its neighbours that are sought, in a slot in which they hear no other.
+        """
+        taken, busy = defaultdict[int, set[int]](set), set[int]()
+        for wanted, target in turns:
+            while len(taken[target]) < wanted and helpers[target]:
+                if (helper := helpers[target].pop()) in busy:
+                    continue
+                busy.add(helper)
+                ports = self._graph.ports_of(self._graph.survey.position(helper))
+                peers = {int(self._nodes[at]): port for port, at in ports}
+                clashes = Counter(place for peer in peers for place in taken.get(peer, ()))
+                place = min({*range(_HELPERS)} - taken[target], key=clashes.__getitem__)
+                for peer in {target, *helpers.keys() & peers}:
+                    taken[peer].add(place)
+                yield Errand(
+                    helper,
+                    means,
+                    place,
+                    sum({port_bit(peers[peer]) for peer in sought & peers.keys()}),
+                )
+
+    def _hops(self, sources: Set[int], targets: Collection[int]) -> dict[int, int]:
+        """From the nearest of these, by way of other targets."""
+        graph, nodes = self._graph, self._nodes
+        missing = set(np.flatnonzero(np.isin(nodes, list(targets))).tolist())
+        rings = [{at for at in missing if nodes[at] in sources}]
+        while rings[-1]:
+            missing -= rings[-1]
+            rings.append({peer for at in rings[-1] for peer in graph.peers(at).tolist()} & missing)
+        return {int(nodes[at]): hops for hops, ring in enumerate(rings) for at in ring}
+
+    def beacons(self, heard: Set[int], number: int, sought: bool) -> list[Errand]:
+        """Once a rescue has `sought` them in vain, those that went silent in this round get trains too."""
         errands = [
-            Errand(parent, each, 0, Means.PARENTS_BEACONS)
+            Errand(parent, Means.PARENTS_BEACONS)
             for each, parent in sorted(self._parents.items(), key=lambda pair: -self._since.get(pair[0], 0))
-            if each not in heard and number - self._since.get(each, -_PARENTS_ROUNDS) < _PARENTS_ROUNDS
+            if each not in heard
+            and number - self._since.get(each, number if sought else -_PARENTS_ROUNDS) < _PARENTS_ROUNDS
         ]
         # A helper's turn is the rarer, so it wins where one sensor has both.
-        helped = [Errand(*pair, 0, Means.BEACONS) for pair in self._helped(heard, number).items()]
+        helped = [Errand(helper, Means.BEACONS) for helper in self._helped(heard, number)]
         return [*{errand.helper: errand for errand in errands[: 2 * _MOST_TRAINS] + helped}.values()]
 
     def _helped(self, heard: Set[int], number: int) -> dict[int, int]:
@@ -153,6 +198,7 @@ class Absence:
             return {}
         rng, helpers, served, barred = Random(number), dict[int, int](), set[int](), set[int]()
         due = [each for each, since in self._since.items() if since < number and each not in heard]
+        calling = set(self._parents.values())  # They have trains of their own to send.
         for recent in True, False:
             targets = [each for each in due if (number - self._since[each] < _RECENT_ROUNDS) == recent]
             most = len(helpers) + _MOST_TRAINS
@@ -162,19 +208,20 @@ class Absence:
                 peers = graph.peers(target).tolist()
                 able = [at for at in peers if at not in barred and (nodes[at] in heard or at == graph.root)]
                 if able and target not in served:
-                    helper = rng.choice(able)
+                    helper = rng.choice([at for at in able if nodes[at] not in calling] or able)
                     helpers[int(nodes[helper])] = int(nodes[target])
                     served.update(graph.peers(helper).tolist())
                     barred.update(peers)
         return helpers
 
     def _helpers(self, targets: list[int], heard: Set[int], rng: Random) -> dict[int, list[int]]:
-        """For each target that has any, its neighbours that the gateway can reach, shuffled."""
+        """For each target that has any, its neighbours that the gateway can reach. The best come last."""
         graph, nodes = self._graph, self._nodes
-        gateway, helpers = int(nodes[-1]), {}
+        helpers = {}
         for position in np.flatnonzero(np.isin(nodes, targets)).tolist():
             if able := [
-                peer for peer in nodes[graph.peers(position)].tolist() if peer in heard or peer == gateway
+                at for at in graph.peers(position).tolist() if nodes[at] in heard or at == graph.root
             ]:
-                helpers[int(nodes[position])] = rng.sample(able, len(able))
+                able = sorted(rng.sample(able, len(able)), key=self._spared.__contains__, reverse=True)
+                helpers[int(nodes[position])] = nodes[able].tolist()
         return helpers

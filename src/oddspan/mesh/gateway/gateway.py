@@ -20,6 +20,7 @@ from oddspan.mesh.collect.messages import (
     Wave,
     Way,
     errands_for,
+    search_depth,
 )
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.collect.sweeps import Sweeps
@@ -42,7 +43,7 @@ from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.timeline import WAVE_REPEATS, Timeline
 from oddspan.mesh.wire import Answer, Ask, Finish
 
-_WORTH_A_WINDOW: Final = (1, 6, 40)
+_WORTH_A_WINDOW: Final = (1, 3, 12, 40)
 """How many newly missing sensors justify holding the verdict for a round's first, second and third rescue."""
 _HELD_ROUNDS: Final = 2
 """A missing sensor holds up this many verdicts. After that its offers go out with the final call."""
@@ -87,7 +88,8 @@ class Gateway:
         """How many times the stations asked in the last round. A cold start takes two."""
         self._former: tuple[PlanId, bytes] | None = None
         """The plan before the present one, which the spine keeps if the final call does not reach it."""
-        self._earliest = 0
+        self._heirs: set[int] = set()
+        """Those of the next shift that it has heard since their appointment."""
         self._attempt: list[Job] = []
         self._open()
 
@@ -131,6 +133,9 @@ class Gateway:
             # Guests may have come, or it may have rebooted, since the next tree began to grow.
             if link.timeline.rounds_left(link.round) in _KEEPING_ROUNDS and self.absence.has_neighbours:
                 link.keeps |= not self._growth.route or self._keeps_its_tree()
+            link.keeps |= (
+                self._has_lost_its_heir() and link.timeline.rounds_left(link.round) in _KEEPING_ROUNDS[:3]
+            )
             self._begin()
             self._jobs.start(self._upkeep())
             if not link.base and link.timeline.restart:
@@ -211,7 +216,8 @@ class Gateway:
             fuller = len(files.heard(latest) - files.excluded) > len(files.heard(best) - files.outdated)
             in_time = link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
             has_time = in_time and bool(self.relay.reports)
-            errands = self._wanted() if self._dropped or not (self._short and has_time) else []
+            urgent = self._dropped or (not self._rescues and self.absence.has_a_new_cut)
+            errands = self._wanted() if urgent or not (self._short and has_time) else []
             if self._short and has_time and not errands:
                 yield from self._query(queries)
             elif errands:
@@ -245,7 +251,7 @@ class Gateway:
         # Its neighbours' sensors get one rescue. More would make its own late, and all who wait for it.
         own = len(self.absence.own.intersection(hopeful))
         lack += own * (own * _LARGE_PART > len(heard)) if self._rescues else len(hopeful)
-        back = link.origin + timeline.rescue_reply(self._window, timeline.top)
+        back = timeline.search(link.origin, self._window).reply(timeline.top)
         # The stations may need as many passes as in the last round. Only a large gap is worth risking those.
         # Where links fade, any pass may take as long again as the sweeps did.
         passes = max(1, self._usual_asks - self._asks) * (self._pass_slots() + timeline.top // 2)
@@ -253,7 +259,9 @@ class Gateway:
             lack *= (len(missing) + own) * _LARGE_PART > len(heard) and back < link.limit
         if lack < _WORTH_A_WINDOW[self._rescues]:
             return []
-        return self.absence.offers({*missing, *lately}, heard, bool(self._rescues), link.round)
+        return self.absence.offers(
+            {*missing, *lately}, heard, bool(self._rescues), link.round, not self._window
+        )
 
     def _call(self, call: Call) -> list[Feed]:
         self._calls += 1
@@ -273,24 +281,19 @@ class Gateway:
         """Replies begin when the call will have reached the furthest aggregator."""
         link, timeline = self.link, self.link.timeline
         hurried = (link.now - link.base) * _HURRIED_PART > timeline.round_slots
-        start = (
-            link.now
-            - link.origin
-            + 2 * timeline.beat
-            + timeline.lag(self._earliest)
-            - (self._earliest >> hurried)
-        )
+        span = self.relay.span
+        start = link.now - link.origin + 2 * timeline.beat + timeline.descent(span) + (span >> hurried)
         return Call(Purpose.QUERY, start, queries, forget=sorted(self.files.excluded), hurried=hurried)
 
     def _pass_slots(self) -> int:
         link = self.link
-        end = link.origin + self._next_query([]).reply_slot(link.timeline, link.timeline.top)
+        end = link.origin + self._next_query([]).start
         return end + self._overrun - link.now if self.relay.reports else 0
 
     def _query(self, queries: list[bytes]) -> Steps[None]:
         link, call = self.link, self._next_query(queries)
         feeds = self._call(call)
-        cell = link.origin + call.reply_slot(link.timeline, link.timeline.top)
+        cell = link.origin + call.start
         yield from self._gather(frames.called_pass(self._calls), cell, feeds)
         self.relay.absorb_answers(feeds)
         self._file(queries)
@@ -298,7 +301,7 @@ class Gateway:
     def _file(self, queries: list[bytes] | None) -> None:
         relay = self.relay
         report, parts = relay.merged(queries)
-        self._stale, self._earliest = self._stale or report.stale, report.earliest
+        self._stale |= report.stale
         self._short = report.short and queries is None
         self.files.named = relay.named
         asked = queries if queries is not None else [relay.plan[1]] if relay.plan else []
@@ -309,17 +312,16 @@ class Gateway:
 
     def _rescue(self, errands: list[Errand]) -> Steps[None]:
         link, relay, timeline, window = self.link, self.relay, self.link.timeline, self._window
-        if window:  # The final call may come too late for a wave.
-            errands = _one_each(self._beacons(), errands)
+        errands = _one_each(errands, self._beacons())  # The final call may come too late for a wave.
         self._errands[window], self._window, self._rescues = errands, window + 1, self._rescues + 1
         feeds = self._call(Call(Purpose.RESCUE, window, errands=errands))
         feeds += relay.waved(window, errands)
+        times = timeline.search(link.origin, window, search_depth(errands, timeline))
         feeds += yield from run_errands(link, self._around, window, errands)
-        yield from self._gather(RESCUE_PASS, link.origin + timeline.rescue_reply(window, timeline.top), feeds)
-        self._dropped = not window and any(feed.body is None for feed in feeds)
+        yield from self._gather(RESCUE_PASS, times.reply(timeline.top), feeds)
+        self._dropped = not window and any(feed.heard and feed.body is None for feed in feeds)
         if relay.absorb_rescued(feeds):
             self._short = self._stale = True
-            self._earliest = 0
 
     def _answer(self, queries: list[bytes], last: bool) -> Answer:
         link, files, own = self.link, self.files, self.absence.own
@@ -368,9 +370,13 @@ class Gateway:
 
     def _beacons(self) -> list[Errand]:
         """The round's errands for beacons, less those that have gone out with an earlier call."""
-        sent = {each.target for own in self._errands.values() for each in own if each.means >= Means.BEACONS}
+        sent = {each.helper for own in self._errands.values() for each in own if each.means >= Means.BEACONS}
         heard = self.files.heard(self.files.latest)
-        return [each for each in self.absence.beacons(heard, self.link.round) if each.target not in sent]
+        return [
+            each
+            for each in self.absence.beacons(heard, self.link.round, self._rescues > 0)
+            if each.helper not in sent
+        ]
 
     def _final(self, with_plan: bool, errands: list[Errand]) -> Call:
         plan = self.relay.plan if with_plan else None
@@ -386,7 +392,9 @@ class Gateway:
             yield PAUSE, link.origin + start
             done = None in self._errands
             errands = relay.errands_below(self._errands.get(None if done else window, []))
-            way = Way.DONE if done else Way.ADRIFT if self._letting_go else Way.OPEN
+            if self._letting_go and not done:
+                continue
+            way = Way.DONE if done else Way.OPEN
             wave = Wave(way, [errand for own in errands.values() for errand in own])
             yield from waves.send(link, start, wave, WAVE_REPEATS if link.route.children else 0)
             if done:
@@ -414,11 +422,20 @@ class Gateway:
             yield from self._growth.grow(steps)
         yield PAUSE, link.base + timeline.train()
         own = errands_for([each for sent in self._errands.values() for each in sent], [link.node])
-        target = next((each.target for each in own if each.means == Means.BEACONS), None)
-        if target is not None:
-            yield from beacons.train(link, link.base + timeline.train(), self._around.links, target)
+        if any(each.means == Means.BEACONS for each in own):
+            yield from beacons.train(link, link.base + timeline.train(), self._around.links, helper=True)
         elif self._calling >= link.round or any(each.means == Means.PARENTS_BEACONS for each in own):
             yield from self._train(timeline.train())
+
+    def _has_lost_its_heir(self) -> bool:
+        """Whether a neighbour has fallen silent since it was given the next shift."""
+        coming = self._growth.route.children if self._growth.route else {}
+        heirs = {node for node, child in coming.items() if child.aggregator}
+        heard = {
+            node for node, child in self.link.route.children.items() if child.standing == Standing.PROVEN
+        }
+        self._heirs = heirs & (self._heirs | heard)
+        return not self._heirs <= heard
 
     def _keeps_its_tree(self) -> bool:
         """A new tree stops soon beyond its own mesh, so it would cut many guests off for a round or two."""

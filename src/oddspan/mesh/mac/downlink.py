@@ -4,11 +4,11 @@ from dataclasses import dataclass
 from typing import Final
 
 from oddspan.mesh.mac.frames import BRIEFING, CALL, KIND, PASS, POST, Assembly, is_later
-from oddspan.mesh.mac.hopping import cells, frequency
+from oddspan.mesh.mac.hopping import EVERYONE, frequency
 from oddspan.mesh.mac.jobs import PAUSE
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.mac.uplink import Feed
-from oddspan.mesh.radio import LISTEN, SEND, TAKE_TIME, Steps
+from oddspan.mesh.radio import FREQUENCIES, LISTEN, SEND, TAKE_TIME, Steps
 
 CALL_BEATS: Final = 10
 """After so many beats without an acknowledgement a child is given up. Where links fade, twice as many."""
@@ -20,9 +20,19 @@ _RUN_SLOTS: Final = 4
 """Between parts, both ends go on slot by slot through this many losses."""
 
 
-def _pair(parent: int, child: int) -> int:
-    """Whose frequencies a call takes. A former parent may call too, and must not jam the present one."""
-    return child + 2 * parent
+def _frequency(parent: int, child: int, slot: int) -> int:
+    """Of a call. A former parent may call too, and must not jam the present one.
+
+    Never one on which the child awaits a confirmation or an offer, or its radio would acknowledge in vain.
+    """
+    own, avoided = frequency(child + 2 * parent, slot), (frequency(parent, slot), frequency(EVERYONE, slot))
+    while own in avoided:
+        own = (own + 1) % FREQUENCIES
+    return own
+
+
+def _cells(link: Link, first: int, count: int) -> list[int]:
+    return [at * FREQUENCIES + _frequency(link.route.parent, link.node, first + at) for at in range(count)]
 
 
 def _next_beat(link: Link, slot: int, earliest: int = 0) -> int:
@@ -71,7 +81,7 @@ def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
             acknowledged = yield (
                 SEND,
                 at,
-                frequency(_pair(link.node, due.child), at),
+                _frequency(link.node, due.child, at),
                 due.child,
                 due.parts[due.sent],
                 True,
@@ -94,7 +104,7 @@ def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]
     assembly, tag, count = Assembly(), last_tag, 0
     while True:
         at = link.now if count else _next_beat(link, link.route.slot, earliest)
-        frame = yield LISTEN, at, cells(_pair(link.route.parent, link.node), at, count or 1)
+        frame = yield LISTEN, at, _cells(link, at, count or 1)
         count = 0
         if link.detours and (parts := link.detours.call):
             link.detours.call = []
@@ -112,6 +122,6 @@ def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]
             assembly, tag = Assembly(), frame[3][0]
         if body := assembly.add(frame[3]):
             # The parent tries again at once if this acknowledgement is lost.
-            yield LISTEN, link.now, cells(_pair(link.route.parent, link.node), link.now, 1)
+            yield LISTEN, link.now, _cells(link, link.now, 1)
             return tag, body
         count = _RUN_SLOTS

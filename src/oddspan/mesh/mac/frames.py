@@ -28,6 +28,8 @@ GROWTH: Final = OFFER | 2
 """An offer for the next shift's tree."""
 JOIN: Final = 0xE0
 """Up, a request to join. Down, an appointment to the spine."""
+KNOCK: Final = JOIN | 1
+"""At a neighbour's door: "make me an offer"."""
 SWEEP: Final = JOIN | 4
 """A bit for each child that has been heard, then values. In place of a pass it has two flags."""
 LAST: Final = 1

@@ -1,7 +1,8 @@
 """Several jobs on one radio. Each is firmware in small: a generator of steps.
 
 Steps run in the order of their slots. Where two want one slot, a SEND beats a LISTEN, and else the older job
-wins. The loser, like any step whose slot has passed, gets the result of a lost frame.
+wins, unless it is the `meek` one. The loser, like any step whose slot has passed, gets the result of a lost
+frame.
 """
 
 from bisect import bisect_left
@@ -23,12 +24,13 @@ class Clock(Protocol):
 
 
 class Jobs:
-    __slots__ = ("_ready", "_steps")
+    __slots__ = ("_ready", "_steps", "meek")
 
     def __init__(self) -> None:
         self._ready: list[tuple[Job, Any]] = []
         self._steps: dict[Job, tuple[int, int, tuple[Any, ...]]] = {}
         """Each job's next slot, its precedence in that slot, and its step."""
+        self.meek: Job | None = None
 
     def start(self, job: Job) -> Job:
         self._ready.append((job, None))
@@ -53,7 +55,7 @@ class Jobs:
                 except StopIteration:
                     steps.pop(job, None)
                 else:
-                    steps[job] = _due(step)
+                    steps[job] = _due(step, job is self.meek)
             clock.now = now
             job, slot, rank, others, waiter = None, clock.end, 0, clock.end, None
             for each, (its_slot, its_rank, its_step) in steps.items():
@@ -82,7 +84,7 @@ class Jobs:
                     result = yield LISTEN, base, cells[:taken]
                     now = (result[0] if result else base + cells[taken - 1] // FREQUENCIES) + 1
                 if result is None and taken < len(cells):
-                    steps[job] = _due((LISTEN, base, cells[taken:]))
+                    steps[job] = _due((LISTEN, base, cells[taken:]), job is self.meek)
                     continue
             elif step[0] == PAUSE:
                 now = max(now, slot)
@@ -94,8 +96,8 @@ class Jobs:
             self._ready.append((job, result))
 
 
-def _due(step: tuple[Any, ...]) -> tuple[int, int, tuple[Any, ...]]:
+def _due(step: tuple[Any, ...], meek: bool) -> tuple[int, int, tuple[Any, ...]]:
     kind = step[0]
     if kind == LISTEN:
-        return step[1] + step[2][0] // FREQUENCIES, 2, step
+        return step[1] + step[2][0] // FREQUENCIES, 2 + meek, step
     return (step[2] if kind == WAIT else step[1]), kind == SEND, step

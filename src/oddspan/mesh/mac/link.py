@@ -56,6 +56,11 @@ class Route(Struct, array_like=True):
         """For sure. Another parent may be one too, and then its reports say so."""
         return self.parent_spine or not self.parent_ring
 
+    @property
+    def on_spine(self) -> bool:
+        """In the place that it was appointed to, so that its slot says how far a call has to come."""
+        return self.spine and self.parent_spine
+
     def doubt_children(self) -> None:
         """They may have found other parents, so their silence would say nothing of their clocks."""
         for child in self.children.values():

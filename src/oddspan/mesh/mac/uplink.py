@@ -31,6 +31,10 @@ LONG_PATIENCE_PERIODS: Final = PATIENCE_PERIODS * 5 // 3
 CONFIRM_BYTES: Final = MOST_PORTS // 8
 _LONGEST_PROMISE_SLOTS: Final = 48
 """A promise spares the parent its listens, but the report must then wait for it."""
+_QUIET_PERIODS: Final = 4
+"""A gateway's neighbour that only waits says so once in this many."""
+_DEAR_PERIODS: Final = 3
+"""The least promise to such a neighbour, which pays for each one that it hears."""
 _HOPEFUL_POLLS: Final = 4
 _MOST_DOUBLED: Final = 6
 _MOST_POLLED: Final = 30
@@ -107,6 +111,8 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
     period, number = link.timeline.period, flags & PASS
     first = cell
     pending, promised, polled = {feed.node: feed for feed in feeds}, cell, 0
+    if number == STANDING_PASS and link.route.spine and link.route.ring:
+        cell -= link.timeline.head_start(link.route.slot)
 
     def hear(slot: int, frame: Frame | None) -> None:
         # The radio may have acknowledged the frame, so it counts even if another child's was expected.
@@ -146,26 +152,36 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
                     part += 1
             if feed.body is None and feed.missed and not feed.polls:
                 del pending[feed.node]
+            elif feed.missed:  # Until it is polled, it would mostly be silent.
+                feed.cell += max(0, cell - feed.cell) // period * period
         if link.detours and pending:
             yield PAUSE, cell  # A report may yet come by a detour.
-        if cell >= link.now:
+        if cell >= link.now and (cell >= first or any(feed.missed for feed in pending.values())):
             for feed in [feed for feed in pending.values() if not feed.polls or cell + period > limit]:
                 del pending[feed.node]
             if not pending and cell >= promised:
                 return cell
             lacking = [feed for feed in pending.values() if feed.missed]
-            if cell >= promised:
+            if link.route.ring == 1 and not link.route.parent_ring and cell >= first:
+                # A gateway listens in every cell, and its neighbours' charge is the dearest.
+                promised = cell + period
+                if not lacking and (cell - first) // period % _QUIET_PERIODS:
+                    cell += period
+                    continue
+            elif cell >= promised:
                 promised = _promise(
                     cell,
                     period,
                     pending.values(),
                     polled >= _HOPEFUL_POLLS and any(not each.heard for each in lacking),
                     limit,
+                    link.route.parent_ring == 1 and (polled > 1 or not lacking),
                 )
-            elif not lacking and link.route.ring == 1 and cell > first + 2 * period:
-                cell += period  # A gateway is patient, and its neighbours' charge is the dearest.
-                continue
-            head = bytes((POLL | flags,)) + confirmations(feeds) + bytes(((promised - cell) // period,))
+            head = (
+                bytes((POLL | flags,))
+                + confirmations(feeds)
+                + bytes((min(0xFF, (promised - cell) // period),))
+            )
             wanted = _wanted(lacking, polled > 0)
             # A child that is still gathering hears no poll, so its own cell must stay its own.
             for feed in sorted(pending.values(), key=_TURN):
@@ -178,7 +194,7 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
             link.now, polled = cell + 1, polled + bool(lacking)
             for slot, (feed, _) in enumerate(wanted, cell + 1):
                 yield from listen(feed, slot)
-        cell += period
+        cell = max(first, cell + period)
 
 
 def _wanted(lacking: list[Feed], again: bool) -> list[tuple[Feed, int]]:
@@ -195,9 +211,12 @@ def _wanted(lacking: list[Feed], again: bool) -> list[tuple[Feed, int]]:
     return wanted[:_MOST_POLLED]
 
 
-def _promise(cell: int, period: int, pending: Collection[Feed], hopeless: bool, limit: int) -> int:
+def _promise(
+    cell: int, period: int, pending: Collection[Feed], hopeless: bool, limit: int, dear: bool
+) -> int:
     """When to speak to the parent next: after the latest child, or when one that seems dead is given up."""
     periods = (max(feed.cell for feed in pending) + 1 - cell) // period + 1
+    periods = max(periods, _DEAR_PERIODS * dear)
     if hopeless:
         periods = max(periods, min(feed.polls for feed in pending if feed.missed and not feed.heard))
     return cell + period * max(1, min(periods, _LONGEST_PROMISE_SLOTS // period, (limit - cell) // period))
@@ -219,6 +238,9 @@ def report(
     parent, port = route.parent, route.port
     ask_ack = (ask_ack or port >= MOST_PORTS) and len(payloads) == 1
     wanted, tag, clean = list(enumerate(payloads, cell)), 0, True
+    early = parent_cell
+    if number == STANDING_PASS and route.parent_spine and route.parent_ring:
+        early -= link.timeline.head_start(route.parent_slot)
     while True:
         for slot, payload in wanted:
             if link.now <= slot < link.end:
@@ -231,8 +253,13 @@ def report(
         slot = link.next_cell(parent_cell, period)
         if slot >= link.end:
             return Receipt(False, tag, False)
-        frame = yield LISTEN, slot, (frequency(parent, slot),)
-        link.now, last = slot + 1, min(slot + patience * period, link.end - 1)
+        frame, last = None, min(slot + patience * period, link.end - 1)
+        if link.now <= early < slot:  # The sooner it has passed its values on, the fewer a death can take.
+            frame = yield LISTEN, early, (frequency(parent, early),)
+            link.now = early + 1
+        if not frame:
+            frame = yield LISTEN, slot, (frequency(parent, slot),)
+            link.now = slot + 1
         while not (
             frame and frame[1] == parent and len(frame[3]) > CONFIRM_BYTES and _is_status(frame[3], number)
         ):

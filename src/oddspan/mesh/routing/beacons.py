@@ -39,11 +39,10 @@ class Beacon(NamedTuple):
     join_slot: int
 
 
-def train(link: Link, start: int, links: int, target: int | None = None) -> Steps[None]:
-    """With `target`, as a helper."""
+def train(link: Link, start: int, links: int, helper: bool = False) -> Steps[None]:
     length, route = link.timeline.beacon_slots, link.route
-    pair = beacon_frequencies(link.node if target is None else EVERYONE)
-    head = bytes((BEACON,)) + Offer.of(route, target).encode(link.node)
+    pair = beacon_frequencies(EVERYONE if helper else link.node)
+    head = bytes((BEACON,)) + Offer.of(route)._replace(depth=helper).encode()
     for slot in range(max(start, link.now), start + 2 * length):
         yield SEND, slot, pair[(slot - start) // length], BROADCAST, head + slot.to_bytes(BEACON_BYTES), False
         link.now = slot + 1
@@ -107,10 +106,10 @@ def _look(link: Link, delay: int, frequencies: Iterable[int]) -> Steps[Beacon | 
             continue
         _, sender, _, payload = heard
         try:
-            content = Offer.decode(payload[1:-BEACON_BYTES], sender)
+            content = Offer.decode(payload[1:-BEACON_BYTES])
         except DecodeError:
             continue
-        if sender == link.route.parent or content.target is not None:
+        if sender == link.route.parent or content.depth:
             yield (TAKE_TIME,)
             slot, timeline = int.from_bytes(payload[-BEACON_BYTES:]), link.timeline
             link.enter(slot)

@@ -34,6 +34,7 @@ _MOST_OFFERS: Final = 6
 _MOST_WAYS: Final = 4
 _FEW_WAYS: Final = 2
 """A way of four hops is listed only to make up so many, or round a gateway's link."""
+_DEAR_UC: Final = 50
 _MOST_LANDMARKS: Final = 12
 _SPINE_REACH_HOPS: Final = 4
 """Sensors that are further from the spine draw another branch of it."""
@@ -67,6 +68,8 @@ class Graph:
         self.starts = np.searchsorted(self.tails, np.arange(size + 1))
         self.ports, self.links = np.arange(len(usable)) - self.starts[self.tails], np.diff(self.starts)
         """Each link's port at its tail, and each node's number of ports. A later survey keeps the first's."""
+        self.spared = survey.sample_uc > np.median(survey.sample_uc[survey.own]) + _DEAR_UC
+        """The sensors that are dear to sample. They are the last to be asked for help."""
         own = self.home[self.tails] & self.home[self.heads]
         self._own = self._matrix(self.tails[own], self.heads[own], np.ones(own.sum()))
 
@@ -158,6 +161,7 @@ def neighbourhoods(graph: Graph, row: int, fades: bool) -> dict[int, Neighbourho
             hops[position],
             tuple(landmarks[position].tolist()),
             float(survey.sample_uc[position]),
+            spared=bool(graph.spared[position]),
             ways=graph.ways(position) if fades else {},
         )
     return found
@@ -191,7 +195,7 @@ def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timelin
         while landmarks and (choice := growth.successor(landmarks, around[position], route.ring, requests)):
             node, carried = choice
             peer = positions[node]
-            slot = max(0, route.slot - timeline.gap * (1 + len(joined)))
+            slot = timeline.spine_slot(route.slot, route.ring, len(joined))
             joined.append((peer, requests.pop(node).port, slot, True))
             heappush(queue, (step + 1, 0, peer, growth.unreached(carried, around[peer].landmarks)))
             landmarks -= carried
@@ -202,7 +206,13 @@ def first_tree(graph: Graph, around: dict[int, Neighbourhood], timeline: Timelin
             peer = positions[node]
             joined.append((peer, request.port, request.slot, False))
             heappush(
-                queue, (step + growth.delay_steps(wear[peer], offer, peer), wear[peer], peer, frozenset())
+                queue,
+                (
+                    step + growth.delay_steps(wear[peer], offer, peer, around[peer].spared),
+                    wear[peer],
+                    peer,
+                    frozenset(),
+                ),
             )
         for peer, port, slot, spine in joined:
             routes[peer] = Route(

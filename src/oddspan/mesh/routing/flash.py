@@ -11,3 +11,6 @@ class Flash(Struct, array_like=True):
     around: Neighbourhood
     route: Route
     calibration: Calibration | None = None
+    coming: Route | None = None
+    """Its place in the next tree."""
+    coming_shift: int = 0

@@ -31,30 +31,30 @@ _USUAL_UC: Final = 200
 """Until much has been spent, wear rests on so many rounds of this charge and of the sensor's sampling."""
 _OCTAVE_STEPS: Final = 9
 """The delay of a sensor that has spent twice as much as its parent."""
-_OCTAVE_HOPS: Final = 1.25
+_OCTAVE_HOPS: Final = 3
 """How far the spine goes round such a sensor."""
 _MOST_WEAR_STEPS: Final = 6
 _DELAY_STEPS: Final = 3
 """The others wait for the spine to pass, or their branches would race it and grow deep."""
-REST_STEPS: Final = 14
+REST_STEPS: Final = 21
 """The gateway's neighbours offer only this late, for whoever has no other way."""
 _SAFE_WAYS: Final = 2
 _WAY_HOPS: Final = 0.6
 """Where links fade, the spine gives up this much progress for each detour that a link lacks of so many."""
 _SPINE_TRIES: Final = 4
-_APPOINT_TRIES: Final = 2
+_APPOINT_TRIES: Final = 3
 
 
 def wear_of(spent_uc: float, sample_uc: float) -> int:
     return round(WEAR_OCTAVE * log2(spent_uc + _PRIOR_ROUNDS * (_USUAL_UC + sample_uc)))
 
 
-def delay_steps(wear: int, parent: Offer, salt: int) -> int:
+def delay_steps(wear: int, parent: Offer, salt: int, spared: bool) -> int:
     """From joining to offering, for a sensor that is not on the spine."""
     if parent.ring == 0 and parent.spine:
         return REST_STEPS
     tired = min(_MOST_WEAR_STEPS, max(0, round((wear - (parent.wear or wear)) * _OCTAVE_STEPS / WEAR_OCTAVE)))
-    return _DELAY_STEPS + (not parent.spine) + tired + draw(2, salt)
+    return _DELAY_STEPS + (not parent.spine) + (_MOST_WEAR_STEPS if spared else tired) + draw(2, salt)
 
 
 class Appointment(NamedTuple):
@@ -99,7 +99,7 @@ def successor(
         hops = fit[node].landmarks
         tired = min(1, (fit[node].wear - least) / WEAR_OCTAVE)
         return (
-            hops[lead]
+            max(hops[lead], _NEAR_HOPS * HOP)
             + _OCTAVE_HOPS * HOP * tired
             + _WAY_HOPS * HOP * _lacking_ways(around.ways.get(node), requests)
             + sum(hops[each] for each in landmarks) / len(landmarks) / 4
@@ -131,12 +131,15 @@ class Growth:
         "_tag",
         "_wear",
         "route",
+        "shift",
     )
 
     def __init__(self, link: Link, around: Neighbourhood) -> None:
         self._link, self._around = link, around
         self.route: Route | None = None
         """For the next shift, once it has joined."""
+        self.shift = 0
+        """The one that `route` is for."""
         self._offers: list[int] = []
         """The steps in which it will offer."""
         self._landmarks: frozenset[int] = frozenset()
@@ -159,6 +162,17 @@ class Growth:
             route.gateway, -1, 0, route.slot, 0, spine=bool(self._landmarks), children=children
         )
         self._offers, self._lenient = list(range(max(around.offers, _SPINE_TRIES))), 0
+
+    def due(self) -> Route | None:
+        """At a round's start: its place in a new tree, if that now serves. It may have missed the change."""
+        link = self._link
+        if self.route is None and not link.keeps and not self._failures:
+            return None
+        shift = link.timeline.shift(link.round)
+        if not link.timeline.opens_shift(link.round) and (self.route is None or shift < self.shift):
+            return None
+        route = self.take()
+        return route if shift == self.shift else None
 
     def take(self) -> Route | None:
         """End the shift. Returns its place in the next tree, if it has one and that tree is to serve."""
@@ -205,7 +219,6 @@ class Growth:
             around,
             slot + offers.offer_slots(timeline, self._tag),
             heard,
-            None,
             self._wear,
             self._tag == GROWTH,
         )
@@ -213,14 +226,14 @@ class Growth:
             self._failures += 1
             return
         route, parent = joined
-        first = step + delay_steps(self._wear, parent, hash((link.node, link.base)))
+        first = step + delay_steps(self._wear, parent, hash((link.node, link.base)), around.spared)
         count = around.offers
         if self._tag == RESTART:
             # There is no time to wait, and so many offer at once that some collide.
             first, count = (
                 step
                 + (
-                    REST_STEPS // 2 if first >= step + REST_STEPS else 1 + (2 * step < timeline.restart_steps)
+                    REST_STEPS // 3 if first >= step + REST_STEPS else 1 + (2 * step < timeline.restart_steps)
                 ),
                 count + 1,
             )
@@ -236,14 +249,14 @@ class Growth:
             for frame in (
                 yield from offers.hear_all(link, route.parent, slot + self._step_slots, APPOINT_SLOTS)
             ):
-                if frame[1] == route.parent and frame[2] == link.node and frame[3][:1] == bytes((JOIN,)):
+                if frame[1:3] == (route.parent, link.node) and frame[3][1:] and frame[3][0] == JOIN:
                     landmarks, route.slot = Appointment.decode(frame[3])
                     route.spine, self._landmarks = True, unreached(landmarks, around.landmarks)
             if route.spine:
                 self._lenient = step + _SPINE_TRIES
                 self._offers = list(range(step + 1, step + 1 + max(around.offers, _SPINE_TRIES)))
         if route.spine or not parent.exclusive:
-            self.route = route
+            self.route, self.shift = route, timeline.shift(link.round) + 1
 
     def _offer(self, route: Route, step: int, slot: int) -> Steps[None]:
         link, around = self._link, self._around
@@ -252,9 +265,8 @@ class Growth:
         content = Offer(
             route.gateway, route.slot, route.ring, route.spine, exclusive, self._wear, page, around.pages
         )
-        place = draw(offers.offer_slots(link.timeline, self._tag), link.node, slot)
         probes = step < self._lenient if self._tag == GROWTH else None
-        requests = yield from offers.offer(link, slot, place, content, around.links, self._tag, probes)
+        requests = yield from offers.offer(link, slot, content, around.links, self._tag, probes)
         if not exclusive:
             offers.adopt(route, requests)
         if self._landmarks:
@@ -269,19 +281,33 @@ class Growth:
                 self._offers = self._offers[: max(least, self._offers.index(step) + 1)]
 
     def _appoint(self, route: Route, start: int, requests: dict[int, Request]) -> Steps[None]:
-        link = self._link
-        for first in range(start, min(start + APPOINT_SLOTS, link.end - 1), _APPOINT_TRIES):
-            choice = self._landmarks and successor(self._landmarks, self._around, route.ring, requests)
-            if not choice or first < link.now:
+        """A candidate must first acknowledge a probe, as a poor link would cost the whole spine beyond it."""
+        link, unsound = self._link, dict[int, Request]()
+        stop, link.now = min(start + APPOINT_SLOTS, link.end), max(start, link.now)
+        while self._landmarks and link.now + 2 < stop:
+            if not requests:
+                requests, unsound = unsound, {}
+            if not (choice := successor(self._landmarks, self._around, route.ring, requests)):
                 return
-            node, landmarks = choice
+            (node, landmarks), request = choice, requests.pop(choice[0])
+            sound = yield from self._tell(node, bytes((JOIN,)))
+            if not (sound or route.ring):  # A gateway has few neighbours, and each must take its turn.
+                sound = yield from self._tell(node, bytes((JOIN,)))
+            if not sound:
+                unsound[node] = request
+                continue
             forks = sum(child.aggregator for child in route.children.values())
-            appointment = Appointment(landmarks, max(0, route.slot - link.timeline.gap * (1 + forks)))
+            appointment = Appointment(landmarks, link.timeline.spine_slot(route.slot, route.ring, forks))
             # It may have the appointment though no acknowledgement comes.
-            route.children[node] = Child(requests.pop(node).port, appointment.slot, aggregator=True)
-            for slot in range(first, first + _APPOINT_TRIES):
-                acknowledged = yield SEND, slot, frequency(link.node, slot), node, appointment.encode(), True
-                link.now = slot + 1
-                if acknowledged:
+            route.children[node] = Child(request.port, appointment.slot, aggregator=True)
+            for _ in range(min(_APPOINT_TRIES, stop - link.now)):
+                if (yield from self._tell(node, appointment.encode())):
                     self._landmarks -= landmarks
                     break
+
+    def _tell(self, node: int, payload: bytes) -> Steps[bool]:
+        """In the next slot. Returns whether it acknowledged."""
+        link, slot = self._link, self._link.now
+        acknowledged = yield SEND, slot, frequency(link.node, slot), node, payload, True
+        link.now = slot + 1
+        return bool(acknowledged)

@@ -6,10 +6,11 @@ seldom taken. Only a node with a way to a gateway makes an offer, so no join can
 
 from array import array
 from bisect import bisect_left
-from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache
-from typing import Final, NamedTuple
+from itertools import cycle
+from operator import itemgetter
+from typing import Any, Final, NamedTuple
 
 from msgspec import Struct
 
@@ -17,7 +18,7 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.mac.detours import Ways
 from oddspan.mesh.mac.frames import JOIN, OFFER
-from oddspan.mesh.mac.hopping import EVERYONE, cells, frequency
+from oddspan.mesh.mac.hopping import EVERYONE, cells, draw, frequency
 from oddspan.mesh.mac.link import Child, Link, Route, Standing
 from oddspan.mesh.mac.ports import port_bit, read_ports, write_ports
 from oddspan.mesh.radio import BROADCAST, LISTEN, SEND, TAKE_TIME, Frame, Steps
@@ -25,6 +26,7 @@ from oddspan.mesh.timeline import MOST_PORTS, RETRY_SLOTS, Timeline
 
 _SHARED_PORTS: Final = 8
 """Up to this many neighbours beyond MOST_PORTS share join slots. A node with more takes them in pages."""
+_MOST_ASKED: Final = 5
 _MOST_NUMBER: Final = 1 << 16
 
 
@@ -48,11 +50,17 @@ class Neighbourhood(Struct, array_like=True):
     sample_uc: float = 0
     ways: Ways = {}
     """Only where links fade."""
+    spared: bool = False
+    """Its readings cost more than most, so it keeps no door, listens less, and offers last."""
 
-    def port_at(self, node: int) -> int | None:
-        nodes = array("I", self.nodes)
+    @property
+    def neighbours(self) -> "array[int]":
+        return array("I", self.nodes)
+
+    def port_at(self, node: int, unknown: int | None = None) -> int | None:
+        nodes = self.neighbours
         place = bisect_left(nodes, node)
-        return array("H", self.ports)[place] if place < len(nodes) and nodes[place] == node else None
+        return array("H", self.ports)[place] if place < len(nodes) and nodes[place] == node else unknown
 
     @property
     def pages(self) -> int:
@@ -74,24 +82,21 @@ class Offer(NamedTuple):
     page: int = 0
     pages: int = 1
     """It is meant for the ports whose remainder by `pages` is `page`."""
-    target: int | None = None
-    """The sensor that the gateway lacks, if a helper sends it."""
-    step_port: int = 0
-    """In a rescue, the sender's port at its own parent, from which its children work out when it replies."""
-    open: bool = True
-    """Others than the target may take it too, and whoever does passes it on."""
-    others: int = 0
-    """The sender's ports at which the gateway lacks further sensors. Each hears the offer as its target."""
+    named: int = 0
+    """A helper's ports at which the gateway lacks a sensor."""
+    level: int = 0
+    """In a search, the sender's hops from a helper."""
+    depth: int = 0
+    """The steps of that search. In a beacon, 1 if a helper sends it."""
 
     @staticmethod
-    def of(route: Route, target: int | None = None) -> "Offer":
-        return Offer(route.gateway, route.slot, route.ring, route.spine, target=target)
+    def of(route: Route) -> "Offer":
+        return Offer(route.gateway, route.slot, route.ring, route.spine)
 
-    def heard_by(self, node: int, port: int | None) -> "Offer":
-        """`port` is that node's at the sender."""
-        return self._replace(target=node) if port is not None and self.others & port_bit(port) else self
+    def names(self, port: int | None) -> bool:
+        return port is not None and bool(self.named & port_bit(port))
 
-    def encode(self, sender: int) -> bytes:
+    def encode(self) -> bytes:
         out = Writer()
         out.number(self.gateway)
         out.number(self.slot, 8)
@@ -101,29 +106,22 @@ class Offer(NamedTuple):
         _write_wear(out, self.wear)
         out.number(self.page)
         out.number(self.pages - 1)
-        out.number(self.step_port)
-        out.flag(self.open)
-        out.flag(self.target is not None)
-        if self.target is not None:
-            out.signed(self.target - sender, 8)
-            write_ports(out, self.others)
+        write_ports(out, self.named)
+        out.number(self.level)
+        out.number(self.depth)
         return out.to_bytes()
 
     @staticmethod
     @lru_cache(maxsize=1024)
-    def decode(data: bytes, sender: int) -> "Offer":
+    def decode(data: bytes) -> "Offer":
         source = Reader(data)
         gateway, slot, ring = source.number(), source.number(8), source.number(3)
         spine, exclusive, wear = source.flag(), source.flag(), _read_wear(source)
-        page, count, step_port = source.number(), source.number() + 1, source.number()
-        is_open = source.flag()
-        target = sender + source.signed(8) if source.flag() else None
-        others = 0 if target is None else read_ports(source)
-        if max(gateway, slot, ring) >= _MOST_NUMBER:
+        page, count, named = source.number(), source.number() + 1, read_ports(source)
+        level, depth = source.number(), source.number()
+        if max(gateway, slot, ring, level, depth) >= _MOST_NUMBER:
             raise DecodeError("an offer is out of range")
-        return Offer(
-            gateway, slot, ring, spine, exclusive, wear, page, count, target, step_port, is_open, others
-        )
+        return Offer(gateway, slot, ring, spine, exclusive, wear, page, count, named, level, depth)
 
 
 class Request(NamedTuple):
@@ -168,23 +166,22 @@ def offer_slots(timeline: Timeline, tag: int) -> int:
     return timeline.offer_slots + timeline.crowd_slots * (tag != OFFER)
 
 
-def offer(
-    link: Link,
-    step: int,
-    place: int,
-    content: Offer,
-    links: int,
-    tag: int = OFFER,
-    probes: bool | None = None,
-) -> Steps[dict[int, Request]]:
-    """Make an offer in the step that begins in this slot. Returns the requests of those who joined."""
-    timeline = link.timeline
-    slot, joins = step + place % offer_slots(timeline, tag), step + offer_slots(timeline, tag)
-    if slot < link.now or joins + timeline.join_slots + (probes is not None) * timeline.ports > link.end:
-        return {}
-    yield SEND, slot, frequency(EVERYONE, slot), BROADCAST, bytes((tag,)) + content.encode(link.node), False
+def send(link: Link, slot: int, content: Offer, tag: int = OFFER) -> Steps[bool]:
+    if not link.now <= slot < link.end:
+        return False
+    yield SEND, slot, frequency(EVERYONE, slot), BROADCAST, bytes((tag,)) + content.encode(), False
     link.now = slot + 1
-    return (yield from admit(link, joins, links, probes))
+    return True
+
+
+def offer(
+    link: Link, step: int, content: Offer, links: int, tag: int, probes: bool | None
+) -> Steps[dict[int, Request]]:
+    """Offer in the step of growth that begins in this slot. Returns the requests of those who joined."""
+    slots = offer_slots(link.timeline, tag)
+    if not (yield from send(link, step + draw(slots, link.node, step), content, tag)):
+        return {}
+    return (yield from admit(link, step + slots, links, probes))
 
 
 def admit(link: Link, start: int, links: int, probes: bool | None = None) -> Steps[dict[int, Request]]:
@@ -221,12 +218,16 @@ def hear_all(link: Link, node: int, start: int, count: int) -> Steps[list[Frame]
 
 
 def hear_offers(link: Link, step: int, tag: int = OFFER) -> Steps[list[tuple[int, Offer]]]:
-    """With their senders."""
+    return read((yield from hear_all(link, EVERYONE, step, offer_slots(link.timeline, tag))), tag)
+
+
+def read(frames: list[Frame], tag: int) -> list[tuple[int, Offer]]:
+    """The offers among them, with their senders."""
     offers = []
-    for _, sender, _, payload in (yield from hear_all(link, EVERYONE, step, offer_slots(link.timeline, tag))):
+    for _, sender, _, payload in frames:
         if payload and payload[0] == tag:
             with suppress(DecodeError):
-                offers.append((sender, Offer.decode(payload[1:], sender)))
+                offers.append((sender, Offer.decode(payload[1:])))
     return offers
 
 
@@ -235,50 +236,74 @@ def join(
     around: Neighbourhood,
     start: int,
     offers: list[tuple[int, Offer]],
-    keep: Route | None,
-    wear: int = 0,
-    probed: bool = False,
+    wear: int,
+    probed: bool,
 ) -> Steps[tuple[Route, Offer] | None]:
-    """Ask one of these to be its parent, in the join slots that begin at `start`.
-
-    With `keep`, it brings that route's children along, and so keeps its slot and ring.
-    """
-    timeline, choices = link.timeline, []
-    for sender, content in offers:
-        port = around.port_at(sender)
-        if port is None and content.target == link.node:
-            # Only a later survey knows the link. This port has the first join slot, and nobody's bit.
-            port = MOST_PORTS * timeline.ports
-        if port is not None and port % content.pages == content.page:
-            choices.append((port // content.pages % timeline.ports, sender, port, content))
+    """Ask one of these to be its parent in the next tree, in the join slots that begin at `start`."""
+    timeline, choices = link.timeline, _choices(link.timeline, around, offers)
     if not choices:
         return None
     # Trying a second parent would leave the first with a child that never reports, if only its ack was lost.
-    place, parent, port, content = min(choices, key=_preference(link))
-    route = _route_under(timeline, parent, port, content, keep)
-    request = Request(port, route.slot, *((wear, around.landmarks) if content.spine else ()))
+    place, parent, port, content = min(choices, key=lambda choice: (not choice[3].spine, choice[3].wear))
+    route = route_under(timeline, parent, port, content, None)
     if probed and link.now <= start + place < link.end:
         yield SEND, start + place, frequency(parent, start + place), parent, bytes((JOIN,)), False
         link.now = start + place + 1
     start += probed * timeline.ports
     for slot in start + place, start + timeline.ports + place % RETRY_SLOTS:
-        if link.now <= slot < link.end:
-            acknowledged = yield SEND, slot, frequency(parent, slot), parent, request.encode(), True
-            link.now = slot + 1
-            if acknowledged:
-                if not wear:  # The next shift's parent is not yet the one to keep time with.
-                    link.synced = slot
-                    yield (TAKE_TIME,)
-                return route, content
+        if (yield from request(link, route, slot, wear * content.spine, around.landmarks)):
+            return route, content
     return None
 
 
-def _preference(link: Link) -> Callable[[tuple[int, int, int, Offer]], tuple[bool, bool, int]]:
-    """One that asks for this sensor, then the spine, then the least worn."""
-    return lambda choice: (choice[3].target != link.node, not choice[3].spine, choice[3].wear)
+def join_any(
+    link: Link, around: Neighbourhood, start: int, offers: list[tuple[int, Offer]], keep: Route | None
+) -> Steps[tuple[Route, Offer] | None]:
+    """As `join`, where a reading depends on it: it asks several in turn, those that report latest."""
+    timeline = link.timeline
+    choices = sorted(_choices(timeline, around, offers), key=lambda choice: -choice[3].slot)[:_MOST_ASKED]
+    tries = [(choice[0], choice) for choice in choices]
+    retries = [
+        at for at in range(RETRY_SLOTS) if at != draw(RETRY_SLOTS, link.node, start)
+    ]  # Siblings share them.
+    tries += zip((timeline.ports + at for at in retries), cycle(choices), strict=False)
+    for place, (_, parent, port, content) in sorted(tries, key=itemgetter(0)):
+        route = route_under(timeline, parent, port, content, keep)
+        if (yield from request(link, route, start + place)):
+            return route, content
+    return None
 
 
-def _route_under(timeline: Timeline, parent: int, port: int, content: Offer, keep: Route | None) -> Route:
+def request(link: Link, route: Route, slot: int, *candidacy: Any) -> Steps[bool]:
+    """Ask to join. With a candidacy it is for the next tree, whose parent does not yet give the time."""
+    if not link.now <= slot < link.end:
+        return False
+    payload = Request(route.port, route.slot, *candidacy).encode()
+    acknowledged = yield SEND, slot, frequency(route.parent, slot), route.parent, payload, True
+    link.now = slot + 1
+    if acknowledged and not candidacy:
+        link.synced = slot
+        yield (TAKE_TIME,)
+    return bool(acknowledged)
+
+
+def _choices(
+    timeline: Timeline, around: Neighbourhood, offers: list[tuple[int, Offer]]
+) -> list[tuple[int, int, int, Offer]]:
+    """A helper may be a neighbour that only a later survey knows. Its port has the first slot, and no bit."""
+    unknown = MOST_PORTS * timeline.ports
+    ports = (
+        (sender, around.port_at(sender, unknown if content.depth else None), content)
+        for sender, content in offers
+    )
+    return [
+        (port // content.pages % timeline.ports, sender, port, content)
+        for sender, port, content in ports
+        if port is not None and port % content.pages == content.page
+    ]
+
+
+def route_under(timeline: Timeline, parent: int, port: int, content: Offer, keep: Route | None) -> Route:
     if keep is None:
         slot, ring = timeline.child_slot(content.slot, port, content.spine), content.ring + 1
         return Route(
