@@ -114,7 +114,7 @@ def always_certain():
 
 def gives_up_on_the_absent():
     """Every verdict stays right, but the mesh never recovers."""
-    return patch.object(Absence, "beacons", lambda absence, heard, number: [])
+    return patch.object(Absence, "beacons", lambda *_: [])
 
 
 def replayed_slots():

@@ -26,7 +26,7 @@ WAVE_REPEATS: Final = 3
 """An aggregator's children take its silence for its death, so it repeats its wave."""
 SPINE_STRIDE: Final = 3
 """Slots between the children of a spine node, whose reports can fill that many frames."""
-SEARCH_STEPS: Final = 5
+SEARCH_STEPS: Final = 6
 """Enough to get round one dead aggregator. Each costs every sensor that is cut off up to 400 µC."""
 WINDOWS: Final = 4
 """Chances of rescue in a round. Each costs every forwarder's child one idle listen."""

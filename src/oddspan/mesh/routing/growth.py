@@ -81,7 +81,7 @@ def successor(
     """
     own = around.landmarks
     fit = {node: each for node, each in requests.items() if len(each.landmarks) == len(own) and each.wear}
-    fit = {node: each for node, each in fit.items() if not each.repeated} or fit
+    fit = {node: each for node, each in fit.items() if not (ring and each.repeated)} or fit
     if not fit or not (landmarks := frozenset(each for each in landmarks if each < len(own))):
         return None  # A new survey may have fewer landmarks than this tree began with.
     if not ring:
