@@ -46,7 +46,7 @@ _TRUSTING_ROUNDS: Final = 2
 _SPARED_WINDOWS: Final = 2
 """A sensor that is dear to sample listens in so many, by when most final calls have come."""
 _TRAIN_ROUNDS: Final = 8
-_MOST_TRAINS: Final = 12
+_MOST_TRAINS: Final = 16
 """A train costs 2,300 µC. A sensor sends one in so many rounds, and can save up so many."""
 _BLIND_ERROR_SLOTS: Final = 48
 """A clock that may be further out is no help in timing a scan."""
@@ -54,6 +54,7 @@ _BLIND_ERROR_SLOTS: Final = 48
 
 class Sensor:
     __slots__ = (
+        "_asked",
         "_battery",
         "_calling",
         "_channel",
@@ -89,6 +90,8 @@ class Sensor:
         self._growth.route, self._growth.shift = flash.coming, flash.coming_shift
         self._calling = self._ringing = -1
         """The last rounds in which it sends beacons: at the round's end, and in its ring's turn."""
+        self._asked = -1
+        """The same for a child that the gateway lacks, until one joins."""
         self._sampled = flash.calibration
         """That of this round's reading."""
         self._rested = 0
@@ -267,12 +270,14 @@ class Sensor:
 
     def _train(self, errand: Errand | None) -> Steps[None]:
         link, timeline, number = self.link, self.link.timeline, self.link.round
-        calling = self._calling >= number and self.misses < 2 and self._misses_a_child()
         if errand and errand.means == Means.PARENTS_BEACONS:  # The next round's errand may be lost.
-            self._calling = max(self._calling, number + _REBOOTED_ROUNDS)
+            self._asked = number + _REBOOTED_ROUNDS
+        calling = self._asked >= number or (self._calling >= number and self._misses_a_child())
+        calling &= self.misses < _UNEASY_MISSES
         if (calling or errand) and (start := link.base + timeline.train()) >= link.now and self._may_train():
             helper = errand is not None and errand.means == Means.BEACONS
-            yield from beacons.train(link, start, self.memory.around.links, helper)
+            if (yield from beacons.train(link, start, self.memory.around.links, helper)):
+                self._asked = -1
 
     def _move(self, route: Route) -> None:
         """Take its place in a new tree."""

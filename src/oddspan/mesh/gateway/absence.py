@@ -127,7 +127,7 @@ class Absence:
             means = Means.WIDE_SEARCH if wide else Means.SEARCH
             new = {each for each in silent if not age[each]}
             most, order = min(most, _SEARCHERS + _HELPERS * len(new)), list(helpers)
-            hops = self._hops(new | cuts | beyond, targets)
+            hops = self._hops(new | cuts | (beyond if again or not cuts else set()), targets)
         order = sorted(rng.sample(order, len(order)), key=lambda each: hops.get(each, 2))
         # The longer a sensor has been missing the more likely it is dead, so the new ones are served first.
         turns = [

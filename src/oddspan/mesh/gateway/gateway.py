@@ -256,6 +256,8 @@ class Gateway:
         # Where links fade, any pass may take as long again as the sweeps did.
         passes = max(1, self._usual_asks - self._asks) * (self._pass_slots() + timeline.top // 2)
         if back + passes + timeline.delay > link.limit:
+            # A further try must leave time for one pass, or nothing could be said of those it has.
+            back += bool(self._rescues) * self._pass_slots()
             lack *= (len(missing) + own) * _LARGE_PART > len(heard) and back < link.limit
         if lack < _WORTH_A_WINDOW[self._rescues]:
             return []
@@ -369,14 +371,8 @@ class Gateway:
         self._unfinished = 0 if finish else self._unfinished + 1
 
     def _beacons(self) -> list[Errand]:
-        """The round's errands for beacons, less those that have gone out with an earlier call."""
-        sent = {each.helper for own in self._errands.values() for each in own if each.means >= Means.BEACONS}
-        heard = self.files.heard(self.files.latest)
-        return [
-            each
-            for each in self.absence.beacons(heard, self.link.round, self._rescues > 0)
-            if each.helper not in sent
-        ]
+        """These errands go out with each call that has a wave, as one wave may be lost."""
+        return self.absence.beacons(self.files.heard(self.files.latest), self.link.round, self._rescues > 0)
 
     def _final(self, with_plan: bool, errands: list[Errand]) -> Call:
         plan = self.relay.plan if with_plan else None

@@ -194,7 +194,7 @@ def gather(link: Link, flags: int, cell: int, feeds: list[Feed], limit: int) -> 
             link.now, polled = cell + 1, polled + bool(lacking)
             for slot, (feed, _) in enumerate(wanted, cell + 1):
                 yield from listen(feed, slot)
-        cell = max(first, cell + period)
+        cell = max(first, cell + period * max(1, (link.now - cell) // period))
 
 
 def _wanted(lacking: list[Feed], again: bool) -> list[tuple[Feed, int]]:

@@ -39,14 +39,17 @@ class Beacon(NamedTuple):
     join_slot: int
 
 
-def train(link: Link, start: int, links: int, helper: bool = False) -> Steps[None]:
+def train(link: Link, start: int, links: int, helper: bool = False) -> Steps[bool]:
+    """Returns whether anyone joined."""
     length, route = link.timeline.beacon_slots, link.route
     pair = beacon_frequencies(EVERYONE if helper else link.node)
     head = bytes((BEACON,)) + Offer.of(route)._replace(depth=helper).encode()
     for slot in range(max(start, link.now), start + 2 * length):
         yield SEND, slot, pair[(slot - start) // length], BROADCAST, head + slot.to_bytes(BEACON_BYTES), False
         link.now = slot + 1
-    offers.adopt(route, (yield from offers.admit(link, start + 2 * length, links)))
+    requests = yield from offers.admit(link, start + 2 * length, links)
+    offers.adopt(route, requests)
+    return bool(requests)
 
 
 def error_slots(link: Link) -> int:
