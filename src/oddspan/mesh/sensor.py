@@ -272,8 +272,8 @@ class Sensor:
         link, timeline, number = self.link, self.link.timeline, self.link.round
         if errand and errand.means == Means.PARENTS_BEACONS:  # The next round's errand may be lost.
             self._asked = number + _REBOOTED_ROUNDS
-        calling = self._asked >= number or (self._calling >= number and self._misses_a_child())
-        calling &= self.misses < _UNEASY_MISSES
+        calling = self._calling >= number and self.misses < 2 and self._misses_a_child()
+        calling |= self._asked >= number
         if (calling or errand) and (start := link.base + timeline.train()) >= link.now and self._may_train():
             helper = errand is not None and errand.means == Means.BEACONS
             if (yield from beacons.train(link, start, self.memory.around.links, helper)):

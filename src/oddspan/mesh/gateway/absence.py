@@ -176,12 +176,16 @@ class Absence:
         return {int(nodes[at]): hops for hops, ring in enumerate(rings) for at in ring}
 
     def beacons(self, heard: Set[int], number: int, sought: bool) -> list[Errand]:
-        """Once a rescue has `sought` them in vain, those that went silent in this round get trains too."""
+        """Those that went silent in this round get trains too, once a rescue has `sought` them in vain.
+
+        An aggregator gets one at once, as the round may have no time for another call.
+        """
         errands = [
             Errand(parent, Means.PARENTS_BEACONS)
             for each, parent in sorted(self._parents.items(), key=lambda pair: -self._since.get(pair[0], 0))
             if each not in heard
-            and number - self._since.get(each, number if sought else -_PARENTS_ROUNDS) < _PARENTS_ROUNDS
+            and (sought or each in self._since or each in self._aggregators)
+            and number - self._since.get(each, number) < _PARENTS_ROUNDS
         ]
         # A helper's turn is the rarer, so it wins where one sensor has both.
         helped = [Errand(helper, Means.BEACONS) for helper in self._helped(heard, number)]

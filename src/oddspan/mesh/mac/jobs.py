@@ -13,7 +13,7 @@ from oddspan.mesh.radio import CHARGE, FREQUENCIES, LISTEN, SEND, TAKE_TIME, TEL
 PAUSE: Final = -1
 """(PAUSE, slot) -> None. A step for jobs alone: nothing happens until then."""
 
-Job = Steps[None]
+Job = Steps[Any]
 
 
 class Clock(Protocol):
