@@ -46,7 +46,7 @@ _TRUSTING_ROUNDS: Final = 2
 _SPARED_WINDOWS: Final = 2
 """A sensor that is dear to sample listens in so many, by when most final calls have come."""
 _TRAIN_ROUNDS: Final = 8
-_MOST_TRAINS: Final = 16
+_MOST_TRAINS: Final = 12
 """A train costs 2,300 µC. A sensor sends one in so many rounds, and can save up so many."""
 _BLIND_ERROR_SLOTS: Final = 48
 """A clock that may be further out is no help in timing a scan."""
