@@ -1,9 +1,10 @@
 # A mesh in which sensors find their own way
 
 The first protocol's gateway held a picture of the tree and repaired it from afar. Its code last stood at 06183f1.
-[The mesh protocol](../docs/mesh.md) describes what replaced it. Three more entries cover its parts:
-[the uplink](mesh-uplink.md), [rescue](mesh-rescue.md) and [growth](mesh-growth.md).
-[Fades](mesh-fades.md) are not solved.
+[The mesh protocol](../docs/mesh.md) describes what replaced it. More entries cover its parts:
+[the uplink](mesh-uplink.md), [rescue](mesh-rescue.md) and [growth](mesh-growth.md). Later ones cover
+[fades](mesh-fades.md), [the trunk](mesh-trunk.md), [the search](mesh-search.md), [doors](mesh-doors.md) and
+[the shift's length](mesh-shift-length.md). The figures below are from before those.
 
 ## The problem
 
@@ -32,7 +33,7 @@ summaries, and each summary lists its contributors. The gateway never needs to k
 | **one spine, grown locally, with named values around it** | yes | the figures in [the measurements](../docs/measurements.md) |
 
 The four that were not built were settled by argument and rough sums, so they are weaker evidence than the rest of this journal.
-The trunk is the one most worth building: its fixed backups may be what [fades](mesh-fades.md) need.
+[Fades](mesh-fades.md) later needed a second way for the spine. [Four trunks](mesh-trunk.md) were built for that, none on a calendar, and detours won.
 
 ## What it bought
 
