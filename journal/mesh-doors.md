@@ -20,11 +20,11 @@ neighbours.
 
 Doors on a static gradient towards the gateway were considered, and rejected by argument without being built in full.
 A door's offer carries its keeper's present slot. At first a sensor with children takes only a parent that reports
-later than itself, which rules out a loop. It drops that condition in its fourth round adrift.
+later than itself, which rules out a loop. If it is adrift, it drops that condition in its fourth round without a way.
 
 ## What it bought
 
-`field` with 6,000 sensors, 120 rounds in one process, seeds 1 and 2 of both the site and the run. "Without" has
+With the firmware of 99dbfda: `field` with 6,000 sensors, 120 rounds in one process, seeds 1 and 2 of both the site and the run. "Without" has
 `Sensor._at_doors` do nothing. Lacking readings include those of sensors that had no power. Share and charge leave out the first 40 rounds.
 
 | | with doors | without |
