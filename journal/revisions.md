@@ -39,7 +39,8 @@ had its letter then disagreed with a neighbour that had none yet, and the letter
 That last failure was not about ports. A relay that rescues a sensor takes its turn early, before the post has come,
 and the mesh had grown deeper than it was timed for. Relays now keep late post for the next round, and a mesh that is over
 6 hops deeper is installed afresh. A later seed had two early turns on one path, which `c52e9d1` mends.
-No seed ever gave a wrong verdict: each failure was a sensor that stayed unreached, or a crash.
+No seed ever gave a wrong verdict: each failure was a sensor that stayed unreached, or a crash. After these mends, 192 fresh
+seeds with 11,053 rounds all passed.
 
 ## Knowing that a reading is current
 
@@ -69,6 +70,18 @@ We guessed that the half point came from the lists of versions, and listed only 
 
 Errands in waves were there already, but a wave's frame holds about 110 bytes and goes to every forwarder. A new season is
 1.4 MB on the air. So letters go in parcels after the verdict, where they delay nothing, and only down the branches that have post.
+
+## An added gateway
+
+Coverage was whole at once, so every test passed. Only the benchmark's charge showed that the new gateway got no sensors.
+The old one took them for guests, and a gateway with many guests keeps its tree for up to 8 shifts. Now those that a
+revision has given away do not count as guests (`ac34250`).
+
+| second gateway | radio µC a round, mean | dearest sensor |
+|---|---|---|
+| Added, and its sensors are guests | 302 | 3,221 |
+| **Added, and they are leaving** | 251 | 937 |
+| There from the start | 250 | 960 |
 
 ## What still costs a round
 
