@@ -55,6 +55,9 @@ class Files:
     def heard(self, file: File) -> frozenset[int]:
         return file.contributors.sensors.union(self._kinds.sensors(self.named) - self.excluded, self.outdated)
 
+    def heard_in_any(self) -> frozenset[int]:
+        return frozenset[int]().union(*map(self.heard, self._files))
+
     def best(self, queries: list[bytes]) -> File:
         """The fullest file that answers them all, unless it lacks most of what the fullest of any has."""
         files = [file for file in self._files if self.excluded.isdisjoint(file.contributors.sensors)]

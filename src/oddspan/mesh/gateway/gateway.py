@@ -355,8 +355,9 @@ class Gateway:
         if finish is not None and changed:
             self._former, relay.plan = relay.plan, ((self._row, link.round), finish.plan)
         self._usual_asks = max(self._asks, 2 * (relay.plan is None))
+        # A verdict may cover those that the last pass lost. The next round must still miss them.
+        self.absence.close_round(link.round, self.files.heard_in_any(), finish.unreached if finish else None)
         heard = self.files.heard(self.files.latest)
-        self.absence.close_round(link.round, heard, finish.unreached if finish else None)
         if finish or not self._letting_go:
             # Those that no rescue was held for can still find a way for the next round.
             lately = [] if self._rescues else self.absence.lately_missing(heard, link.round)

@@ -1,7 +1,7 @@
 """The one way to get a parent: hear its offer, ask to join, and be acknowledged.
 
 That is three frames over the link, two down and one up, so a link that is dead or poor in either direction is
-seldom taken. Only a node with a way to a gateway makes an offer, so no join can close a loop.
+seldom taken. A sensor takes a child on only once it has a way to a gateway, so no join can close a loop.
 """
 
 from array import array
