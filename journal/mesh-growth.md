@@ -1,5 +1,7 @@
 # A new tree for each shift
 
+The figures here are of shifts of 48 rounds. [Shifts now last 96](mesh-shift-length.md).
+
 ## The problem
 
 Whichever neighbour of the gateway carries the summaries spends far more than the rest. On `steady` it is about 1,100 µC a round,

@@ -1,5 +1,7 @@
 # Rescue: who starts the search for a new way
 
+This is the first design. [The search](mesh-search.md) has since replaced its open offers.
+
 ## The problem
 
 A sensor that hears no confirmation cannot tell a lost frame from a dead parent, and the first is far more common.

@@ -248,6 +248,25 @@ def middle(routes):
     )
 
 
+def test_6_a_branch_that_only_a_rounds_last_pass_has_lost_is_sought_in_the_next(site, routes, middle):
+    """Its link dies as round 0's query leaves, and that round gets no rescue."""
+    with watched(gateway.Gateway, "_query", lambda self, _: self.link.now) as queries:
+        played(site, rounds=1)
+    death = event(site, 0, queries[0] / 100, "link_loss", middle, routes[middle].parent, 1.0)
+
+    def rescues():
+        with (
+            rewritten(gateway.Gateway._wanted, "or self._letting_go", "or not link.round"),
+            watched(gateway.Gateway, "_rescue", lambda self, _: self.link.round) as rounds,
+        ):
+            played(site, death, rounds=2)
+        return rounds
+
+    assert rescues() == [1]
+    with patch.object(Files, "heard_in_any", lambda self: self.heard(self.latest)):
+        assert not rescues()
+
+
 def test_7_a_search_is_passed_on_and_only_the_sensors_on_its_way_move(site, routes, middle):
     below = subtree(routes, middle)
     with (
