@@ -45,13 +45,28 @@ class Growth:
 
     def __init__(self, value, distance, number):
         self.size, self.baseline, self.number, self.streak = distance, value, number, 0
+        self.new_value = self.new_distance = False
+
+    def revise(self, sensor, old, new):
+        scale, name = old.step[sensor] / new.step[sensor], new.channel_of[sensor]
+        self.size, self.baseline = round(self.size * scale), self.baseline * scale
+        moved = (old.zero != new.zero) | (old.channel_of != new.channel_of)
+        self.new_value |= moved[sensor]
+        peers = (old.channel_of == name) | (new.channel_of == name)
+        other_k = old.channels.get(name, {}).get("k") != new.channels[name]["k"]
+        self.new_distance |= other_k or moved[peers].any()
 
     def doubled(self, value, distance, number, d, on):
+        # What a revision adds is no growth, unless the value has leapt as well.
+        self.baseline = value if self.new_value else self.baseline
+        if self.new_distance and abs(value - self.baseline) < 4 * d:
+            self.size = max(self.size, distance)
+        self.new_value = self.new_distance = False
         reach, self.number = d / 4 * (number - self.number), number
         self.baseline += np.clip(value - self.baseline, -reach, reach)
         grown = max(distance - self.size, int(abs(value - self.baseline)))
         self.streak = (self.streak + 1) * (grown >= self.size and grown >= 4 * d)
-        if self.streak == on:
+        if self.streak >= on:
             self.__init__(value, self.size + grown, number)
             return True
         return False
@@ -71,12 +86,24 @@ def _escalate(round, now, found, growths, truth):
                 growths[alarm] = Growth(*steps)
 
 
+def _revise(old, new, timers, growths):
+    for raised, streak in timers.values():
+        raised[~new.in_use], streak[~new.in_use] = -1, 0
+    for alarm, growth in growths.items():
+        if new.in_use[sensor := int(alarm.split("-")[1])]:
+            growth.revise(sensor, old, new)
+
+
 def episodes(history, truth):
     """Every alarm by its id, and how many rounds that was worked out from."""
-    found, growths, active, timers = {}, {}, set(), {}
+    found, growths, active, timers, revision = {}, {}, set(), {}, 0
     numbers = list(takewhile(history.rounds.__contains__, count()))
     for number in numbers:
         now = {}
+        while revision < history.rounds[number]["revision"] and revision + 1 in truth.under:
+            revision += 1
+            _revise(truth, truth.under[revision], timers, growths)
+            truth = truth.under[revision]
         for kind, (present, absent) in _evidence(history.rounds[number], truth).items():
             on = truth.alarms["on_rounds" if kind == "outlier" else "unreached_rounds"]
             raised, streak = timers.setdefault(kind, (np.full(len(present), -1), np.zeros(len(present))))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from harness.promises import alarms, events, webhook
+from harness.promises import alarms, events, revisions, webhook
 from harness.promises import history as rules
 from harness.promises.history import History
 from harness.promises.outages import MOST_OF_RAW, outages, steady_shares
@@ -38,6 +38,8 @@ PROMISES = {
     "webhook": "the webhook gets every change, in order, at least once",
     "events": "all stations serve one record of events, which the webhook follows",
     "once": "a confirmed action is saved once, however often it is sent under its key",
+    "revised": "a confirmed revision is saved once and kept, and of two on one base the other is told",
+    "in force": "each round names its revision, which comes into force in time and never goes back",
     "radio": "steady rounds send under 20% of raw collection's bytes",
     "evidence": "the record holds exact rounds, stream events and confirmed acknowledgements",
 }
@@ -57,6 +59,7 @@ def judge(truth, history, faults, speed):
         *alarms.listings(history, episodes, rounds),
         *webhook.breaches(history, episodes),
         *events.breaches(history),
+        *revisions.breaches(history),
     ]
     for number, share in steady_shares(faults, history, truth).items():
         if share >= MOST_OF_RAW:
@@ -74,10 +77,19 @@ def judge(truth, history, faults, speed):
     return dict(broken), costs
 
 
-def report(site, record, faults_file, speed, control=None):
-    history = History.load(record)
+def load(site, record, control=None, drafts=None):
+    """`drafts` is the folder in which reviser.py kept what it proposed."""
+    proposals = (drafts / "proposals.jsonl").read_text().splitlines() if drafts else ()
+    truth, history = Truth(site, control), History.load(record, proposals)
+    for proposal in history.events["proposal"]:
+        if proposal["code"] == 200:
+            truth.revise(proposal["revision"], drafts / proposal["comment"])
+    return truth, history
+
+
+def report(site, record, faults_file, speed, control=None, drafts=None):
+    truth, history = load(site, record, control, drafts)
     faults = [json.loads(line) for line in faults_file.read_text().splitlines()] if faults_file else []
-    truth = Truth(site, control)
     broken, costs = judge(truth, history, faults, speed)
     statuses = Counter(round["status"] for round in history.rounds.values())
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
@@ -86,6 +98,10 @@ def report(site, record, faults_file, speed, control=None):
     print(f"{len(history.confirmed):,} of {len(history.events['ack']):,} acknowledgements were confirmed")
     tries = [event["tries"] for event in history.events["insisted"]]
     print(f"{len(tries):,} more had a key, and were sent {sum(tries):,} times")
+    if proposals := history.events["proposal"]:
+        answers = Counter(code for _, code in {(each["comment"], each["code"]) for each in proposals})
+        under = Counter(round["revision"] for round in history.rounds.values())
+        print(f"Revisions were answered with {dict(answers)}; rounds under each: {dict(under)}")
     print(f"{refusals:,} reads were answered with 503")
     print(f"{sum(event['code'] == 200 for event in history.events['alarms']):,} lists of alarms were read")
     if deliveries := history.events["delivery"]:
@@ -102,7 +118,7 @@ def report(site, record, faults_file, speed, control=None):
         figures = (f"{k}={v:.2f}" if isinstance(v, float) else f"{k}={v}" for k, v in outage.figures.items())
         print(f"  after round {outage.before:3}, {outage.fault['what']}:", *figures)
     judged = {"alarms": history.events["alarms"], "webhook": deliveries, "radio": shares}
-    judged |= {"time": speed == 1, "events": history.events["events"], "once": tries}
+    judged |= {"time": speed == 1, "events": history.events["events"], "once": tries, "revised": proposals}
     for promise, text in PROMISES.items():
         breaches = broken.get(promise, [])
         clear = "no breach " if judged.get(promise, True) else "not judged"
@@ -119,8 +135,10 @@ def main():
     parser.add_argument("--faults", type=Path, help="JSON Lines, as outages.py describes")
     parser.add_argument("--speed", type=float, default=1, help="the cluster's; deadlines are judged at 1")
     parser.add_argument("--control", type=Path, help="rounds.jsonl of `oddspan run`, for a site with events")
+    parser.add_argument("--drafts", type=Path, help="the driver's folder of proposed revisions")
     options = parser.parse_args()
-    sys.exit(report(options.site, options.record, options.faults, options.speed, options.control))
+    paths = options.site, options.record, options.faults
+    sys.exit(report(*paths, options.speed, options.control, options.drafts))
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import product
@@ -22,7 +23,7 @@ from pathlib import Path
 import httpx
 import numpy as np
 
-from harness.promises import check
+from harness.promises import check, reviser
 from harness.promises.history import History
 from harness.promises.outages import REJOIN_ROUNDS
 from oddspan.launch.ports import Ports
@@ -68,6 +69,7 @@ class Driver:
         self.hosts = list(range(len(self.urls), len(self.processes)))
         self.shares = dict(zip(self.hosts, host_faults(options.site, len(self.hosts)), strict=True))
         self.restarted = {}
+        self.reviser = reviser.Reviser(options.site, self.folder / "drafts", self.urls, self.dice)
 
     def signal(self, number, *targets):
         for target in targets:
@@ -276,6 +278,64 @@ def runbook(d):
     d.settle()
 
 
+def _revise_at_once(d, *edits):
+    """Operators at different stations propose one edit each, on the same base."""
+    drafts = [d.reviser.draft(edit) for edit in edits]
+    with ThreadPoolExecutor() as pool:
+        sent = zip(d.dice.sample(d.stations, len(drafts)), drafts, strict=True)
+        for proposal in [pool.submit(d.reviser.propose, station, *draft) for station, draft in sent]:
+            proposal.result()
+
+
+def revisions(d):
+    """The site is revised by command, by two operators at once, and while a host is dead."""
+    d.reviser.by_command(d.roles()["partner"], *d.reviser.draft(reviser.threshold, reviser.zeros))
+    d.settle(4)
+    for edits in (reviser.k_and_top, reviser.order), (reviser.zeros, reviser.retire):
+        _revise_at_once(d, *edits)
+        d.settle(2)
+    with d.fault("kill a host, and revise meanwhile", d.hosts[-1:], restart=True, free=True):
+        d.kill(d.hosts[-1])
+        d.reviser.propose(0, *d.reviser.draft(reviser.zeros, reviser.retire, reviser.order))
+        time.sleep(3 * d.pace_s)
+    d.start(d.hosts[-1])
+    d.settle(5)
+    d.reviser.propose(0, *d.reviser.draft(reviser.resolution))
+    d.settle(12)
+
+
+def lost_revisions(d):
+    """The leader is lost in the middle of a revision, and disks are lost or damaged just after one."""
+    d.reviser.propose(0, *d.reviser.draft(reviser.zeros))
+    took_s = d.reviser.took_s
+    for (what, how), asked in product((("kill", d.crash), ("pause", d.pause)), ("leader", "partner")):
+        d.settle()
+        roles, draft = d.roles(), d.reviser.draft(reviser.zeros, reviser.order, reviser.threshold)
+        with ThreadPoolExecutor() as pool:
+            proposal = pool.submit(d.reviser.propose, roles[asked], *draft)
+            time.sleep(d.dice.uniform(0.3, 1) * took_s)
+            how(f"{what} the leader as the {asked} takes a revision", [roles["leader"]])
+            proposal.result()
+    d.settle()
+    leader = d.roles()["leader"]
+    d.reviser.propose(leader, *d.reviser.draft(reviser.retire, reviser.k_and_top))
+    with d.fault("kill all stations after a revision; empty disk", d.stations, restart=True):
+        d.kill(*d.stations)
+        time.sleep(CALM_S)
+        d.empty(leader)
+    d.start(*d.stations)
+    d.settle(1)
+    leader, (base, draft) = d.roles()["leader"], d.reviser.draft(reviser.zeros)
+    d.reviser.propose(leader, base, draft)
+    with d.fault("stop the leader; zero a revision's sector", [leader], restart=True):
+        d.stop(leader)
+        d.zero_sector(d.disk(leader) / "log.sqlite", draft.name.encode())
+        time.sleep(CALM_S)
+    d.start(leader)
+    _wait("the station did not serve everything again", partial(d.is_whole, leader))
+    d.settle(5)
+
+
 def one_host(d):
     """A pause and a death, short enough for real time."""
     d.pause("pause a host", d.hosts[:1], 3 * d.pace_s)
@@ -344,7 +404,7 @@ SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
         *(failover, disks, sectors, standstill, outages, runbook, one_host, during_loss, hosts, middle_host),
-        *(after_pause, after_long_pause, after_kill, after_long_kill),
+        *(after_pause, after_long_pause, after_kill, after_long_kill, revisions, lost_revisions),
     )
 }
 
@@ -401,7 +461,8 @@ def main():
         rounds = ["--rounds", len(History.load(paths[0]).rounds)]
         subprocess.run([str(word) for word in run + rounds], check=True, stdout=subprocess.DEVNULL)
         control = options.out / "control" / "rounds.jsonl"
-    sys.exit(check.report(options.site, *paths, options.speed, control) or bool(damaged))
+    drafts = options.out / "drafts" if (options.out / "drafts").exists() else None
+    sys.exit(check.report(options.site, *paths, options.speed, control, drafts) or bool(damaged))
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import json
 from bisect import bisect_left
 from collections import defaultdict
 from datetime import datetime
-from itertools import pairwise
+from itertools import chain, pairwise
 
 LEAST_GAP_S = 2
 SETTLING_ROUNDS = 5
@@ -31,9 +31,9 @@ class History:
         self.confirmed = [event for event in self.events["ack"] if event["code"] == 200]
 
     @classmethod
-    def load(cls, path):
+    def load(cls, path, proposals=()):
         with gzip.open(path, "rt") as file:
-            return cls(map(json.loads, file))
+            return cls(map(json.loads, chain(file, proposals)))
 
     def confirmed_actions(self):
         """Each has its `comment`, when it was first `sent`, and the time `t` by which it was confirmed."""
@@ -132,7 +132,7 @@ def caught_up(history, faults):
 
 
 def answers(history):
-    reads = "open", "page", "single", "pending", "status", "alarms", "events", "health"
+    reads = "open", "page", "single", "pending", "status", "alarms", "events", "health", "revisions"
     for kind in (*reads, "ack", "try", "shelved"):
         allowed = (None, 200, 503, 404) if kind == "single" else (None, 200, 503)
         for event in history.events[kind]:

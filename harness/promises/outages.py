@@ -126,7 +126,8 @@ class Outage:
             yield "refused", f"rounds {judged} passed with no station up, and are not refused"
 
     def _reached(self, number):
-        return ~self.truth.mask(self.history.rounds[number]["unreached"])
+        round = self.history.rounds[number]
+        return self.truth.of(round).in_use & ~self.truth.mask(round["unreached"])
 
     def _own(self):
         return np.isin(np.arange(len(self.truth.names)), self.fault["sensors"])
@@ -212,6 +213,8 @@ def steady_shares(faults, history, truth):
         range(history.newest_before(f["start"]), history.newest_before(f["end"]) + REJOIN_ROUNDS)
         for f in _blinding(faults, history)
     ]
+    revised = (history.newest_before(proposal["t"]) for proposal in history.events["proposal"])
+    unsteady += [range(number, number + REJOIN_ROUNDS) for number in revised]
     # A station that has just started may have heard from only some of the hosts.
     return {
         number: min(by_station.values())

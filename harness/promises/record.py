@@ -21,6 +21,7 @@ from pathlib import Path
 import httpx
 
 from harness.promises.receiver import Receiver
+from harness.promises.truth import FILES
 
 SILENCE_S = 5.0
 """docs/interface.md: a stream that is silent for this long is dead."""
@@ -196,11 +197,25 @@ class Recorder:
             after += came or 0
             await asyncio.sleep(STATUS_S)
 
+    async def read_revisions(self, station, audit=False):
+        """An audit also reads their files."""
+        fields, listed = await self.ask(station, "/api/revisions")
+        revisions = [{key: each[key] for key in ("revision", "round", "comment")} for each in listed or ()]
+        for each in revisions if audit else ():
+            url = f"{self.urls[station]}/api/revisions/{each['revision']}"
+            each["files"] = {}
+            for name in FILES:
+                with suppress(httpx.TransportError):
+                    answer = await self.http.get(f"{url}/{name}")
+                    each["files"][name] = hashlib.sha256(answer.content).hexdigest()
+        self.log("revisions", **fields, audit=audit, revisions=revisions)
+
     async def watch(self, station):
         """Reads all alarms and the radio's figures, and now and then shelves an alarm for a few rounds."""
         dice = random.Random(station)
         for turn in count():
             await asyncio.sleep(WATCH_S)
+            await self.read_revisions(station)
             fields, health = await self.ask(station, "/api/health")
             # The last share still changes as hosts report.
             self.log("health", **fields, shares=health["recent_shares"][-3:-1] if health else [])
@@ -249,6 +264,7 @@ class Recorder:
             while not (history := (await self.ask(station, path))[1]) and time.time() < until_s:
                 await asyncio.sleep(0.5)
             alarms[sensor] = history and {alarm["id"]: _acknowledgement(alarm) for alarm in history["alarms"]}
+        await self.read_revisions(station, audit=True)
         self.log("audit", station=station, last=after, notes=listed and listed["notes"], alarms=alarms)
 
 

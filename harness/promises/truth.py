@@ -1,5 +1,6 @@
 """What a round must say, worked out from the site's own files. It shares no code with oddspan."""
 
+import copy
 import csv
 import json
 import math
@@ -10,6 +11,7 @@ import numpy as np
 import polars as pl
 
 EXACT = ("complete", "partial")
+FILES = "site.toml", "sensors.csv", "gateways.csv", "links.csv"
 
 
 def kth_gaps(values, k):
@@ -27,28 +29,40 @@ class Truth:
 
     def __init__(self, folder, control=None):
         """`control` is the rounds.jsonl of the same site and seed, played with no fault of the cluster."""
-        settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
-        self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
-        self.alarms = {"on_rounds": 3, "off_rounds": 10, "unreached_rounds": 10} | settings.get("alarms", {})
         self.eventful = (folder / "events.csv").exists()
         played = map(json.loads, control.read_text("utf-8").splitlines()) if control else ()
         self.control = {round["round"]: round["unreached"] for round in played}
         """The sensors that the site's own events cost each round. A lost host is not blamed for them."""
-        with (folder / "sensors.csv").open(encoding="utf-8", newline="") as file:
-            roster = list(csv.DictReader(file))
-        self.names = [row["sensor"] for row in roster]
+        self.names = [row["sensor"] for row in _roster(folder)]
         self.number = {name: number for number, name in enumerate(self.names)}
-        self.channel_of = np.array([row["channel"] for row in roster])
         parquet = folder / "readings.parquet"
         table = pl.read_parquet(parquet) if parquet.exists() else pl.read_csv(folder / "readings.csv")
         if "sensor" not in table.columns:
             table = table.unpivot(index="round", variable_name="sensor")
-        values = np.full((table["round"].max() + 1, len(roster)), np.nan)
+        self.values = np.full((table["round"].max() + 1, len(self.names)), np.nan)
         columns = table["sensor"].cast(pl.String).replace_strict(self.number).to_numpy()
-        values[table["round"].to_numpy(), columns] = table["value"].cast(pl.Float64).to_numpy()
-        zero = np.array([float(row.get("zero") or 0) for row in roster])
-        resolution = np.array([self.channels[name]["resolution"] for name in self.channel_of])
-        self.steps = np.rint((values - zero) / resolution)
+        self.values[table["round"].to_numpy(), columns] = table["value"].cast(pl.Float64).to_numpy()
+        self.under = {0: self}
+        """The truth under each revision. Sensors keep the numbers that they have in revision 0."""
+        self._take_terms(folder)
+
+    def revise(self, number, folder):
+        """`folder` has the files that an operator sent. They may not add a sensor."""
+        self.under[number] = copy.copy(self)
+        self.under[number]._take_terms(folder)
+
+    def _take_terms(self, folder):
+        settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
+        self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
+        self.alarms = {"on_rounds": 3, "off_rounds": 10, "unreached_rounds": 10} | settings.get("alarms", {})
+        rows = {row["sensor"]: row | {"place": place} for place, row in enumerate(_roster(folder))}
+        roster = [rows.get(name, {}) for name in self.names]
+        self.in_use = self.mask(rows)
+        self.place = np.array([row.get("place", -1) for row in roster])
+        self.channel_of = np.array([row.get("channel", "") for row in roster])
+        self.zero = np.array([float(row.get("zero") or 0) for row in roster])
+        self.step = np.array([self.channels[row["channel"]]["resolution"] if row else 1 for row in roster])
+        self.steps = np.rint((self.values - self.zero) / self.step)
         self.steps[(self.steps < -(2**31)) | (self.steps >= 2**31)] = np.nan
 
     def mask(self, names):
@@ -58,13 +72,22 @@ class Truth:
 
     def faults_of(self, round):
         """Yields (promise, what is wrong) for a saved or pending round."""
+        if terms := self.under.get(round["revision"]):
+            yield from terms._faults_of(round)
+        else:
+            yield "in force", f"names revision {round['revision']}, which no operator sent"
+
+    def of(self, round):
+        return self.under.get(round["revision"], self)
+
+    def _faults_of(self, round):
         status, listed = round["status"], round["unreached"] + round["no_reading"]
-        if len(set(listed)) < len(listed) or not set(listed) <= self.number.keys():
+        if (self.mask(listed) & self.in_use).sum() < len(listed):
             yield "coverage", "lists a sensor twice, or one that is not in the roster"
             return
         steps = self.steps[round["round"]]
         unreached, blank = self.mask(round["unreached"]), self.mask(round["no_reading"])
-        covered = ~(unreached | blank)
+        covered = self.in_use & ~(unreached | blank)
         if round["covered"] != covered.sum():
             yield "coverage", f"says {round['covered']} covered, but leaves {covered.sum()} unlisted"
         if np.isnan(steps[covered]).any() or not np.isnan(steps[blank]).all():
@@ -100,7 +123,7 @@ class Truth:
         gaps, d = kth_gaps(values, k), math.inf
         if "threshold" in query:
             d = math.ceil(Fraction(str(query["threshold"])) / Fraction(str(resolution)))
-        ranking = np.lexsort((sensors, -gaps))
+        ranking = np.lexsort((self.place[sensors], -gaps))
         wanted = {"threshold": ranking[gaps[ranking] >= d], "top": ranking[: query.get("top", 0)]}
         for kind, rows in wanted.items():
             true = [(self.names[sensors[row]], values[row], gaps[row]) for row in rows]
@@ -117,6 +140,11 @@ class Truth:
             near = (np.abs(values - _steps(entry["value"], resolution)) < d).sum() - 1
             if (near + unknown >= k and d > 0) if entry["certain"] else not unknown:
                 yield "certain", f"{entry} has {near} near it, and {unknown} are unreached"
+
+
+def _roster(folder):
+    with (folder / "sensors.csv").open(encoding="utf-8", newline="") as file:
+        return list(csv.DictReader(file))
 
 
 def _steps(value, resolution):

@@ -3,6 +3,7 @@
 import copy
 import hashlib
 import json
+import random
 import subprocess
 import sys
 from datetime import datetime, timedelta
@@ -11,6 +12,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from harness.promises import reviser
 from harness.promises.alarms import episodes
 from harness.promises.check import PROMISES, judge
 from harness.promises.history import History
@@ -46,6 +48,7 @@ def saved_round(number, unreached=()):
         "unreached": list(unreached),
         "no_reading": ["S9"],
         "channels": {"strain": verdict},
+        "revision": 0,
         "previous": f"digest {number - 1}",
         "digest": f"digest {number}",
     }
@@ -253,7 +256,35 @@ def misdate_an_event(run):
         events[0]["time"] = run.rounds[0]["time"]
 
 
+def propose(run, comment, code=200, t=590):
+    run.add("proposal", t, comment=comment, base=0, files={"f": comment}, code=code, revision=1)
+
+
+def revise(run, first=22):
+    """Revision 1 is confirmed after round 19, and a rival is told. Returns the stations' last lists."""
+    propose(run, "ours")
+    propose(run, "theirs", 409)
+    for round in run.rounds[first:]:
+        round["revision"] = 1
+    for station in range(run.stations):
+        saved = [(0, 0, ""), (1, first, "ours")]
+        listed = [
+            {"revision": n, "round": at, "comment": text, "files": {"f": text}} for n, at, text in saved
+        ]
+        run.add("revisions", 1201, station=station, audit=True, revisions=listed)
+    return [listing["revisions"] for listing in run.extra[-run.stations :]]
+
+
 DOCTORED = {
+    "a confirmed revision is lost": ("revised", lambda run: revise(run)[2].pop()),
+    "a revision's file is changed": ("revised", lambda run: revise(run)[1][1].update(files={"f": "other"})),
+    "two revisions on one base are confirmed": ("revised", lambda run: (revise(run), propose(run, "also"))),
+    "an overtaken revision is saved": ("revised", lambda run: (revise(run), propose(run, "ours", 409))),
+    "a revision is overtaken by none": ("revised", lambda run: propose(run, "ours", 409)),
+    "a revision comes into force late": ("in force", partial(revise, first=24)),
+    "the revision goes back": ("in force", lambda run: (revise(run, 20), run.rounds[21].update(revision=0))),
+    "a round names an unknown revision": ("in force", lambda run: run.rounds[-1].update(revision=2)),
+    "a revision is listed from another round": ("in force", lambda run: revise(run)[0][1].update(round=23)),
     "an outlier is missing": ("exact", lambda run: run.lists()["threshold"].pop()),
     "an outlier is extra": (
         "exact",
@@ -377,7 +408,9 @@ def folder(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def truth(folder):
-    return Truth(folder)
+    truth = Truth(folder)
+    truth.revise(1, folder)
+    return truth
 
 
 def broken(truth, run):
@@ -396,6 +429,22 @@ def test_a_record_that_keeps_every_promise_passes(truth):
     run.add("single", 200, asked=6, rounds=[])
     run.add("page", 401, code=503, after=3, limit=5, rounds=[])
     assert broken(truth, run) == {}
+
+
+def test_a_revision_that_is_kept_and_comes_in_time_passes(truth):
+    revise(run := Run(), first=23)
+    assert broken(truth, run) == {}
+
+
+@pytest.mark.parametrize(
+    ("edit", "promise"),
+    [(reviser.k_and_top, "exact"), (reviser.resolution, "exact"), (reviser.retire, "coverage")],
+)
+def test_a_round_is_held_against_the_revision_that_it_names(folder, tmp_path, edit, promise):
+    truth = Truth(folder)
+    truth.revise(1, reviser.Reviser(folder, tmp_path, [], random.Random(0)).draft(edit)[1])
+    assert list(truth.faults_of(saved_round(2))) == []
+    assert promise in dict(truth.faults_of(saved_round(2) | {"revision": 1}))
 
 
 def test_true_alarms_and_a_webhook_with_refusals_and_twenty_repeats_pass(truth):

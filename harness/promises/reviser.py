@@ -1,0 +1,120 @@
+"""Operators who edit the site and propose it as its next revision. They keep each proposal and its answer."""
+
+import base64
+import hashlib
+import json
+import re
+import shutil
+import subprocess
+import sys
+import time
+import zlib
+from decimal import Decimal
+from itertools import count
+
+import httpx
+import polars as pl
+
+from harness.promises.truth import FILES
+
+PATIENCE_S = 120.0
+
+
+def _setting(folder, key, change):
+    path = folder / "site.toml"
+    line = re.compile(rf"^({key} = )(\S+)", re.MULTILINE)
+    path.write_text(line.sub(lambda at: f"{at[1]}{change(Decimal(at[2]))}", path.read_text("utf-8")), "utf-8")
+
+
+def _table(path):
+    return pl.read_csv(path, infer_schema=False)
+
+
+def threshold(folder, dice):
+    _setting(folder, "threshold", lambda d: d * Decimal(dice.choice(("0.8", "1.25"))))
+
+
+def k_and_top(folder, dice):
+    for key in "k", "top":
+        _setting(folder, key, lambda n: n + dice.randint(1, 3))
+
+
+def resolution(folder, dice):
+    _setting(folder, "resolution", lambda step: step * 2)
+
+
+def zeros(folder, dice):
+    """Of one sensor in a hundred, by so much that an outdated reading would show."""
+    roster = _table(folder / "sensors.csv")
+    values = roster.get_column("zero", default=pl.Series(["0"] * len(roster))).cast(pl.Float64).to_list()
+    for row in dice.sample(range(len(roster)), len(roster) // 100 + 1):
+        values[row] = (values[row] or 0) + dice.choice((-1, 1)) * dice.randint(1, 300)
+    roster.with_columns(zero=pl.Series(values)).write_csv(folder / "sensors.csv")
+
+
+def order(folder, dice):
+    roster = _table(folder / "sensors.csv")
+    roster[dice.sample(range(len(roster)), len(roster))].write_csv(folder / "sensors.csv")
+
+
+def retire(folder, dice):
+    roster, links = _table(folder / "sensors.csv"), _table(folder / "links.csv")
+    gone = dice.sample(roster["sensor"].to_list(), len(roster) // 1000 + 1)
+    roster.filter(~pl.col("sensor").is_in(gone)).write_csv(folder / "sensors.csv")
+    links.filter(~pl.col("a").is_in(gone), ~pl.col("b").is_in(gone)).write_csv(folder / "links.csv")
+
+
+class Reviser:
+    """Each proposal's files lie in `folder`, under its comment, and its answer in `proposals.jsonl`."""
+
+    def __init__(self, site, folder, urls, dice):
+        self.saved, self.folder, self.urls, self.dice = {0: site}, folder, urls, dice
+        self.turns, self.took_s = count(1), 0.0
+
+    def draft(self, *edits):
+        """Returns the base, and the folder with its edited files."""
+        base = max(self.saved)
+        draft = self.folder / "-".join([str(next(self.turns)), *(edit.__name__ for edit in edits)])
+        draft.mkdir(parents=True)
+        for name in FILES:
+            shutil.copy(self.saved[base] / name, draft)
+        for edit in edits:
+            edit(draft, self.dice)
+        return base, draft
+
+    def by_command(self, station, base, draft):
+        revise = "revise", draft, "--to", self.urls[station], "--comment", draft.name, "--yes"
+        said = subprocess.check_output([sys.executable, "-m", "oddspan", *revise], text=True)
+        self._note(base, draft, 200, int(re.search(r"Saved revision (\d+)", said)[1]))
+
+    def propose(self, station, base, draft):
+        """Sends the same body to station after station until it is answered, and then to one more."""
+        files = {
+            name: base64.b64encode(zlib.compress((draft / name).read_bytes())).decode() for name in FILES
+        }
+        body = {"folder": self.saved[0].name, "files": files, "base": base, "comment": draft.name}
+        sent, answers = time.time(), 0
+        for target in count(station):
+            url = f"{self.urls[target % len(self.urls)]}/api/revisions"
+            try:
+                answer = httpx.post(url, json=body, timeout=PATIENCE_S, trust_env=False)
+            except httpx.TransportError:
+                answer = None
+            if answer and answer.status_code != 503:
+                revision = answer.json()["revision"] if answer.status_code == 200 else None
+                self._note(base, draft, answer.status_code, revision, sent=sent, tries=target - station + 1)
+                if answers:
+                    return
+                answers, self.took_s = 1, time.time() - sent
+            elif time.time() > sent + PATIENCE_S:
+                raise TimeoutError(f"no station answered a revision within {PATIENCE_S:g} s")
+            else:
+                time.sleep(0.2)
+
+    def _note(self, base, draft, code, revision, **more):
+        files = {name: hashlib.sha256((draft / name).read_bytes()).hexdigest() for name in FILES}
+        fields = {"kind": "proposal", "t": time.time(), "comment": draft.name, "base": base, "files": files}
+        with (self.folder / "proposals.jsonl").open("a") as out:
+            out.write(json.dumps(fields | {"code": code, "revision": revision, **more}) + "\n")
+        if code == 200:
+            self.saved[revision] = draft
