@@ -170,7 +170,9 @@ class Duty:
         """Attend the windows from this one on, of which it may already have the wave."""
         link, memory = self._link, self._memory
         self.jobs.meek = self.jobs.start(self._attend(window, wave))
-        if link.timeline.sweeps and (self._aggregator or memory.relays_detours):
+        # One that is long cut off relays nothing, and needs the end of the round for doors and beacons.
+        relays = memory.relays_detours and memory.stranded < _EAGER_ROUNDS
+        if link.timeline.sweeps and (self._aggregator or relays):
             by_spine = self._aggregator or (memory.under_aggregator and link.route.parent_ring > 0)
             link.open_detours(memory.around.ways, self.jobs, seldom=not by_spine)
         return self
