@@ -31,12 +31,12 @@ def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_pat
 
 def test_a_query_that_lists_every_reading_is_named_as_the_cause_of_a_short_life(tmp_path):
     options = {"rounds": 3, "degree": 14, "capacity_mah": 250}
-    usual = trial_of(random_site(tmp_path / "usual", "strip", 400, **options))
+    usual = trial_of(random_site(tmp_path / "usual", "strip", 1000, **options))
     dear = trial_of(
-        random_site(tmp_path / "dear", "strip", 400, channels={"c": {"k": 3, "top": 400}}, **options)
+        random_site(tmp_path / "dear", "strip", 1000, channels={"c": {"k": 3, "top": 1000}}, **options)
     )
     assert dear.worst_uc > 1.15 * usual.worst_uc
-    assert "will not last 3 years; a verdict lists 400 readings" in next(dear.warnings())
+    assert "will not last 3 years; a verdict lists 1,000 readings" in next(dear.warnings())
 
 
 def test_check_warns_of_a_shallow_mesh_and_of_dear_sampling_before_there_are_readings(tmp_path, capsys):
