@@ -210,6 +210,8 @@ class Sensor:
         memory.note(receipt)
         busy = self._ringing >= link.round or link.timeline.crowded or link.keeps or bool(memory.late)
         busy |= link.timeline.sweeps > 0 and memory.relays_detours
+        busy |= link.route.parent_turn > 0 or link.route.turn > 0
+        busy |= bool(link.route.children) and link.turn <= link.parents_turn < link.timeline.last_turn
         if not receipt.confirmed or memory.wave_listens(link.route) > 1 or busy:
             doubt = Reach.ADRIFT if memory.stranded > (len(relay.named) < WEIGHTY_VALUES) else Reach.UNSURE
             return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else doubt).forward(0, None)
