@@ -135,7 +135,7 @@ class Sensor:
         """If the survey proves badly wrong, a tree is grown at once, and the round starts again."""
         jobs = Jobs()
         self._take_first_plan()
-        attempt = jobs.start(self._round(reading))
+        attempt = jobs.meek = jobs.start(self._round(reading))
         jobs.start(self._restart(reading, partial(jobs.stop, attempt)))
         yield from jobs.run(self.link)
 

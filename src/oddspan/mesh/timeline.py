@@ -214,8 +214,8 @@ class Timeline:
 
     @cached_property
     def last_turn(self) -> int:
-        """For passing a wave on. A round with time to spare leaves some for branches that ran out of slots."""
-        return self.lag(0) + _SPARE_TURNS * (len(self.windows) > 2)
+        """For passing a wave on. A round with time to spare leaves some for branches that have no slots."""
+        return self.lag(0) + _SPARE_TURNS * (len(self.windows) == WINDOWS)
 
     def child_slot(self, parent_slot: int, port: int, on_spine: bool) -> int:
         """Where time runs short, children share slots, and their parents wait."""

@@ -281,4 +281,11 @@ class Wave(NamedTuple):
         way, source = Way(payload[0] & 3), Reader(payload[1:])
         if not payload[1:]:
             return Wave(way)
-        return Wave(way, _read_errands(source), source.number(), source.flag(), tuple(source.rising()), source.number())
+        return Wave(
+            way,
+            _read_errands(source),
+            source.number(),
+            source.flag(),
+            tuple(source.rising()),
+            source.number(),
+        )

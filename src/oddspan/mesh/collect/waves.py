@@ -4,13 +4,13 @@ from typing import Final
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect.messages import Wave, Way
-from oddspan.mesh.mac.hopping import cells, frequency
+from oddspan.mesh.mac.hopping import cells, draw, frequency
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.radio import BROADCAST, LISTEN, SEND, TAKE_TIME, Frame, Steps
 from oddspan.mesh.timeline import WAVE_REPEATS
 
 _REMINDING_ROUNDS: Final = 2
-"""A sensor repeats its turn so often, for new children and those that missed it."""
+"""A sensor repeats its turn in one of so many. It draws which, as its parent may use the same slot."""
 
 
 def send(link: Link, start: int, wave: Wave, repeats: int) -> Steps[None]:
@@ -39,8 +39,8 @@ def hear(link: Link, start: int, repeats: int, turn: int | None = None) -> Steps
 def settle_turns(link: Link, start: int, wave: Wave | None, repeats: int) -> Steps[Wave | None]:
     """In the first window. Returns the parent's wave, if that has come.
 
-    A sensor that kept its slot in a rescue may be due before its parent, and could pass no errand on. It takes
-    a later turn, and says so in the one that its slot gives it. Its children may then have to do the same.
+    A sensor that kept its slot in a rescue may be due before its parent, and could pass no errand on. It
+    takes a later turn, and says so in the one that its slot gives it. Its children may have to do the same.
     """
     own, parents = map(link.timeline.lag, (link.route.slot, link.route.parent_slot))
     if own <= parents:
@@ -58,7 +58,7 @@ def _take_turn(link: Link, start: int, next_listen: int) -> Steps[None]:
     moves = link.turn <= link.parents_turn < link.timeline.last_turn
     if moves:
         route.turn = min(link.parents_turn + WAVE_REPEATS - 1, link.timeline.last_turn)
-    if route.turn > (own := lag(route.slot)) and (moves or not link.round % _REMINDING_ROUNDS):
+    if route.turn > (own := lag(route.slot)) and (moves or not draw(_REMINDING_ROUNDS, link.node, link.base)):
         repeats = max(1, min(WAVE_REPEATS if moves else 1, next_listen - own))
         yield from send(link, start, Wave(Way.OPEN, turn=route.turn), repeats)
 
