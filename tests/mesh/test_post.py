@@ -16,11 +16,13 @@ from oddspan.mesh.collect import values
 from oddspan.mesh.collect.messages import Contributors, Report
 from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.post import parcels
 from oddspan.mesh.post.letters import Calibration, Letter
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
+from tests.mesh.patches import rewritten, watched
 
 CALM = {"shape": "strip", "sensors": 90, "gateways": 1, "degree": 8, "loss": 0.02, "scale": 10}
 CALM |= {"mesh_faults": 0, "wrong_survey": 0, "capacity_mah": None, "burst_slots": None, "round_seconds": 30}
@@ -93,6 +95,23 @@ def test_a_sensor_that_was_away_gets_its_letter_from_a_gateway_that_has_rebooted
 
     scenario, _, decisions = revised(tmp_path, "new_zeros", events=events)
     assert min(touched(scenario)) in unreached(decisions[3]) and decisions[-1].status == "complete"
+
+
+def test_outdated_readings_are_removed_before_a_rescue_can_use_up_the_round(tmp_path):
+    def events(site, scenario):
+        return power(site, [0], scenario.script.plans[1].round, 0, "off")
+
+    def least_covered(folder):
+        """By the Answer that it could give as a rescue begins."""
+        with watched(
+            Gateway, "_rescue", lambda self, _: len(self.files.heard(self.files.best([])))
+        ) as covered:
+            revised(folder, "new_zeros", events=events)
+        return min(covered)
+
+    assert least_covered(tmp_path / "with") > 80
+    with rewritten(Gateway._settle, "2 * served < usable", "False"):
+        assert least_covered(tmp_path / "without") < 45
 
 
 def test_a_reboot_keeps_the_letter(tmp_path):

@@ -213,17 +213,22 @@ class Gateway:
             yield PAUSE, link.now
             self._post.screen(files)
             best, latest = files.best(queries), files.latest
-            fuller = len(files.heard(latest) - files.excluded) > len(files.heard(best) - files.outdated)
+            usable, served = (
+                len(files.heard(latest) - files.excluded),
+                len(files.heard(best) - files.outdated),
+            )
             in_time = link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
             has_time = in_time and bool(self.relay.reports)
             urgent = self._dropped or (not self._rescues and self.absence.has_a_new_cut)
-            errands = self._wanted() if urgent or not (self._short and has_time) else []
+            # Rescues must not use up a round in which it cannot yet answer for most of those that it has.
+            ask_first = has_time and (2 * served < usable or (self._short and not urgent))
+            errands = [] if ask_first else self._wanted()
             if self._short and has_time and not errands:
                 yield from self._query(queries)
             elif errands:
                 yield TELL, link.now, replace(self._answer(queries, last=False), mending=True)
                 yield from self._rescue(errands)
-            elif has_time and (best.answered(queries) < len(queries) or fuller):
+            elif has_time and (best.answered(queries) < len(queries) or usable > served):
                 clean = files.excluded.isdisjoint(latest.contributors.sensors)
                 yield from self._query(
                     [query for query in queries if not clean or query not in latest.summaries]
