@@ -61,4 +61,4 @@ the spine. These figures are of them all together.
 
 - The trials that still fail are mostly of Wi-Fi near the gateway, or of a death in the middle of a query.
 - In 700 rounds of one hard `field` seed, several cuts near the gateway were not mended within their round. Two of them
-  cascaded, for about 8 rounds each. That run had a coverage of 0.988, and 4.6 years.
+  cascaded, for about 8 rounds each. That run had a coverage of 0.988, and 4.6 years. [The errands had not arrived](mesh-turns.md).

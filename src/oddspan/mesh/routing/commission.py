@@ -68,7 +68,8 @@ class Graph:
         self.starts = np.searchsorted(self.tails, np.arange(size + 1))
         self.ports, self.links = np.arange(len(usable)) - self.starts[self.tails], np.diff(self.starts)
         """Each link's port at its tail, and each node's number of ports. A later survey keeps the first's."""
-        self.spared = survey.sample_uc > np.median(survey.sample_uc[survey.own]) + _DEAR_UC
+        own_uc = survey.sample_uc[survey.own]
+        self.spared = survey.sample_uc > (np.median(own_uc) if own_uc.size else np.inf) + _DEAR_UC
         """The sensors that are dear to sample. They are the last to be asked for help."""
         own = self.home[self.tails] & self.home[self.heads]
         self._own = self._matrix(self.tails[own], self.heads[own], np.ones(own.sum()))

@@ -1,0 +1,52 @@
+# Errands that never arrived
+
+## The problem
+
+In 700 rounds of one hard `field` seed, two cuts took about 8 rounds each to mend. A test that reboots the twelve busiest
+relays showed the same. I first blamed the search: too few helpers, or the wrong ones. Choosing them nearer to the silent
+aggregator changed nothing. Then I counted the helpers that actually made their offer. In the failed round there were none.
+
+A wave went down the tree in the order of the slots. A sensor that is due before its parent had already had its turn when the
+parent's wave came, so no errand passed it. Two things make such sensors:
+
+- a search, in which the sensors on the new path keep their slots;
+- a spine that ends early, so that the branches beyond it run out of slots. This was the commoner by far.
+
+In 100 rounds of two `field` seeds, 181 and 218 errands had such a sensor on their path. One and eleven of them arrived.
+Of the other errands about 80% arrived.
+
+## The options
+
+| design | errands behind such a sensor that arrived, on the two seeds |
+|---|---|
+| Turns follow from the slots | 1 of 181, and 11 of 218 |
+| A sensor takes a later turn, and tells its children in its old one | 48 of 358, and 36 of 224 |
+| The same, with 16 spare slots before the offers begin | 54 of 90, and 38 of 52 |
+
+The first design is at cec1fdb. The second was my wrong guess: it assumed that searches were the main cause, but the branches
+that had run out of slots had no later turn to take. The third was chosen. It also needs fewer errands, as the first ones work.
+On the harder seed the worst settled round went from 32 sensors lacking to 1. The share of raw stayed at 18.5%.
+
+Three more were argued and not built:
+
+- **Move the slot itself.** A child that missed the news would lose its parent, and not just a wave.
+- **Put the turn in the parent's report.** Every report would grow, for the sake of a few.
+- **Let a sensor that came in by a door start a search.** That takes two more rounds, and nobody would space the offers.
+
+A reminder of the turn first went out in even rounds. A parent and a child with the same slot then always spoke together,
+and the fault simulation found a sensor that never got its letter. Each now draws its rounds.
+
+## Found on the way
+
+| fault | mend |
+|---|---|
+| A branch that only a round's last pass had lost was not sought in the next round: the verdict covered it, and the gateway no longer expected it | The gateway expects whoever any pass has heard |
+| A second rescue took the time of the only pass that could have given a verdict, so the round was `incomplete` | A further rescue must leave time for one pass |
+| A rebooted aggregator got no beacons if the round had no time for a final call | They go out with the first rescue |
+| Where links fade, a sensor that was cut off listened for detours to the round's end, and missed every beacon | It stops relaying detours after three rounds |
+
+## A second confirmation, which bought nothing
+
+A forwarder with many values that misses its one confirmation listens for a search in all four windows, for about 8,000 µC.
+So I had its parent confirm twice. In 100 to 120 rounds of `steady` and two `field` seeds, the dearest sensor moved by under 1%,
+as it is on the spine. Values took 1 to 3% more bytes. The change was three lines, and was not kept or committed.
