@@ -31,8 +31,8 @@ step ended. Firmware sees none of this: it counts on by `delay` and the slots sc
 it to the slot after the beacon's. A SEND or a cell that a late scan has overrun is lost, and costs nothing.
 """
 
-from collections.abc import Generator
-from typing import Any, Final, Protocol, TypeVar
+from collections.abc import Generator, Sequence
+from typing import Any, Final, Literal, Protocol, TypeVar
 
 from oddspan.site import settings
 
@@ -69,12 +69,31 @@ SLEEP_UC_PER_SECOND: Final = settings.Battery().sleep_ua
 BATTERY_UC: Final = settings.Battery().capacity_uc
 """These two are the defaults. A site may set its own."""
 
+
+class Calibrated(Protocol):
+    @property
+    def zero(self) -> float: ...
+
+    @property
+    def resolution(self) -> float: ...
+
+
 T = TypeVar("T")
 Frame = tuple[int, int, int, bytes]
 """Slot, sender, destination and payload."""
 Scanned = tuple[int, int, int, bytes]
 """How many slots were scanned before the frame's own; then sender, destination and payload."""
-Steps = Generator[tuple[Any, ...], Any, T]
+Sample = tuple[Literal[0], int] | tuple[Literal[0], int, Calibrated | None]
+Send = tuple[Literal[1], int, int, int, bytes, bool]
+Listen = tuple[Literal[2], int, Sequence[int]]
+Scan = tuple[Literal[3], int, int, int]
+Tell = tuple[Literal[4], int, object]
+Wait = tuple[Literal[5], int, int]
+Pause = tuple[Literal[-1], int]
+"""Only between a job and `Jobs`. It never reaches the radio."""
+Step = Sample | Send | Listen | Scan | Tell | Wait | tuple[Literal[6, 7]] | Pause
+"""Plain tuples, as making an object for each step would slow the simulator."""
+Steps = Generator[Step, Any, T]
 
 
 class Firmware(Protocol):
