@@ -43,6 +43,7 @@ and the fault simulation found a sensor that never got its letter. Each now draw
 | A branch that only a round's last pass had lost was not sought in the next round: the verdict covered it, and the gateway no longer expected it | The gateway expects whoever any pass has heard |
 | A second rescue took the time of the only pass that could have given a verdict, so the round was `incomplete` | A further rescue must leave time for one pass |
 | A rebooted aggregator got no beacons if the round had no time for a final call | They go out with the first rescue |
+| A sensor that came in by a door later sent its contributors as changes against a list that only its old parent held. The new parent had an older list, and decoded a wrong set. The fault simulation found it (seed 50328), as an Answer that a station sets aside | Changes go only to the parent that got the last list |
 | Where links fade, a sensor that was cut off listened for detours to the round's end, and missed every beacon | It stops relaying detours after three rounds |
 
 ## A second confirmation, which bought nothing

@@ -202,6 +202,21 @@ def test_4_contributors_go_as_changes_only_against_a_list_that_the_parent_holds(
         assert last_status() != "complete"
 
 
+def test_4_a_new_parent_gets_the_whole_list_however_it_was_found(site, aggregator):
+    """It may have been this sensor's parent before, and still hold the list of that time."""
+
+    def sends_changes(parent):
+        with booted() as sensors:
+            played(site, rounds=3)
+        sensor = sensors[aggregator]
+        sensor.link.route.parent += parent == "new"
+        with watched(Report, "encode", lambda *arguments: arguments[-1] is not None) as as_changes:
+            Duty(sensor.link, sensor.relay, sensor.memory)._report([])
+        return as_changes
+
+    assert (sends_changes("same"), sends_changes("new")) == ([True], [False])
+
+
 def test_5_a_sensor_sends_again_by_a_new_way_what_it_has_sent(site, routes, forwarder):
     with booted() as sensors:
         assert not any(lost(site, cut(site, routes, forwarder), rounds=3))

@@ -75,6 +75,7 @@ class Memory:
         "loss",
         "mailbox",
         "sent",
+        "sent_to",
         "stranded",
         "under_aggregator",
         "unsure_of_plan",
@@ -94,8 +95,10 @@ class Memory:
         """News that came after its own turn in the last round, and keeps: post, and errands for beacons."""
         self.sent: Contributors | None = None
         """Those of its last report."""
+        self.sent_to = -1
+        """Its parent at the time. Another may hold an older list of its own."""
         self.known: Contributors | None = None
-        """The same, once a call has shown that its parent has that report."""
+        """Those of its last report, once a call has shown that its parent has it."""
 
     def wave_listens(self, route: Route) -> int:
         """Over a poor link a single listen would cost its whole branch too many errands."""
@@ -321,7 +324,11 @@ class Duty:
                 report = unanswered
         if sum(map(len, report.summaries)) > frames.MOST_BYTES // 2:
             report = unanswered
-        body = report.encode(link.node, link.node * relay.kinds.count, link.round, memory.known)
+        known, memory.sent_to = (
+            memory.known if memory.sent_to == link.route.parent else None,
+            link.route.parent,
+        )
+        body = report.encode(link.node, link.node * relay.kinds.count, link.round, known)
         memory.sent, memory.known = report.contributors, None
         relay.drop_summaries()
         return body
