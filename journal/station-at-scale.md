@@ -91,3 +91,33 @@ The target of 4 CPU-seconds holds for the median, and not for a round with furth
 
 52 real meshes, with ten times the reboots, ran on four busy cores at 3abea04. They took 22.2 s cold, then 9.0 s in the median and
 20.3 s at worst. That round waited for a repair of 1,329 sensors, which at that size is over one in 1,000.
+
+## With 1,000 real meshes, on 53 machines
+
+One run, at 3c1e7f7 with seed 72. [docs/scale.md](../docs/scale.md) has every round. The runs of the first protocol on 32 and 200
+machines, which that page used to hold, are in its version of a9fb253. This run did not ask for 1,000 machines.
+
+| | 06183f1, 35 machines | rehearsal, d011c9c | this run | target |
+|---|---|---|---|---|
+| cold round | 27 s | 21.5 s | 20.4 s | 20 s |
+| later rounds | 15 to 29 s | median 8.9 s, worst 17.1 s | median 7.3 s, worst 25.9 s | 12 s, 20 s |
+| station's CPU a round | up to 18 s | median 3.4 s, most 6.4 s | median 4.8 s, most 10.1 s | 4 s |
+| live meshes lack, in a usual round | 72,000 in the worst | 250 to 650 | 84 to 273 | no mesh dropped |
+
+Seeds and machines differ between the columns. No verdict was wrong or late.
+
+- **The usual round is solved, and the round of two queries is not.** Rounds 3 and 14 took 20.9 and 25.9 s. Half the gateways had
+  answered the second query by 10.5 s, but 63 and 49 still owed it at 15 s. In round 14, one that sought 15 sensors repaired until
+  23.2 s and answered at 25.9 s, after the last call, so the round was `incomplete`. A gateway must answer a query before it goes on
+  with a rescue, or the worst case stays over 20 s.
+- **Two guesses were wrong.** Wide margins were to make a second query rare: it came in 2 rounds of 18, against 1 of 54 with model
+  gateways. And it was to go to one gateway in six: both times every live gateway answered it. Why was not looked into.
+- **The cold round** took three queries, whose median answers came at 4.9, 11.1 and 18.7 s. The third's last came at 20.2 s.
+- **The station's CPU** was over 4 s in 15 rounds of 19, and a follower used nearly as much as the leader until round 13. It was not
+  profiled there. The leader's peak memory grew from 552 MB in round 0 to 847 MB in round 8, while a follower's stayed near 500 MB.
+- **A host costs four times the guess of 0.5 CPU-seconds a round.** A trial on four machines showed 2 s, so the hosts got 400 cores,
+  not 256. They kept up: no answer reached station `a` over 0.4 s after its slot.
+- **The lead changed once without a fault,** as the hosts connected and round 0 began. The cause was not found. After the leader
+  was killed, the others paired within 1.4 s of finding it gone, and saved that round at 8.4 s.
+- **A dead host keeps its neighbours busy.** In the trial, with 8 gateways, two rounds after a host was killed both neighbouring
+  gateways repaired until 22 s with none of their own sensors missing, and the verdict waited. With 1,000 gateways it did not wait.
