@@ -24,8 +24,23 @@ Of the other errands about 80% arrived.
 | The same, with 16 spare slots before the offers begin | 54 of 90, and 38 of 52 |
 
 The first design is at cec1fdb. The second was my wrong guess: it assumed that searches were the main cause, but the branches
-that had run out of slots had no later turn to take. The third was chosen. It also needs fewer errands, as the first ones work.
-On the harder seed the worst settled round went from 32 sensors lacking to 1. The share of raw stayed at 18.5%.
+that had run out of slots had no later turn to take. The third, at 0dacfaf, needs fewer errands, as the first ones work.
+On one seed the worst settled round of 120 went from 32 sensors lacking to 1, at the same 18.5% of raw.
+
+**It was taken out again.** On the seed that it was built for, it did not pay:
+
+| the hard seed | rounds | settled coverage | share of raw | median radio charge | worst-off |
+|---|---|---|---|---|---|
+| turns follow from the slots, before the mends below | 700 | 0.988 | 21.4% | 535 µC | 4.6 years |
+| later turns | 620 | 0.995 | 23.1% | 813 µC | 2.5 years |
+| later turns, after two small changes | 100 | 0.93 | 32% | 2,187 µC | |
+
+Waves in quiet rounds took 50 to 60 KB, where they had taken 10. I guessed that aggregators kept a later turn without repeating
+it, so that new children took them for dead. Mending that left the waves as they were, and the cause is not traced. The runs of
+this seed also differ widely after any change, so one run of each is weak evidence either way.
+
+The fault to mend first is the tree. On this seed most trees have 70 to 170 aggregators, against 42 in its good ones. Their
+branches have run out of slots, which makes for the polls, the late passes and the lost errands alike.
 
 Three more were argued and not built:
 
@@ -34,7 +49,7 @@ Three more were argued and not built:
 - **Let a sensor that came in by a door start a search.** That takes two more rounds, and nobody would space the offers.
 
 A reminder of the turn first went out in even rounds. A parent and a child with the same slot then always spoke together,
-and the fault simulation found a sensor that never got its letter. Each now draws its rounds.
+and the fault simulation found a sensor that never got its letter. So each drew its rounds.
 
 ## Found on the way
 

@@ -9,8 +9,7 @@ import pytest
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh import timeline
-from oddspan.mesh.collect import waves
-from oddspan.mesh.collect.messages import FIRST_PLAN, Contributors, Errand, Means, Report
+from oddspan.mesh.collect.messages import FIRST_PLAN, Contributors, Report
 from oddspan.mesh.collect.relay import MOST_FORWARDED, Relay
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.duty import Duty, Reach
@@ -281,34 +280,6 @@ def test_6_a_branch_that_only_a_rounds_last_pass_has_lost_is_sought_in_the_next(
     assert rescues() == [1]
     with patch.object(Files, "heard_in_any", lambda self: self.heard(self.latest)):
         assert not rescues()
-
-
-def test_6_an_errand_passes_a_sensor_that_reports_after_its_parent(site, routes, middle):
-    """A search leaves such sensors on its path."""
-    death = event(site, 2, 0, "sensor_off", middle)
-    with booted() as sensors:
-        played(site, death, rounds=4)
-    links = [each.link for each in sensors.values() if not (each.relay.kept or each.relay.reports)]
-    late = {link.node for link in links if link.route.slot > link.route.parent_slot}
-    helper = next(link.node for link in links if link.route.parent in late)
-    asked = Absence.offers
-
-    def offers_made():
-        def also_helper(self, targets, heard, again, number, *more):
-            return asked(self, targets, heard, again, number, *more) + [Errand(helper, Means.OFFER)] * (
-                number > 4
-            )
-
-        with (
-            patch.object(Absence, "offers", also_helper),
-            watched(search, "begin", lambda link, *_: (link.node, link.round)) as begun,
-        ):
-            played(site, death)
-        return [number for node, number in begun if node == helper]
-
-    assert offers_made() == [5, 6, 7]
-    with patch.object(waves, "_take_turn", lambda *_: iter(())):
-        assert not offers_made()
 
 
 def test_7_a_search_is_passed_on_and_only_the_sensors_on_its_way_move(site, routes, middle):

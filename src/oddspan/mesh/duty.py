@@ -346,10 +346,8 @@ class Duty:
                     continue
                 wave = yield from self._wave_of_calls(window, start)
             else:
-                if not window:
-                    listens = self._memory.wave_listens(link.route)
-                    wave = yield from waves.settle_turns(link, start, wave, listens)
-                early = link.turn <= link.parents_turn  # Where no later turn is left.
+                # A sensor that kept its slot in a rescue may have its turn before its parent's.
+                early = timeline.lag(link.route.slot) <= timeline.lag(link.route.parent_slot)
                 if early and (link.keeps or late) and link.route.children and self.reach == Reach.OPEN:
                     yield from waves.send(link, start, late or Wave(Way.OPEN), 1)
                     link.post = late.post if late else link.post
@@ -377,8 +375,10 @@ class Duty:
 
     def _wave_of_calls(self, window: int, start: int) -> Steps[Wave]:
         """An aggregator whose call is overdue is cut off. Unless its parent is too, it must find a way."""
-        link = self._link
-        own, parents = link.origin + start + link.turn, link.origin + start + link.parents_turn
+        link, timeline = self._link, self._link.timeline
+        own, parents = (
+            link.origin + start + timeline.lag(at) for at in (link.route.slot, link.route.parent_slot)
+        )
         yield PAUSE, min(own, parents)
         if not self._is_overdue(own):
             self.reach = Reach.OPEN
@@ -409,7 +409,7 @@ class Duty:
 
     def _wave_of_parent(self, start: int, wave: Wave | None) -> Steps[Wave]:
         link, expected = self._link, self._memory.under_aggregator and not self._done
-        expected = expected and link.origin + start + link.parents_turn + WAVE_REPEATS >= link.now
+        expected = expected and link.origin + start + link.timeline.lag(link.route.parent_slot) >= link.now
         if link.timeline.sweeps and link.synced >= link.base:
             expected = False  # A fade takes all of a wave's repeats, and is far likelier than a death.
         wave = wave or (yield from waves.hear(link, start, self._memory.wave_listens(link.route)))

@@ -135,7 +135,7 @@ class Sensor:
         """If the survey proves badly wrong, a tree is grown at once, and the round starts again."""
         jobs = Jobs()
         self._take_first_plan()
-        attempt = jobs.meek = jobs.start(self._round(reading))
+        attempt = jobs.start(self._round(reading))
         jobs.start(self._restart(reading, partial(jobs.stop, attempt)))
         yield from jobs.run(self.link)
 
@@ -210,8 +210,6 @@ class Sensor:
         memory.note(receipt)
         busy = self._ringing >= link.round or link.timeline.crowded or link.keeps or bool(memory.late)
         busy |= link.timeline.sweeps > 0 and memory.relays_detours
-        busy |= link.route.parent_turn > 0 or link.route.turn > 0
-        busy |= bool(link.route.children) and link.turn <= link.parents_turn < link.timeline.last_turn
         if not receipt.confirmed or memory.wave_listens(link.route) > 1 or busy:
             doubt = Reach.ADRIFT if memory.stranded > (len(relay.named) < WEIGHTY_VALUES) else Reach.UNSURE
             return Duty(link, relay, memory, Reach.OPEN if receipt.confirmed else doubt).forward(0, None)

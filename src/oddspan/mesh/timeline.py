@@ -57,7 +57,6 @@ _DRAWN_OFFERS: Final = 3
 """Times the usual slots for offers. With fewer, a sensor amid a search hears only collisions."""
 _DOOR_SLOTS: Final = 72
 _SPARE_STEPS: Final = 10
-_SPARE_TURNS: Final = 16
 _HURRIED_GAP_SLOTS: Final = 5
 
 
@@ -212,11 +211,6 @@ class Timeline:
     def lag(self) -> Callable[[int], int]:
         return cache(lambda slot: self.descent(max(0, self.top - slot)))
 
-    @cached_property
-    def last_turn(self) -> int:
-        """For passing a wave on. A round with time to spare leaves some for branches that have no slots."""
-        return self.lag(0) + _SPARE_TURNS * (len(self.windows) == WINDOWS)
-
     def child_slot(self, parent_slot: int, port: int, on_spine: bool) -> int:
         """Where time runs short, children share slots, and their parents wait."""
         slot = parent_slot - self.gap - port
@@ -261,7 +255,7 @@ class Timeline:
         return self.offer_slots + self.join_slots
 
     def search(self, origin: int, window: int, depth: int = 1) -> "Search":
-        return Search(self, origin + self.windows[window] + self.last_turn + WAVE_REPEATS + 1, depth)
+        return Search(self, origin + self.windows[window] + self.lag(0) + WAVE_REPEATS + 1, depth)
 
     @cached_property
     def train_slots(self) -> int:

@@ -260,8 +260,6 @@ class Wave(NamedTuple):
     keeps: bool = False
     """As in a call. Forwarders pass such a wave on."""
     post: tuple[int, ...] = ()
-    turn: int = 0
-    """If set, it says only when the sender's waves come."""
 
     def encode(self) -> bytes:
         """Errands that do not fit one frame are left out."""
@@ -270,7 +268,6 @@ class Wave(NamedTuple):
         out.number(self.gateway)
         out.flag(self.keeps)
         out.rising(self.post)
-        out.number(self.turn)
         payload = bytes((WAVE | self.way,)) + (out.to_bytes() if any(self[1:]) else b"")
         return payload if len(payload) <= MAX_PAYLOAD else self._replace(errands=self.errands[:-1]).encode()
 
@@ -281,11 +278,4 @@ class Wave(NamedTuple):
         way, source = Way(payload[0] & 3), Reader(payload[1:])
         if not payload[1:]:
             return Wave(way)
-        return Wave(
-            way,
-            _read_errands(source),
-            source.number(),
-            source.flag(),
-            tuple(source.rising()),
-            source.number(),
-        )
+        return Wave(way, _read_errands(source), source.number(), source.flag(), tuple(source.rising()))

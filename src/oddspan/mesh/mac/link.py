@@ -50,9 +50,6 @@ class Route(Struct, array_like=True):
     spine: bool = False
     children: dict[int, Child] = {}
     parent_spine: bool = False
-    turn: int = 0
-    """When it sends its waves, if that is later than its slot says. It tells its children."""
-    parent_turn: int = 0
 
     @property
     def under_aggregator(self) -> bool:
@@ -113,15 +110,6 @@ class Link:
     def limit(self) -> int:
         """When it stops waiting for its children, so that its own report can still reach the gateway."""
         return self.base + self.timeline.deadline - self.timeline.lag(self.route.slot)
-
-    @property
-    def turn(self) -> int:
-        """How long after a wave has left the gateway it passes it on."""
-        return max(self.timeline.lag(self.route.slot), self.route.turn)
-
-    @property
-    def parents_turn(self) -> int:
-        return max(self.timeline.lag(self.route.parent_slot), self.route.parent_turn)
 
     def enter(self, slot: int) -> None:
         """Move to this slot, and to its round."""

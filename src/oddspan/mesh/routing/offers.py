@@ -310,8 +310,9 @@ def route_under(timeline: Timeline, parent: int, port: int, content: Offer, keep
             content.gateway, parent, port, slot, ring, content.slot, content.ring, parent_spine=content.spine
         )
     children = {node: child for node, child in keep.children.items() if node != parent}
-    place = keep.slot, keep.ring, content.slot, content.ring
-    return Route(content.gateway, parent, port, *place, keep.spine, children, turn=keep.turn)
+    return Route(
+        content.gateway, parent, port, keep.slot, keep.ring, content.slot, content.ring, keep.spine, children
+    )
 
 
 def adopt(route: Route, requests: dict[int, Request]) -> None:
