@@ -27,17 +27,19 @@ The first design is at cec1fdb. The second was my wrong guess: it assumed that s
 that had run out of slots had no later turn to take. The third, at 0dacfaf, needs fewer errands, as the first ones work.
 On one seed the worst settled round of 120 went from 32 sensors lacking to 1, at the same 18.5% of raw.
 
-**It was taken out again.** On the seed that it was built for, it did not pay:
+**It was taken out again.** On the seed that it was built for, it had a clear cost and no clear gain:
 
 | the hard seed | rounds | settled coverage | share of raw | median radio charge | worst-off |
 |---|---|---|---|---|---|
 | turns follow from the slots, before the mends below | 700 | 0.988 | 21.4% | 535 µC | 4.6 years |
 | later turns | 620 | 0.995 | 23.1% | 813 µC | 2.5 years |
 | later turns, after two small changes | 100 | 0.93 | 32% | 2,187 µC | |
+| turns follow from the slots, after the same changes | 100 | 0.90 | 43% | 2,729 µC | |
 
 Waves in quiet rounds took 50 to 60 KB, where they had taken 10. I guessed that aggregators kept a later turn without repeating
 it, so that new children took them for dead. Mending that left the waves as they were, and the cause is not traced. The runs of
-this seed also differ widely after any change, so one run of each is weak evidence either way.
+this seed also differ widely after any change, so one run of each is weak evidence either way. The last two rows are mostly of
+one cut near the gateway in round 48, which took the mesh 12 rounds to get over without later turns. Only the waves' cost was clear.
 
 The fault to mend first is the tree. On this seed most trees have 70 to 170 aggregators, against 42 in its good ones. Their
 branches have run out of slots, which makes for the polls, the late passes and the lost errands alike.
@@ -66,3 +68,15 @@ and the fault simulation found a sensor that never got its letter. So each drew 
 A forwarder with many values that misses its one confirmation listens for a search in all four windows, for about 8,000 µC.
 So I had its parent confirm twice. In 100 to 120 rounds of `steady` and two `field` seeds, the dearest sensor moved by under 1%,
 as it is on the spine. Values took 1 to 3% more bytes. The change was three lines, and was not kept or committed.
+
+## A row of leaves, not mended
+
+When a forwarder dies and its leaves hear only each other, they stay unreached for three rounds. The open offers brought them
+back in the next. Two causes are known. A leaf in doubt does not listen for a search until its third round, and an errand for
+beacons displaces the same helper's offer. The tag `rival/wary-leaves` mends both, and has the test. Four of the five leaves are
+then back in time. `field` did not change, but a sensor's state reached 21,701 bytes in the test that reboots the busiest relays.
+So it was left out. That peak also shows that no rule holds the state under 16 KiB after such a storm.
+
+## Seeds of the fault simulation that are open
+
+Seed 50740 ends with one sensor that never comes back. At 0dacfaf, 50579 did the same with seven; it passes without later turns.
