@@ -74,3 +74,21 @@ sent at most 17.3% of raw.
 - Several machines, partitions, power loss, wrong clocks, and 50 followers. A lone host's loss at real time, or on a cut mesh.
 - [What the checker does not judge](../harness/promises/README.md#what-it-does-not-judge), which includes planned works, watched
   values and the content of unsaved alarms.
+
+## Repeated on 4bc48d7
+
+Three runs side by side, each made once, at speed 6 with 20 clients, at a load of 18 to 22. The last repeats finding 2's run on the same site files.
+
+| site, gateways, its seed | scenarios | seed | rounds | result |
+|---|---|---|---|---|
+| `field`, 3, 19101 | `revisions lost_revisions` | 19111 | 67 | passed |
+| `field`, 3, 19102 | `sectors failover` | 19112 | 60 | passed |
+| `drift`, 3, 18103 | `after_pause after_kill one_host` | 18113 | 48 | **failed**: finding 2 |
+
+No verdict was wrong, and no round, confirmed action or confirmed revision was changed or lost. Of 14 proposals, 12 were saved
+and 2 were told that a rival was first. Losing one station stopped saving for at most 1.62 s. True times and the share of raw were not judged.
+
+- **Finding 2 stays open.** The killed host cost 73, 34 and 34 of the others' 4,038 sensors in rounds 40 to 42. So one round broke the limit of 40, where three did before.
+- **A round that covered nobody was `partial`** (run seed 19111, round 29, the first under a new `resolution`). The guarantees say that a round
+  that reaches nobody is `refused`; the checker let it pass. The next four rounds lacked 1,047, 1,048, 991 and 13 sensors.
+- None of these runs has a lone host's return on `field` without a revision, so they do not close finding 3.
