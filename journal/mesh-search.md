@@ -57,6 +57,26 @@ the spine. These figures are of them all together.
 | `faults`, coverage over the whole run | | 0.99991 to 0.99996 |
 | `outage` with two gateways | 0.966 at 29% of raw | 0.9957 at 13.4% |
 
+## What it cost
+
+I tuned the search on runs of 120 rounds, and compared it with its predecessor on long runs only afterwards. That was the
+wrong order. On the same `field` sites, one run each, **the design at b261958 is the better one**:
+
+| site seed | design | rounds | settled coverage | share of raw | worst-off |
+|---|---|---|---|---|---|
+| 905 | b261958 | 616 | 0.99989 | 16.0% | 5.7 years |
+| 905 | the search, with shifts of 96 | 616 | 0.9972 | 19.4% | 4.0 years |
+| 701 | b261958 | 700 | 0.99958 | 16.0% | 6.1 years |
+| 701 | the search, with shifts of 96 | 964 | 0.9953 (0.9998 up to round 700) | 17.5% | 3.8 years |
+
+These lives hold half as many shifts for the search, which counts against it. Coverage and bytes have no such excuse.
+Among the unlike sites, a low threshold went from no `incomplete` round to 46 of 78, a disc of 24,000 sensors from 0.9955 to 0.898,
+and a strip at 30% loss from 0.66 to 0.33.
+
+The change bundled the search, doors, longer shifts, new timing and a new way to appoint the spine, so the cause is not known.
+The trees are the first suspect: [poor ones](mesh-turns.md) come with each long failure, and a longer shift keeps them twice as long.
+The parts should be put back one at a time on b261958, and each kept only if it wins on these two sites.
+
 ## What is left
 
 - The trials that still fail are mostly of Wi-Fi near the gateway, or of a death in the middle of a query.
