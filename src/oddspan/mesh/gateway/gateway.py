@@ -44,7 +44,7 @@ from oddspan.mesh.timeline import WAVE_REPEATS, Timeline
 from oddspan.mesh.wire import Answer, Ask, Finish
 
 _WORTH_A_WINDOW: Final = (1, 3, 12, 40)
-"""How many newly missing sensors justify holding the verdict for a round's first, second and third rescue."""
+"""How many newly missing sensors justify holding the verdict for each rescue of a round, in order."""
 _HELD_ROUNDS: Final = 2
 """A missing sensor holds up this many verdicts. After that its offers go out with the final call."""
 _CALLING_ROUNDS: Final = 9
@@ -213,10 +213,8 @@ class Gateway:
             yield PAUSE, link.now
             self._post.screen(files)
             best, latest = files.best(queries), files.latest
-            usable, served = (
-                len(files.heard(latest) - files.excluded),
-                len(files.heard(best) - files.outdated),
-            )
+            usable = len(files.heard(latest) - files.excluded)
+            served = len(files.heard(best) - files.outdated)
             in_time = link.now + self._pass_slots() * 3 // 4 <= link.base + link.timeline.deadline
             has_time = in_time and bool(self.relay.reports)
             urgent = self._dropped or (not self._rescues and self.absence.has_a_new_cut)
@@ -407,7 +405,7 @@ class Gateway:
         """While it is calling, the round's first train of beacons is its own."""
         link, timeline = self.link, self.link.timeline
         yield PAUSE, link.base + timeline.train(0)
-        if not any(child.standing == Standing.PROVEN for child in link.route.children.values()):
+        if not link.route.proven_children():
             self._calling = link.round
         if self._calling >= link.round and timeline.rings:
             yield from self._train(timeline.train(0))
@@ -433,9 +431,7 @@ class Gateway:
         """Whether a neighbour has fallen silent since it was given the next shift."""
         coming = self._growth.route.children if self._growth.route else {}
         heirs = {node for node, child in coming.items() if child.aggregator}
-        heard = {
-            node for node, child in self.link.route.children.items() if child.standing == Standing.PROVEN
-        }
+        heard = self.link.route.proven_children()
         self._heirs = heirs & (self._heirs | heard)
         return not self._heirs <= heard
 

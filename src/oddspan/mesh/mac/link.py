@@ -61,6 +61,9 @@ class Route(Struct, array_like=True):
         """In the place that it was appointed to, so that its slot says how far a call has to come."""
         return self.spine and self.parent_spine
 
+    def proven_children(self) -> set[int]:
+        return {node for node, child in self.children.items() if child.standing == Standing.PROVEN}
+
     def doubt_children(self) -> None:
         """They may have found other parents, so their silence would say nothing of their clocks."""
         for child in self.children.values():

@@ -28,8 +28,6 @@ HELPED_ROUNDS: Final = 4
 _EAGER_SEARCHES: Final = 4
 """A round of blind search costs 12,000 µC. After so many, each rest is a round longer than the last."""
 _LONGEST_REST_ROUNDS: Final = 60
-
-
 _HOPEFUL_ROUNDS: Final = 32
 
 
