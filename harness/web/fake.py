@@ -172,7 +172,7 @@ class FakeBackend:
     def history(self):
         return self.log.history
 
-    async def revise(self, files, base, comment):
+    async def revise(self, files, base, comment, operator=""):
         while not self.status().saving:
             await asyncio.sleep(0.01)
         with self.log._lock:

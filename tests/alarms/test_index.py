@@ -15,7 +15,7 @@ from harness.web.helpers import answered, get, http, small_site
 from oddspan.alarms import indexer
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, encode_note
-from oddspan.api.models import ChangeKind
+from oddspan.api.models import ActionKind
 from oddspan.log.decision import ranges
 from oddspan.web import service
 
@@ -403,7 +403,7 @@ def test_stations_agree_however_they_read_the_log(tmp_path):
         with closing(sqlite3.connect(options.folder / "derived.sqlite")) as db:
             dumps.append("".join(db.iterdump()))
     assert dumps[0] == dumps[1]
-    assert all(f"'{kind}'" in dumps[0] for kind in get_args(ChangeKind))
+    assert all(f"'{kind}'" in dumps[0] for kind in ("raised", "cleared", *get_args(ActionKind)))
 
 
 def true_runs(truth, sensor):

@@ -47,7 +47,7 @@ class Backend(Protocol):
     def history(self) -> History:
         """The saved revisions, with that of every round that has been saved or is pending here."""
 
-    async def revise(self, files: SiteFiles, base: int, comment: str) -> Revision:
+    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Revision:
         """Saves the files as the revision after `base`. The caller cancels this when it has waited enough.
 
         Raises Conflict if there is one already, and UserError if the files are unfit or change nothing.

@@ -12,7 +12,8 @@ AlarmKind = Literal["outlier", "unreached", "no_reading", "low_battery"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
 ActionKind = Literal["acknowledged", "shelved", "unshelved"]
-ChangeKind = Literal["raised", "cleared", ActionKind]
+WorksKind = Literal["works_planned", "works_ended"]
+ChangeKind = Literal["raised", "confirmed", "hidden", "cleared", ActionKind, WorksKind]
 UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again"]
 Position = tuple[float, float, float]
 
@@ -144,7 +145,8 @@ class Revision:
     """A saved state of the site, with its `changes` from the one before in plain words.
 
     `round` is the first that was judged under it, and `time` is that round's. Both are null until there is
-    one, and stay so if the next revision came first.
+    one, and stay so if the next revision came first. `operator` saved it. `ended_alarms` has the ids of those
+    that it has ended so far, and is null while the station works out its alarms.
     """
 
     revision: int
@@ -154,6 +156,8 @@ class Revision:
     comment: str
     sensors: int
     channels: list[ChannelInfo]
+    operator: str = ""
+    ended_alarms: list[str] | None = None
 
 
 @dataclass(frozen=True)
@@ -264,9 +268,12 @@ class Tally:
 
 @dataclass(frozen=True)
 class Action:
-    """What an operator did, at the site's time. A shelving lasts until round `until_round`."""
+    """What an operator did after `round`, and when by the site's time.
 
-    change: ActionKind
+    A shelving ends with the first round from `until` on, which was expected to be `until_round`.
+    """
+
+    change: Literal[ActionKind, WorksKind]
     round: int
     time: str
     operator: str
@@ -302,6 +309,10 @@ class Alarm:
 
     `settings` are the channel's when the reading was taken. An alarm that was `ended_by_revision` has the
     `reason` in words.
+
+    `value` is an outlier's latest. It is `uncertain` until a round has proved that no unreached sensor could
+    make it ordinary. One that stands though it is no longer an outlier says why in `reason`, and names the
+    sensors that it is `hidden_by`.
     """
 
     id: str
@@ -323,6 +334,9 @@ class Alarm:
     settings: ChannelInfo | None = None
     ended_by_revision: int | None = None
     reason: str | None = None
+    value: float | None = None
+    uncertain: bool = False
+    hidden_by: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -339,6 +353,15 @@ class AlarmList:
 
 
 @dataclass(frozen=True)
+class Period:
+    """The works with this `id` last from `start` up to `end`."""
+
+    id: int
+    start: str
+    end: str
+
+
+@dataclass(frozen=True)
 class Change:
     """One change of an alarm. `shelved` and `severity` are the alarm's, just after it.
 
@@ -348,11 +371,16 @@ class Change:
 
     `settings` are the channel's when the reading was taken. A `cleared` that came about through a revision
     names it in `ended_by_revision`, and has the `reason` in words.
+
+    `value`, `uncertain` and `hidden_by` are the alarm's, just after the change. `confirmed` ends its being
+    uncertain, and `hidden` says in `reason` why it stands though it is no longer an outlier.
+
+    The kind `works` is about no alarm. It has the `works`, their `sensors`, and the `action` on them.
     """
 
     change: Literal[ChangeKind, UnsavedKind]
     alarm: str
-    kind: Literal[AlarmKind, "saving"]
+    kind: Literal[AlarmKind, "saving", "works"]
     round: int
     time: str
     shelved: bool
@@ -365,6 +393,10 @@ class Change:
     reason: str | None
     settings: ChannelInfo | None = field(default=None, kw_only=True)
     ended_by_revision: int | None = field(default=None, kw_only=True)
+    value: float | None = field(default=None, kw_only=True)
+    uncertain: bool = field(default=False, kw_only=True)
+    hidden_by: list[str] = field(default_factory=list, kw_only=True)
+    works: Period | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)

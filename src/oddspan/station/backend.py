@@ -52,7 +52,7 @@ class StationBackend:
     def history(self) -> History:
         return self._pair.revisions.history()
 
-    async def revise(self, files: SiteFiles, base: int, comment: str) -> Revision:
+    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Revision:
         saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment)
         self._pair.wake()
         return await asyncio.wrap_future(saved)

@@ -43,10 +43,13 @@ def nonce_for(key: str | None) -> bytes:
     return hashlib.sha256(key.encode()).digest()[:_NONCE_BYTES] if key else secrets.token_bytes(_NONCE_BYTES)
 
 
-async def save_once(station: Service, note: Action, check: Callable[[], Awaitable[None]]) -> None:
+async def save_once(
+    station: Service, note: Action, check: Callable[[], Awaitable[None]] | None = None
+) -> None:
     """`check` may refuse a note that is not saved yet."""
     if not (saved := await station.ask(lambda index: index.act(note.nonce))):
-        await check()
+        if check:
+            await check()
         saved = await _save(station, note)
     if saved != encode_note(note):
         raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Annotated, Final, TypeVar
 
@@ -15,6 +15,7 @@ from oddspan.alarms.indexer import AlarmIndexer
 from oddspan.alarms.unsaved import UnsavedAlarms
 from oddspan.alarms.views import AlarmViews
 from oddspan.alarms.webhook import Webhook
+from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
 from oddspan.api.revisions import RevisionViews
@@ -22,7 +23,7 @@ from oddspan.api.times import Times
 from oddspan.api.trends import Trends
 from oddspan.api.watch import StatusWatch
 from oddspan.net.health import HostHealth
-from oddspan.site.history import History
+from oddspan.site.history import History, Revision
 from oddspan.web.feed import Feed
 from oddspan.web.stalls import Stalls
 
@@ -102,6 +103,10 @@ class Service:
         if not 0 <= revision < len(history.revisions):
             raise HTTPException(404, f"revision {revision} is not saved")
         return history
+
+    async def revision_views(self, saved: Sequence[Revision]) -> list[models.Revision]:
+        show, rounds = self.revisions.revision, self.watch.rounds
+        return await asyncio.to_thread(lambda: [show(each, rounds) for each in saved])
 
     async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
         self.require_serving()
