@@ -23,7 +23,6 @@ from msgspec.structs import replace
 
 from harness.web.fake import START, FakeBackend, Log
 from harness.web.helpers import bridge
-from oddspan.alarms.index import AlarmIndex
 from oddspan.api.backend import WebOptions
 from oddspan.log.decision import ChannelVerdict, Outlier, ranges, refused, time_of
 from oddspan.log.record import Identity, Tip
@@ -159,7 +158,7 @@ def main():
         fill(site, folder, options.rounds, options.uneven)
     gc.freeze()  # as a station does
     if not options.keep:
-        AlarmIndex.delete(derived)
+        derived.unlink(missing_ok=True)
         asyncio.run(measure(site, folder, "rebuild"))
     asyncio.run(measure(site, folder, "restart"))
     rounds = Reader(folder).head()[1].saved.rounds

@@ -13,6 +13,7 @@ import threading
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 from msgspec.structs import replace
@@ -125,8 +126,11 @@ class Log:
 
     def edit(self, comment="", **edits):
         """Revises the site by the arguments of `edit_site`."""
-        with self.history.revisions[-1].files.unpacked() as paths:
-            folder = paths["site.toml"].parent
+        files = self.history.revisions[-1].files
+        with TemporaryDirectory() as scratch:
+            (folder := Path(scratch, files.folder_name)).mkdir()
+            for name in files.packed:
+                (folder / name).write_bytes(files.content(name))
             return self.revise(
                 load_site(edit_site(folder, folder, **edits), need_readings=False).files, comment
             )
@@ -163,7 +167,7 @@ class FakeBackend:
         self.log, self.name = log, name
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
-        self.rounds_read = 0
+        self.rounds_read, self.stalls = 0, {}
 
     @property
     def site(self):
@@ -199,6 +203,7 @@ class FakeBackend:
             awaiting=() if self.serving else ("b",),
             reason=None if self.serving and log.saving else "waiting to hear from b",
             warning=self.warning,
+            stalls=self.stalls,
         )
 
     def start_time(self):

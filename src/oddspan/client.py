@@ -6,7 +6,7 @@ import operator
 import sys
 import time
 from collections.abc import Generator, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from fractions import Fraction
 from itertools import cycle
 from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
@@ -16,6 +16,7 @@ import msgspec
 
 from oddspan.api.models import AlarmList, MeshHealth, Overview, Problem, Round, SiteInfo, Status
 from oddspan.errors import UserError
+from oddspan.net.outbound import UNUSABLE, route_to
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
@@ -105,8 +106,9 @@ def follow(
         raise UserError("name at least one station")
     troubles: dict[str, str] = {}
     short_since_s: dict[str, float] = {}
-    with _client(token, SILENCE_S) as client:
-        for url in cycle(urls):
+    with ExitStack() as stack:
+        clients = [stack.enter_context(_client(url, token, SILENCE_S)) for url in urls]
+        for url, client in cycle(zip(urls, clients, strict=True)):
             since_s = short_since_s.pop(url, time.monotonic())
             try:
                 status = _status(client, url)
@@ -208,7 +210,7 @@ class StationSource:
     @contextmanager
     def _reading(self, failure: str = "cannot read from") -> Iterator[httpx.Client]:
         try:
-            with _client(self._token, _PAGE_TIMEOUT_S) as client:
+            with _client(self._url, self._token, _PAGE_TIMEOUT_S) as client:
                 yield client
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise UserError(f"{failure} {self._url}: {error}") from None
@@ -231,11 +233,12 @@ def _checked(url: str) -> str:
     return url.rstrip("/")
 
 
-def _client(token: str | None, timeout_s: float) -> httpx.Client:
+def _client(url: str, token: str | None, timeout_s: float) -> httpx.Client:
     headers = {b"Authorization": f"Bearer {token.strip()}".encode()} if token else {}
-    # A proxy that is set for the internet cannot reach this machine's loopback.
-    direct = dict.fromkeys(("all://127.0.0.1", "all://localhost", "all://[::1]"))
-    return httpx.Client(headers=headers, timeout=timeout_s, mounts=direct)
+    try:
+        return httpx.Client(headers=headers, timeout=timeout_s, **route_to(httpx.URL(url)))
+    except (OSError, ValueError) as error:
+        raise UserError(f"{url}: {UNUSABLE}: {error}") from None
 
 
 def _require_success(response: httpx.Response, url: str) -> None:

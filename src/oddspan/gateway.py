@@ -17,6 +17,7 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import load_cluster
 from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
 from oddspan.net.revisions import Follower
+from oddspan.net.tasks import background
 from oddspan.net.transport import Endpoint, Handler, stretch
 from oddspan.site.load import load_site
 from oddspan.site.model import Site, to_steps
@@ -57,7 +58,7 @@ class Port:
         self._endpoint = Endpoint(self._cluster, name, self.site.round_slots, {"station": handler})
         for station in self._cluster.station_names:
             self._endpoint.dial(station)
-        self._reporting = asyncio.create_task(self._keep_reporting())
+        self._reporting = background(self._keep_reporting())
         return self
 
     async def __aexit__(self, *_: object) -> None:

@@ -1,22 +1,24 @@
 """Whatever happens to `derived.sqlite`, a station gives the true answer or 503, and then the true answer."""
 
 import random
+import resource
 import shutil
+import sqlite3
 from contextlib import closing
 from itertools import count
 
-import apsw
 import pytest
 
 from harness.web.fake import Log, served
 from harness.web.helpers import answered, eventually, http, small_site
-from oddspan.alarms import checked_file, indexer
-from oddspan.alarms.checked_file import PAGE_BYTES, Untrusted
+from oddspan.alarms import indexer
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, Delivered, encode_note
+from oddspan.alarms.snapshot import Untrusted
 from tests.alarms.test_index import busy_log
 from tests.web.receiver import changes, handled, receiving
 
+PAGE_BYTES = 4096
 PATHS = [
     "alarms?limit=1000",
     "events?limit=1000",
@@ -53,6 +55,7 @@ def cut(data, older, rng):
 def catch_up(path, log):
     with closing(AlarmIndex(path, lambda: log.history)) as index:
         index.take(log.entries[index.rounds :], log.notes[index.progress.notes :])
+        index.save(path)
     return path.read_bytes()
 
 
@@ -79,12 +82,13 @@ def made(tmp_path_factory):
     busy_log(log, 2, 60)
     sound = catch_up(path, log)
     with closing(AlarmIndex(path, lambda: log.history)) as index:
-        return log, older, sound, list(answers(index))
+        return log, older, sound, list(answers(index)), path.with_suffix(".sha256")
 
 
 def refuses(made, path, damaged, running):
     """Otherwise every answer was true. If `running`, the damage comes after the file has been opened."""
-    log, _, sound, truth = made
+    log, _, sound, truth, digest = made
+    shutil.copy(digest, path.parent)
     path.write_bytes(sound if running else damaged)
     try:
         with closing(AlarmIndex(path, lambda: log.history)) as index:
@@ -100,34 +104,36 @@ def refuses(made, path, damaged, running):
 @pytest.mark.parametrize("running", [False, True], ids=["stopped", "running"])
 @pytest.mark.parametrize("harm", [scribble, flip, blank, lose_writes, cut])
 def test_a_damaged_index_never_gives_another_answer_or_delivery(made, tmp_path, harm, running):
-    (_, older, sound, _), rng, refusals = made, random.Random(0), 0
+    (_, older, sound, *_), rng, refusals = made, random.Random(0), 0
     for _ in range(60):
         harm(data := bytearray(sound), older, rng)
         refusals += refuses(made, tmp_path / "derived.sqlite", data, running)
-    assert refusals
+    assert refusals == 0 if running else refusals > 0
 
 
 @pytest.mark.parametrize("sector_bytes", [512, PAGE_BYTES])
 def test_every_zeroed_sector_is_noticed_at_the_start(made, tmp_path, sector_bytes):
     sound = made[2]
+    assert not refuses(made, tmp_path / "derived.sqlite", sound, running=False)
     for at in range(0, len(sound), sector_bytes):
         damaged = sound[:at] + bytes(sector_bytes) + sound[at + sector_bytes :]
         assert damaged == sound or refuses(made, tmp_path / "derived.sqlite", damaged, running=False)
 
 
-def test_a_commit_that_finds_no_room_leaves_the_file_as_it_was(made, tmp_path, monkeypatch):
-    (log, older, _, _), path, write = made, tmp_path / "derived.sqlite", checked_file._CheckedFile.xWrite
-
-    def cramped(file, data, offset):
-        if offset >= len(older):
-            raise apsw.FullError("database or disk is full")
-        write(file, data, offset)
-
-    path.write_bytes(older)
-    monkeypatch.setattr(checked_file._CheckedFile, "xWrite", cramped)
-    with pytest.raises(apsw.FullError):
-        catch_up(path, log)
-    assert path.read_bytes() == older
+def test_a_snapshot_that_finds_no_room_leaves_the_files_as_they_were(tmp_path):
+    log, path = Log(small_site(tmp_path)), tmp_path / "station/derived.sqlite"
+    path.parent.mkdir()
+    busy_log(log, 1, 60)
+    older, files = catch_up(path, log), {each: each.read_bytes() for each in path.parent.iterdir()}
+    busy_log(log, 2, 60)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (len(older), limits[1]))
+    try:
+        with pytest.raises(sqlite3.OperationalError):
+            catch_up(path, log)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert {each: each.read_bytes() for each in path.parent.iterdir()} == files
 
 
 @pytest.fixture
@@ -179,15 +185,17 @@ def test_a_leader_sends_every_delivery_whichever_sector_of_its_file_is_zeroed(tm
     ]
 
 
-def test_rows_that_vanish_under_a_running_station_are_worked_out_again(cluster):
+def test_rows_that_vanish_under_a_running_station_change_no_answer_then_or_after_a_start(cluster):
     busy_log(cluster, 4, 100)
     truth = told(cluster.urls[0])
     cluster.stop(0)
     cluster.start(0)
-    assert http.get(f"{cluster.urls[0]}/api/events", params={"limit": 0}).is_success
-    with closing(apsw.Connection(str(cluster.options[0].folder / "derived.sqlite"))) as db:
-        db.execute("DELETE FROM alarms WHERE raised > 50")
-    assert http.get(f"{cluster.urls[0]}/api/alarms").status_code == 503
+    answered(f"{cluster.urls[0]}/api/alarms")
+    with closing(sqlite3.connect(cluster.options[0].folder / "derived.sqlite")) as db, db:
+        assert db.execute("DELETE FROM alarms WHERE raised > 50").rowcount
+    assert told(cluster.urls[0]) == truth
+    cluster.stop(0)
+    cluster.start(0)
     assert told(cluster.urls[0]) == truth
 
 
@@ -197,13 +205,14 @@ def test_a_sound_copy_from_another_time_or_log_leads_to_the_true_answers(cluster
     for log in (cluster, other):
         log.save(outliers=[4], times=3)
     cluster.save_note(encode_note(Act(b"n", ("outlier-4-2",), "day shift", "", 12)))
-    catch_up(tmp_path / "older", cluster)
+    catch_up(tmp_path / "older.sqlite", cluster)
     for log in (cluster, other):
         log.save(outliers=[4], times=30)
-    catch_up(tmp_path / "without the notes", other)
+    catch_up(tmp_path / "without the notes.sqlite", other)
     truth = told(cluster.urls[0])
     cluster.stop(0)
-    shutil.copy(tmp_path / copy, cluster.options[0].folder / "derived.sqlite")
+    for suffix in ".sqlite", ".sha256":
+        shutil.copy(tmp_path / f"{copy}{suffix}", cluster.options[0].folder / f"derived{suffix}")
     cluster.start(0)
     assert told(cluster.urls[0]) == truth
     assert truth[0]["counts"] == {"new": 1, "standing": 0, "shelved": 0, "returned": 0}

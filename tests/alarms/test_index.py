@@ -7,7 +7,6 @@ from contextlib import closing
 from itertools import groupby
 from typing import get_args
 
-import apsw
 import pytest
 
 from harness.web.fake import Log, served
@@ -349,24 +348,34 @@ def test_derived_state_that_cannot_be_trusted_is_rebuilt(cluster, tmp_path, monk
     assert states(cluster.urls[0]) == expected
 
 
-def test_a_full_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
-    url, take, deleted = cluster.urls[0], AlarmIndex._take_round, []
+def test_a_full_scratch_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
+    url, take = cluster.urls[0], AlarmIndex._take_round
     monkeypatch.setattr(indexer, "RETRY_S", 0.01)
     states(url)
 
-    def full(index, decision):
-        take(index, decision)
-        raise apsw.FullError("database or disk is full")
+    def full(index, *round):
+        take(index, *round)
+        raise sqlite3.OperationalError("database or disk is full")
 
     with monkeypatch.context() as patch:
         patch.setattr(indexer, "PATIENCE_S", 0.2)
         patch.setattr(AlarmIndex, "_take_round", full)
-        patch.setattr("oddspan.log.trouble.ROOM_BYTES", 2**62)
-        patch.setattr(AlarmIndex, "delete", deleted.append)
         cluster.save(outliers=[4, 6], times=3)
         assert http.get(f"{url}/api/alarms").status_code == 503
         assert len(get(f"{url}/api/rounds")) == 6
-    assert (states(url), deleted) == ({ALARM: "new", "outlier-6-5": "new"}, [])
+    assert states(url) == {ALARM: "new", "outlier-6-5": "new"}
+
+
+def test_a_folder_behind_a_symbolic_link_serves_alarms_and_keeps_them(tmp_path):
+    (tmp_path / "real ?#%").mkdir()
+    (tmp_path / "link").symlink_to("real ?#%")
+    with served(small_site(tmp_path), tmp_path / "link") as cluster:
+        cluster.save(outliers=[4], times=30)
+        assert states(cluster.urls[0]) == {ALARM: "new"}
+        cluster.stop(0)
+        cluster.backends[0].rounds_read = 0
+        cluster.start(0)
+        assert (states(cluster.urls[0]), cluster.backends[0].rounds_read) == ({ALARM: "new"}, 1)
 
 
 def busy_log(cluster, seed, rounds):

@@ -1,23 +1,25 @@
 """What a station logs while its alarms cannot be worked out, and that it lives through it."""
 
 import asyncio
-import errno
 import gc
+import sqlite3
 import threading
 from contextlib import suppress
 
-import apsw
 import pytest
 
 from harness.web.fake import FakeBackend, Log, served
-from harness.web.helpers import eventually, http, small_site
+from harness.web.helpers import answered, eventually, http, small_site
 from oddspan.alarms import indexer
-from oddspan.alarms.checked_file import Untrusted
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.snapshot import Untrusted
+from oddspan.api.backend import WebOptions
 from oddspan.api.watch import StatusWatch
-from oddspan.log import trouble
 from oddspan.log.store import DamagedRecordError
+from oddspan.net.process import run_process
 from oddspan.web.feed import Feed
+from oddspan.web.server import serve
+from oddspan.web.stalls import Stalls
 
 
 @pytest.fixture
@@ -47,21 +49,20 @@ def fail_for_a_while(cluster, monkeypatch, owner, name, outcome):
 
 
 @pytest.mark.parametrize(
-    ("error", "room", "line"),
+    ("error", "line"),
     [
-        (apsw.FullError("disk is full"), False, "cannot write {}: disk is full"),
-        (apsw.IOError("I/O"), False, "cannot write {}: I/O (its disk has little or no"),
-        (apsw.CantOpenError("unable"), False, "cannot write {}: unable (its disk has"),
-        (OSError(errno.EROFS, "Read-only file system"), True, "cannot write {}: Read-only file system; no"),
-        (apsw.IOError("I/O"), True, "{}: I/O; working out the alarms again"),
-        (Untrusted("a row is missing"), True, "{}: a row is missing; working out the alarms again"),
-        (ZeroDivisionError(), True, "cannot keep {}; trying again"),
+        (
+            sqlite3.OperationalError("disk is full"),
+            "the alarms' temporary file failed: disk is full; no alarms",
+        ),
+        (sqlite3.DatabaseError("malformed"), "{}: malformed; working out the alarms again"),
+        (Untrusted("a row is missing"), "{}: a row is missing; working out the alarms again"),
+        (ZeroDivisionError(), "cannot keep {}; trying again"),
     ],
 )
 def test_each_trouble_with_the_derived_file_is_logged_once_and_so_is_its_end(
-    cluster, monkeypatch, caplog, error, room, line
+    cluster, monkeypatch, caplog, error, line
 ):
-    monkeypatch.setattr(trouble, "ROOM_BYTES", 0 if room else 2**62)
     path = cluster.options[0].folder / "derived.sqlite"
     for _ in range(2):
         fail_for_a_while(cluster, monkeypatch, AlarmIndex, "take", error)
@@ -69,6 +70,30 @@ def test_each_trouble_with_the_derived_file_is_logged_once_and_so_is_its_end(
     assert began.startswith(line.format(path))
     assert (ended, again) == (f"{path} is up to date again, and alarms are served", [began, ended])
     assert caplog.text.count("Traceback") == (2 if isinstance(error, ZeroDivisionError) else 0)
+
+
+def test_a_folder_that_takes_no_file_stops_no_alarm_and_is_logged_once(cluster, monkeypatch, caplog):
+    monkeypatch.setattr(indexer, "SNAPSHOT_S", 0.01)
+    (folder := cluster.options[0].folder).touch()
+    for sensor in 4, 6:
+        cluster.save(outliers=[sensor], times=3)
+        assert answered(f"{cluster.urls[0]}/api/alarms")["alarms"][0]["place"]["number"] == sensor
+    eventually(lambda: caplog.messages)
+    folder.unlink()
+    eventually(lambda: cluster.save() or len(caplog.messages) > 1)
+    began, ended = caplog.messages
+    assert began.startswith(f"cannot write {folder}/derived.sqlite: ")
+    assert ended == f"{folder}/derived.sqlite can be written again"
+
+
+def test_a_part_of_the_web_that_dies_ends_its_process(tmp_path, monkeypatch):
+    async def broken(_):
+        raise ZeroDivisionError
+
+    monkeypatch.setattr(Stalls, "run", broken)
+    backend = FakeBackend(Log(small_site(tmp_path)))
+    with pytest.raises(ZeroDivisionError):
+        run_process("a", lambda: asyncio.wait_for(serve(backend, WebOptions(tmp_path, port=0)), 60))
 
 
 @pytest.mark.parametrize("chain", ["rounds", "notes"])

@@ -34,3 +34,21 @@ def test_a_crack_is_told_while_one_station_is_dead_and_another_has_restarted(tmp
         raised = told("raised")
         events = processes.http.get(f"{cluster['b']['url']}/api/events?limit=1000").json()
     assert raised == [event["alarm"] for event in events if event["change"] == "raised"][: len(raised)]
+
+
+def test_the_death_of_the_only_host_is_told_once_and_so_is_its_return(tmp_path, processes):
+    site = random_site(tmp_path / "site", "star", 10, rounds=2000)
+
+    def told(change):
+        return [c for each in list(hook.accepted) for c in each["changes"] if c["change"] == change]
+
+    with receiving() as hook:
+        _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--webhook", hook.url, "--hosts", 1)
+        processes.rounds(cluster["a"]["url"], at_least=3)
+        kill(cluster["host-0"])
+        until(lambda: told("not_saving"))
+        processes.spawn(cluster["host-0"]["argv"])
+        (again,) = until(lambda: told("saving_again"))
+    (notice,) = told("not_saving")
+    assert "has no rounds to save: no running host" in notice["reason"]
+    assert again["alarm"] == notice["alarm"]

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 @contextmanager
 def receiving():
-    """It records every request, and answers with its `status`."""
+    """It records every request, and answers with its `status` and `headers`."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
@@ -16,13 +16,15 @@ def receiving():
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             (server.accepted if status == 204 else server.refused).append(body)
             self.send_response(status)
+            for name, value in server.headers.items():
+                self.send_header(name, value)
             self.end_headers()
 
         def log_message(self, *_):
             pass
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.status, server.accepted, server.refused = 204, [], []
+        server.status, server.accepted, server.refused, server.headers = 204, [], [], {}
         server.url = f"http://127.0.0.1:{server.server_port}/"
         threading.Thread(target=server.serve_forever, args=(0.02,)).start()
         yield server

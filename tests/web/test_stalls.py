@@ -9,8 +9,8 @@ import pytest
 from harness.web.fake import FakeBackend, Log
 from harness.web.helpers import eventually, small_site
 from oddspan.alarms import indexer, webhook
-from oddspan.alarms.checked_file import Untrusted
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.snapshot import Untrusted
 from oddspan.api.backend import WebOptions
 from oddspan.log.store import DamagedRecordError
 from oddspan.web.service import Service

@@ -1,9 +1,9 @@
 """The tables of alarms, their events and sensors' runs, and the questions that they answer."""
 
+import sqlite3
 from collections.abc import Iterator
 from typing import Any, Final, NamedTuple, get_args
 
-import apsw
 import msgspec
 from msgspec import Struct, field
 
@@ -24,7 +24,7 @@ STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned
 RUN_KINDS: Final[tuple[RunKind, ...]] = get_args(RunKind)
 
 SCHEMA: Final = """
-CREATE TABLE progress (body BLOB);
+CREATE TABLE progress (basis TEXT PRIMARY KEY, body BLOB);
 CREATE TABLE acts (
     note INTEGER PRIMARY KEY, nonce BLOB UNIQUE, body BLOB,
     round INTEGER, operator TEXT, comment TEXT, rounds INTEGER
@@ -144,7 +144,7 @@ class Progress(Struct):
 
 
 class Episodes:
-    def __init__(self, db: apsw.Connection, history: History, progress: Progress) -> None:
+    def __init__(self, db: sqlite3.Connection, history: History, progress: Progress) -> None:
         self._db = db
         self._history = history
         self.progress = progress
@@ -160,11 +160,11 @@ class Episodes:
 
     def act(self, nonce: bytes) -> bytes | None:
         """The note that was saved with this nonce."""
-        body: bytes | None = self._db.execute("SELECT body FROM acts WHERE nonce = ?", (nonce,)).get
+        body: bytes | None = self._value("SELECT body FROM acts WHERE nonce = ?", nonce)
         return body
 
     def has_alarm(self, alarm: str) -> bool:
-        return bool(self._db.execute("SELECT 1 FROM alarms WHERE id = ?", (alarm,)).get)
+        return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
 
     def counts(self) -> dict[str, int]:
         counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
@@ -217,7 +217,7 @@ class Episodes:
         return self._works("WHERE planned = (SELECT note FROM acts WHERE nonce = ?)", nonce)[0].id
 
     def charge_of(self, sensor: int) -> Charge | None:
-        row = self._db.execute("SELECT * FROM charges WHERE sensor = ?", (sensor,)).get
+        row = self._db.execute("SELECT * FROM charges WHERE sensor = ?", (sensor,)).fetchone()
         return Charge(*row) if row else None
 
     def lowest_charges(self, limit: int) -> list[Charge]:
@@ -251,19 +251,24 @@ class Episodes:
         """The first delivery after the one with that number: its own number, and its events."""
         if after is None:
             query = "SELECT sequence FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
-            sequence = self._db.execute(query, (self.rounds - FIRST_DELIVERY_ROUNDS,)).get
+            sequence = self._value(query, self.rounds - FIRST_DELIVERY_ROUNDS)
         else:
-            sequence = self._db.execute("SELECT min(sequence) FROM events WHERE sequence > ?", (after,)).get
+            sequence = self._value("SELECT min(sequence) FROM events WHERE sequence > ?", after)
         if sequence is None:
             return None
         return sequence, list(self._happenings("sequence = :sequence ORDER BY number", sequence=sequence))
+
+    def _value(self, query: str, *bindings: object) -> Any:
+        """Of a query for one column of one row, or None if there is no such row."""
+        (value,) = self._db.execute(query, bindings).fetchone() or (None,)
+        return value
 
     def _first_event(self, round: int) -> int:
         """The number that the first event of that round or a later one has, or will have."""
         query = """SELECT coalesce(
             (SELECT number FROM events WHERE round >= ? ORDER BY round, number LIMIT 1),
             (SELECT max(number) + 1 FROM events), 1)"""
-        number: int = self._db.execute(query, (round,)).get
+        number: int = self._value(query, round)
         return number
 
     def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
@@ -313,7 +318,7 @@ class Episodes:
 
     def _deed(self, note: int) -> Deed:
         query = "SELECT round, operator, comment, rounds FROM acts WHERE note = ?"
-        return Deed(*self._db.execute(query, (note,)).get)
+        return Deed(*self._db.execute(query, (note,)).fetchone())
 
     def _blocks(self, sensor: int) -> str:
         return str(blocks_holding(sensor, self.site.sensors))

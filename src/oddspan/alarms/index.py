@@ -2,23 +2,19 @@
 
 The log puts rounds and notes in one order, and they are taken in that order, so every station works out the
 same alarms and the same events. Rounds alone raise and clear an episode; notes acknowledge and shelve it.
-Each commit also stores the `Progress`, so a start takes only what came after it.
+A snapshot also stores the `Progress`, so a start takes only what came after it.
 """
 
 import sys
-import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from itertools import accumulate, chain
 from pathlib import Path
 from typing import Final, Protocol, TypeVar
 
-import apsw
 import msgspec
 
-from oddspan.alarms import checked_file
-from oddspan.alarms.checked_file import Untrusted
+from oddspan.alarms import snapshot
 from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, VALUE_BLOCK, Episodes, Progress
 from oddspan.alarms.notes import (
     Act,
@@ -33,6 +29,7 @@ from oddspan.alarms.notes import (
 )
 from oddspan.alarms.rules import Rise, has_first_rules
 from oddspan.alarms.runs import blocks_tiling
+from oddspan.alarms.snapshot import Untrusted
 from oddspan.alarms.watched import wanted
 from oddspan.api.backend import Unavailable, Wanted
 from oddspan.api.models import ChangeKind
@@ -44,12 +41,10 @@ from oddspan.site.history import History
 
 T = TypeVar("T")
 
-COMMIT_S: Final = 60.0
-"""A kill costs this much of the log taken again, and one in mid-commit costs a rebuild."""
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 7
+_VERSION: Final = 8
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
@@ -64,38 +59,27 @@ class Log(Protocol):
 class AlarmIndex(Episodes):
     """Use it from one thread. After an exception, close it and open it again."""
 
-    def __init__(self, path: Path, history: Callable[[], History]) -> None:
+    def __init__(self, path: Path | None, history: Callable[[], History]) -> None:
+        """It goes on from the snapshot at `path`, if there is one."""
         self._read_history, known = history, history()
-        db, progress = checked_file.connect(path), Progress(_basis(known))
-        try:
-            db.execute("BEGIN")
-            if not db.table_exists("main", "progress"):
-                db.execute(SCHEMA)
-                db.execute("INSERT INTO progress VALUES (?)", (msgspec.msgpack.encode(progress),))
-            stored = db.execute("SELECT body FROM progress").get
-            if msgspec.msgpack.decode(stored)["basis"] != progress.basis:
-                raise Untrusted("it was made for another site, other delays or another version")
-        except BaseException:
-            db.close(force=True)
-            raise
-        super().__init__(db, known, msgspec.msgpack.decode(stored, type=Progress))
-        self._commit_s = 0.0
-        """When the next commit is due. The first is due at once, to show whether the disk takes it."""
-        self._whole = True
+        super().__init__(snapshot.load(path), known, Progress(_basis(known)))
+        if not self._value("SELECT count(*) FROM sqlite_schema"):
+            self._db.executescript(SCHEMA)
+        elif self._value("SELECT basis FROM progress") == self.progress.basis:
+            self.progress = msgspec.msgpack.decode(self._value("SELECT body FROM progress"), type=Progress)
+        else:
+            self.close()
+            raise Untrusted("it was made for another site, other delays or another version")
         self._valued: set[int] = set()
         """Sensors that are known to be filed under the present block of rounds."""
 
-    @staticmethod
-    def delete(path: Path) -> None:
-        for suffix in ("-wal", "-shm", ""):
-            Path(f"{path}{suffix}").unlink(missing_ok=True)
+    def save(self, path: Path) -> None:
+        body = msgspec.msgpack.encode(self.progress)
+        self._db.execute("REPLACE INTO progress VALUES (?, ?)", (self.progress.basis, body))
+        snapshot.save(self._db, path)
 
     def close(self) -> None:
-        # SQLite rolls a transaction back by itself after some errors, which leaves `progress` ahead of it.
-        if self._whole and self._db.in_transaction:
-            with suppress(apsw.Error, Untrusted):
-                self._commit()
-        self._db.close(force=True)
+        self._db.close()
 
     def follows(self, log: Log) -> bool:
         """Whether it was made from a beginning of this log, which must be at least as long."""
@@ -120,7 +104,7 @@ class AlarmIndex(Episodes):
         self._history = self._read_history()
         if _basis(self._history) != self.progress.basis:
             raise Untrusted("it was made before the log had its revision 0")
-        progress, waiting, self._whole = self.progress, deque(notes), False
+        progress, waiting = self.progress, deque(notes)
         for entry in (*entries, None):
             while waiting and waiting[0].rounds_before <= self.rounds:
                 note = waiting.popleft()
@@ -133,9 +117,7 @@ class AlarmIndex(Episodes):
                 progress.sequence = self.next_sequence
                 self._take_round(Decision.decode(entry.body, explained=False))
                 progress.round_digest = entry.digest
-        if time.monotonic() >= self._commit_s:
-            self._commit()
-        self._whole = True
+        self._db.commit()
 
     @property
     def next_sequence(self) -> int:
@@ -144,12 +126,6 @@ class AlarmIndex(Episodes):
 
     def wanted(self) -> Wanted:
         return wanted(self.site, self.progress.tracker, self.progress.pins)
-
-    def _commit(self) -> None:
-        self._db.execute(
-            "UPDATE progress SET body = ?; COMMIT; BEGIN", (msgspec.msgpack.encode(self.progress),)
-        )
-        self._commit_s = time.monotonic() + COMMIT_S
 
     def _take_round(self, decision: Decision) -> None:
         round, shelves = decision.round, self.progress.shelves
@@ -194,8 +170,8 @@ class AlarmIndex(Episodes):
     def _drop_charges_beyond(self, roster: Ranges) -> None:
         edges = [0, *chain.from_iterable(roster), sys.maxsize]
         for gap in zip(edges[::2], edges[1::2], strict=True):
-            self._db.execute("DELETE FROM charges WHERE sensor >= ? AND sensor < ?", gap)
-            self.progress.charged -= self._db.changes()
+            query = "DELETE FROM charges WHERE sensor >= ? AND sensor < ?"
+            self.progress.charged -= self._db.execute(query, gap).rowcount
 
     def _raise(self, rise: Rise, replacing: bool) -> None:
         db, alarm, tag = self._db, str(rise.alarm), rise.alarm.tag
@@ -256,7 +232,7 @@ class AlarmIndex(Episodes):
             return
         for alarm in act.alarms:
             # An alarm that was named under other delays may not exist under these.
-            if (tag := db.execute("SELECT tag FROM alarms WHERE id = ?", (alarm,)).get) is None:
+            if (tag := self._value("SELECT tag FROM alarms WHERE id = ?", alarm)) is None:
                 continue
             if act.rounds is None:
                 query = "UPDATE alarms SET acknowledged = coalesce(acknowledged, ?) WHERE id = ?"
@@ -273,7 +249,7 @@ class AlarmIndex(Episodes):
     def _take_works(self, note: int, act: Works | EndWorks) -> None:
         db, schedule = self._db, self.progress.tracker.schedule
         if isinstance(act, Works):
-            works_id = db.execute("SELECT coalesce(max(id), 0) + 1 FROM works").get
+            works_id = self._value("SELECT coalesce(max(id), 0) + 1 FROM works")
             booking = msgspec.msgpack.encode(schedule.book(works_id, act, self.rounds, self.site))
             db.execute("INSERT INTO works VALUES (?, ?, ?, NULL)", (works_id, note, booking))
         elif schedule.bookings.pop(act.id, None):
@@ -289,10 +265,7 @@ class AlarmIndex(Episodes):
 
     def _latest(self, tag: str) -> str:
         """The id of its newest alarm, or an empty one."""
-        return (
-            self._db.execute("SELECT id FROM alarms WHERE tag = ? ORDER BY raised DESC LIMIT 1", (tag,)).get
-            or ""
-        )
+        return self._value("SELECT id FROM alarms WHERE tag = ? ORDER BY raised DESC LIMIT 1", tag) or ""
 
     def _record(
         self,

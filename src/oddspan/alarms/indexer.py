@@ -1,25 +1,24 @@
 """Keeps the index abreast of the log, on a thread of its own.
 
-Trouble with the index never stops rounds from being served. A damaged or stale file is rebuilt; a full
-disk is waited out. Meanwhile questions about alarms are refused, since an old list would look like calm.
+Trouble with the index never stops rounds from being served. A damaged or stale one is rebuilt, and meanwhile
+questions about alarms are refused, since an old list would look like calm. A snapshot that cannot be written
+costs only time at the next start.
 """
 
 import asyncio
+import sqlite3
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Final, TypeVar
 
-import apsw
-
-from oddspan.alarms.checked_file import Untrusted
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.snapshot import Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.store import StoreError
-from oddspan.log.trouble import Trouble, failed_write, lacks_room
+from oddspan.log.trouble import Trouble, failed_write
 
 T = TypeVar("T")
 
@@ -27,9 +26,10 @@ PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
 STALL_S: Final = 15.0
 """Half a usual round. Less would let a busy disk move the lead; more delays the alarms of a stuck leader."""
+SNAPSHOT_S: Final = 3600.0
+"""A kill costs this much of the log taken again. Each snapshot writes the whole index."""
 _BEHIND: Final = "its alarms are behind its log"
-_DISK_FAULTS: Final = (apsw.FullError, apsw.IOError, apsw.CantOpenError, apsw.ReadOnlyError)
-"""On a disk that has room, they mean a bad sector or a bad file, which waiting never cures."""
+_DAMAGE: Final = (Untrusted, sqlite3.DatabaseError)
 
 
 class Delay:
@@ -61,8 +61,15 @@ class AlarmIndexer:
         self._path = folder / "derived.sqlite"
         self._thread = ThreadPoolExecutor(1, "index")
         self._index: AlarmIndex | None = None
-        self._damage: Untrusted | None = None
+        self._damage: Exception | None = None
         self._trouble = Trouble(f"{self._path} is up to date again, and alarms are served")
+        self._unwritten = Trouble(f"{self._path} can be written again")
+        self._snapshot_s = 0.0
+        """When the next is due."""
+        self._suspect = False
+        """The snapshot is not to be read until it has been written anew."""
+        self._kept = 0, 0
+        """The rounds and notes that the snapshot holds."""
         self._advanced = Signal()
         self.rounds = 0
         self.notes = 0
@@ -92,7 +99,7 @@ class AlarmIndexer:
             ) from None
         try:
             return await self._use(question)
-        except Untrusted as error:
+        except _DAMAGE as error:
             self._damage = error
             self._watch.changed.fire()
             raise Unavailable(f"the alarms are being worked out again, as {error}") from error
@@ -105,8 +112,9 @@ class AlarmIndexer:
                 except Exception as error:
                     await self._recover(error)
         finally:
-            self._thread.submit(self._close)
-            self._thread.shutdown()
+            with self._thread:
+                self._thread.submit(self._save).result()
+                self._thread.submit(self._close).result()
 
     @property
     def _wanted(self) -> bool:
@@ -125,6 +133,9 @@ class AlarmIndexer:
             rounds, notes = self._watch.rounds, self._watch.status.notes
             if self._wanted and (self.rounds < rounds or self.notes < notes):
                 await self._advance(rounds, notes)
+            elif time.monotonic() >= self._snapshot_s and self._kept != (self.rounds, self.notes):
+                self._snapshot_s = time.monotonic() + SNAPSHOT_S
+                await self._on_thread(self._save)
             else:
                 self._indexing.end()
                 if self._watch.serving:
@@ -133,7 +144,6 @@ class AlarmIndexer:
 
     async def _start(self) -> None:
         """Opens the index, and makes sure that it was made from a beginning of this log."""
-        self._path.parent.mkdir(parents=True, exist_ok=True)
         await self._on_thread(self._open)
         rounds, notes = await self._use(_place)
         try:
@@ -174,14 +184,15 @@ class AlarmIndexer:
         self._damage = None
         if isinstance(error, StoreError | Unavailable):
             pass  # The fault is in the log, whose replica node reports and repairs it.
-        elif isinstance(error, OSError) or (isinstance(error, _DISK_FAULTS) and lacks_room(self._path)):
-            self._trouble.report(failed_write(self._path, error), "no alarms are served here meanwhile")
-        elif isinstance(error, (Untrusted, *_DISK_FAULTS)):
+        elif isinstance(error, sqlite3.OperationalError):
+            self._trouble.report(
+                f"the alarms' temporary file failed: {error}", "no alarms are served here meanwhile"
+            )
+        elif isinstance(error, _DAMAGE):
             self._trouble.report(f"{self._path}: {error}", "working out the alarms again from the log")
-            with suppress(OSError):
-                AlarmIndex.delete(self._path)
-                if isinstance(error, Untrusted):
-                    return
+            self._suspect, self._snapshot_s = True, 0.0
+            if isinstance(error, Untrusted):
+                return
         else:
             self._trouble.report(f"cannot keep {self._path}", "trying again", bug=error)
         await asyncio.sleep(RETRY_S)
@@ -192,14 +203,27 @@ class AlarmIndexer:
                 raise Unavailable("the alarms are not available at this station yet")
             try:
                 return work(self._index)
-            except Untrusted:
+            except _DAMAGE:
                 self._close()
                 raise
 
         return await self._on_thread(use)
 
     def _open(self) -> None:
-        self._index = AlarmIndex(self._path, self._backend.history)
+        self._index = AlarmIndex(None if self._suspect else self._path, self._backend.history)
+        self._kept = _place(self._index)
+
+    def _save(self) -> None:
+        if self._index is None or self._kept == _place(self._index):
+            return
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            self._index.save(self._path)
+        except (OSError, sqlite3.OperationalError) as error:
+            self._unwritten.report(failed_write(self._path, error), "the next start will take longer")
+        else:
+            self._kept, self._suspect = _place(self._index), False
+            self._unwritten.end()
 
     def _close(self) -> None:
         if self._index:

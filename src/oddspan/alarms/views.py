@@ -78,14 +78,13 @@ class AlarmViews(Views):
             neighbours=[site.names[sensor] for sensor in around],
         )
 
-    def notice(self, change: models.UnsavedKind, status: models.Status, name: str) -> models.Change:
-        """That a station cannot save, or can again. Its time is the true one, as it may have no round."""
-        reason = f"station {status.name} cannot save rounds: {status.reason}"
+    def notice(self, name: str, round: int, outage: str | None) -> models.Change:
+        """That no rounds are saved, or are again. Its time is the true one, as it may have no round."""
         return models.Change(
-            change=change,
+            change="not_saving" if outage else "saving_again",
             alarm=name,
             kind="saving",
-            round=0 if status.last_saved is None else status.last_saved + 1,
+            round=round,
             time=f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}",
             shelved=False,
             severity=absence_severity(self.sensors),
@@ -94,7 +93,7 @@ class AlarmViews(Views):
             channel=None,
             reading=None,
             action=None,
-            reason=None if status.saving else reason,
+            reason=outage,
         )
 
     def run(self, run: Run) -> models.Run:

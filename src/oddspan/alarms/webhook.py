@@ -4,23 +4,23 @@ Each round or note that changes an alarm makes one delivery, numbered by its pla
 station would send the same. The leader posts each until it is accepted, and saves its progress as a note.
 Whoever leads next goes on from that note, and may repeat what was accepted just before it took over.
 
-A station that has long been unable to save says so, and sends the alarms of its pending rounds. These unsaved
-deliveries are numbered below the first saved one that the station does not know to be accepted, so a receiver
-that ignores old numbers never drops a saved delivery for their sake.
+A station that has long been unable to save says so, and sends the alarms of its pending rounds. A leader that
+has long had no rounds to save says so too. These unsaved deliveries are numbered below the first saved one
+that the station does not know to be accepted, so a receiver that ignores old numbers never drops a saved
+delivery for their sake.
 """
 
 import asyncio
-import logging
 import time
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from typing import Final
 
-import httpx
 import msgspec
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer, Delay
 from oddspan.alarms.notes import Content, Delivered, Numbering, encode_note
+from oddspan.alarms.receiver import Receiver, Undelivered
 from oddspan.alarms.unsaved import UnsavedAlarms
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Backend, Unavailable, WebOptions
@@ -29,7 +29,7 @@ from oddspan.api.watch import StatusWatch
 from oddspan.log.store import StoreError
 from oddspan.log.trouble import Trouble
 
-TIMEOUT_S: Final = 10.0
+SAVE_TIMEOUT_S: Final = 10.0
 FIRST_RETRY_S: Final = 0.25
 LAST_RETRY_S: Final = 30.0
 UNNOTED: Final = 20
@@ -48,7 +48,7 @@ class Webhook:
         views: AlarmViews,
     ) -> None:
         assert options.webhook
-        self._url = options.webhook
+        self._receiver = Receiver(options.webhook)
         self._stations = sorted({*options.stations, watch.status.name})
         self._backend = backend
         self._watch = watch
@@ -68,45 +68,43 @@ class Webhook:
         self.failures = 0
 
     async def run(self) -> None:
-        # The URL often holds a secret, and httpx quotes it in its log and in its errors.
-        logging.getLogger("httpx").setLevel(logging.WARNING)
         retry_s, trouble = FIRST_RETRY_S, Trouble("the webhook is no longer failing at this station")
-        async with httpx.AsyncClient(timeout=TIMEOUT_S) as client:
+        async with aclosing(self._receiver):
             while True:
+                wait_s = retry_s
                 try:
-                    await self._step(client)
+                    await self._step()
                     trouble.end()
                     retry_s = FIRST_RETRY_S
                     continue
                 except (Unavailable, StoreError) as error:
                     if _leads(self._watch.status):
                         self._indexer.feeding.blame(f"{_HELD_UP}: {error}")
+                except Undelivered as error:
+                    self.failures, wait_s = self.failures + 1, max(retry_s, error.wait_s)
+                    trouble.report(f"the webhook failed: {error}", "it will be tried until it accepts")
                 except Exception as error:
                     self.failures += 1
-                    cause = (
-                        error.response if isinstance(error, httpx.HTTPStatusError) else type(error).__name__
-                    )
-                    trouble.report(f"the webhook failed: {cause}", "it will be tried until it accepts")
-                await asyncio.sleep(retry_s)
+                    trouble.report(f"the webhook failed: {type(error).__name__}", "trying again")
+                await asyncio.sleep(wait_s)
                 retry_s = min(2 * retry_s, LAST_RETRY_S)
 
-    async def _step(self, client: httpx.AsyncClient) -> None:
+    async def _step(self) -> None:
         status = self._watch.status
         if not _leads(status):
             self._indexer.feeding.end()
-        if not status.saving:
-            self._outage.begin("rounds are not being saved")
-            if not (self._outage.stall and await self._tell_of_outage(client, status)):
-                await self._watch.next_round_or_tick()
+        if cause := _outage(status, told=self._notice is not None):
+            self._outage.blame(cause)
+        else:
+            self._outage.end()
+        if await self._tell_of_outage(status, cause) or (_leads(status) and await self._lead(status)):
             return
-        self._outage.end()
-        if self._notice:
-            await self._post_unsaved(client, [self._views.notice("saving_again", status, self._notice.alarm)])
-            self._notice, self._told = None, set()
-        elif not (_leads(status) and await self._lead(client, status)) and status == self._watch.status:
+        if cause:
+            await self._watch.next_round_or_tick()
+        elif status == self._watch.status:
             await self._watch.changed.wait()
 
-    async def _lead(self, client: httpx.AsyncClient, status: Status) -> bool:
+    async def _lead(self, status: Status) -> bool:
         """Returns whether there was anything to do."""
         self._indexer.feeding.begin(_HELD_UP)
         if self._numbered_term != status.term:
@@ -120,25 +118,32 @@ class Webhook:
             return True
         self._indexer.feeding.end()
         if due:
-            await self._post_saved(client, due)
+            await self._post_saved(due)
         return due is not None
 
-    async def _tell_of_outage(self, client: httpx.AsyncClient, status: Status) -> bool:
+    async def _tell_of_outage(self, status: Status, cause: str | None) -> bool:
         """Returns whether there was anything to tell."""
+        if self._notice and not cause:
+            await self._post_unsaved([self._views.notice(self._notice.alarm, self._watch.rounds, None)])
+            self._notice, self._told = None, set()
+            return True
+        if not self._outage.stall:
+            return False
         if self._notice is None:
-            notice = self._views.notice("not_saving", status, f"saving-{status.name}-{self._watch.rounds}")
-            await self._post_unsaved(client, [notice])
+            rounds = self._watch.rounds
+            notice = self._views.notice(f"saving-{status.name}-{rounds}", rounds, cause)
+            await self._post_unsaved([notice])
             self._notice = notice
             return True
-        if not status.pending:
+        if status.saving or not status.pending:
             return False
         # The station that has the gateways stands in for the leader, whose last alarms may not have gone out.
         if due := await self._indexer.ask(self._due):
-            await self._post_saved(client, due)
+            await self._post_saved(due)
             return True
         news = [each for each in await self._unsaved.raised() if (each.alarm, each.round) not in self._told]
         if news:
-            await self._post_unsaved(client, news)
+            await self._post_unsaved(news)
             self._told.update((each.alarm, each.round) for each in news)
         return bool(news)
 
@@ -164,31 +169,37 @@ class Webhook:
     def _delivery(self, sequence: int, saved: bool, changes: list[Change]) -> Delivery:
         return Delivery(self._backend.site.name, self._watch.status.log, sequence, saved, changes)
 
-    async def _post_saved(self, client: httpx.AsyncClient, delivery: Delivery) -> None:
-        await self._post(client, delivery)
+    async def _post_saved(self, delivery: Delivery) -> None:
+        await self._post(delivery)
         self._posted = delivery.sequence
         self._unnoted += 1
 
-    async def _post_unsaved(self, client: httpx.AsyncClient, changes: list[Change]) -> None:
+    async def _post_unsaved(self, changes: list[Change]) -> None:
         sequence = 0
         with suppress(Unavailable):  # A station that cannot read its alarms must still call for help.
             sequence = await self._indexer.ask(self._unsaved_sequence)
-        await self._post(client, self._delivery(sequence, False, changes))
+        await self._post(self._delivery(sequence, False, changes))
         self._last_unsaved = sequence
 
-    async def _post(self, client: httpx.AsyncClient, delivery: Delivery) -> None:
-        body = msgspec.json.encode(delivery)
-        request = client.stream("POST", self._url, content=body, headers={"Content-Type": "application/json"})
-        async with asyncio.timeout(TIMEOUT_S), request as answer:
-            answer.raise_for_status()
+    async def _post(self, delivery: Delivery) -> None:
+        await self._receiver.post(msgspec.json.encode(delivery))
         self.deliveries += 1
 
     async def _save(self, note: Content) -> None:
         try:
-            async with asyncio.timeout(TIMEOUT_S):
+            async with asyncio.timeout(SAVE_TIMEOUT_S):
                 await self._backend.submit(encode_note(note))
         except TimeoutError:
             raise Unavailable("the webhook's progress was not saved") from None
+
+
+def _outage(status: Status, told: bool) -> str | None:
+    """Why no rounds are saved. Only the leader tells of a standstill, and goes on until it is over."""
+    if not status.saving:
+        return f"station {status.name} cannot save rounds: {status.reason}"
+    if (standstill := status.stalls.get("rounds")) and (told or _leads(status)):
+        return f"station {status.name} has no rounds to save: {standstill}"
+    return None
 
 
 def _leads(status: Status) -> bool:

@@ -16,6 +16,7 @@ from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
 from oddspan.errors import UserError
 from oddspan.log.store import StoreError
+from oddspan.net.tasks import background
 from oddspan.web import (
     routes_alarms,
     routes_revisions,
@@ -37,7 +38,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
 
     @asynccontextmanager
     async def lifespan(_: FastAPI) -> AsyncIterator[None]:
-        work = asyncio.create_task(service.run())
+        work = background(service.run())
         try:
             yield
         finally:

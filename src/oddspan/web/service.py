@@ -22,7 +22,9 @@ from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import Trends
 from oddspan.api.watch import StatusWatch
+from oddspan.log.store import StoreError
 from oddspan.net.health import HostHealth
+from oddspan.net.process import together
 from oddspan.site.history import History, Revision
 from oddspan.web.feed import Feed
 from oddspan.web.stalls import Stalls
@@ -62,14 +64,8 @@ class Service:
         return self._views.of(self.backend.site)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.watch.run())
-            tasks.create_task(self.indexer.run())
-            tasks.create_task(self.stalls.run())
-            tasks.create_task(self._sample_shares())
-            tasks.create_task(self._tell_wanted())
-            if self.webhook:
-                tasks.create_task(self.webhook.run())
+        parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._sample_shares()]
+        await together(*parts, self._tell_wanted(), *([self.webhook.run()] if self.webhook else []))
 
     def require_serving(self) -> None:
         self.watch.refresh()
@@ -124,7 +120,7 @@ class Service:
             if told == (saved := (self.watch.rounds, self.watch.status.notes)):
                 await self.watch.changed.wait()
                 continue
-            with suppress(Unavailable):
+            with suppress(Unavailable, StoreError):
                 self.backend.set_wanted(await self.ask(AlarmIndex.wanted))
                 told = saved
             if told != saved:

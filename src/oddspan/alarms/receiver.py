@@ -1,0 +1,75 @@
+"""One request to the webhook's receiver, by the conventions of HTTP."""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+from email.utils import mktime_tz, parsedate_tz
+from typing import Final
+
+import httpx
+
+from oddspan.net.outbound import UNUSABLE, route_to
+
+TIMEOUT_S: Final = 10.0
+MOST_REDIRECTS: Final = 5
+LONGEST_WAIT_S: Final = 3600.0
+"""A receiver that asks for more is tried again after this long."""
+_KEEPING_THE_BODY: Final = (307, 308)
+"""After any other redirect the request would be a GET, whose success delivers nothing."""
+
+
+class Undelivered(Exception):
+    """Its words never hold the URL, which is often a secret. The receiver asks for a pause of `wait_s`."""
+
+    def __init__(self, cause: str, wait_s: float = 0) -> None:
+        super().__init__(cause)
+        self.wait_s = wait_s
+
+
+class Receiver:
+    def __init__(self, url: str) -> None:
+        logging.getLogger("httpx").setLevel(logging.WARNING)  # It would log the URL.
+        self._url = url
+        self._clients: dict[tuple[str, str], httpx.AsyncClient] = {}
+
+    async def post(self, body: bytes) -> None:
+        """Returns once the receiver has accepted this JSON."""
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                answer = await self._last_answer(body)
+        except (httpx.HTTPError, httpx.InvalidURL, TimeoutError) as error:
+            raise Undelivered(type(error).__name__) from None
+        if not answer.is_success:
+            raise Undelivered(repr(answer), _seconds(answer.headers.get("Retry-After", "")))
+
+    async def aclose(self) -> None:
+        for client in self._clients.values():
+            await client.aclose()
+
+    async def _last_answer(self, body: bytes) -> httpx.Response:
+        url, headers = httpx.URL(self._url), {"Content-Type": "application/json"}
+        for _ in range(1 + MOST_REDIRECTS):
+            async with self._client(url).stream("POST", url, content=body, headers=headers) as answer:
+                if answer.status_code not in _KEEPING_THE_BODY or answer.next_request is None:
+                    return answer
+            if url.scheme == "https" and answer.next_request.url.scheme != "https":
+                raise Undelivered("it redirects from HTTPS to plain HTTP")
+            url = answer.next_request.url
+        raise Undelivered(f"it redirects more than {MOST_REDIRECTS} times")
+
+    def _client(self, url: httpx.URL) -> httpx.AsyncClient:
+        if (key := (url.scheme, url.host)) not in self._clients:
+            try:
+                self._clients[key] = httpx.AsyncClient(timeout=TIMEOUT_S, **route_to(url))
+            except (OSError, ValueError) as error:
+                raise Undelivered(f"{UNUSABLE}: {error}") from None
+        return self._clients[key]
+
+
+def _seconds(retry_after: str) -> float:
+    """It is a number of seconds or a date. Anything else asks for nothing."""
+    with suppress(ValueError, OverflowError):
+        date = parsedate_tz(retry_after)
+        return min(mktime_tz(date) - time.time() if date else int(retry_after), LONGEST_WAIT_S)
+    return 0

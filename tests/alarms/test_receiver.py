@@ -1,0 +1,94 @@
+"""The conventions of HTTP on the way to the webhook's receiver."""
+
+import asyncio
+import time
+from contextlib import aclosing
+from email.utils import formatdate
+
+import pytest
+
+from harness.web.fake import served
+from harness.web.helpers import eventually, get, small_site
+from oddspan.alarms import webhook
+from oddspan.alarms.receiver import LONGEST_WAIT_S, Receiver, Undelivered
+from oddspan.results import Results
+from tests.web.receiver import changes, receiving
+
+
+@pytest.fixture
+def hook():
+    with receiving() as server:
+        yield server
+
+
+def post(url):
+    async def main():
+        async with aclosing(Receiver(url)) as receiver:
+            await receiver.post(b'{"sequence": 1}')
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("status", [307, 308])
+def test_a_redirect_that_keeps_the_body_is_followed(hook, status):
+    with receiving() as moved:
+        moved.status, moved.headers = status, {"Location": hook.url}
+        post(moved.url)
+    assert hook.accepted == [{"sequence": 1}]
+
+
+@pytest.mark.parametrize(("status", "tries"), [(301, 1), (302, 1), (303, 1), (307, 6)])
+def test_a_redirect_that_drops_the_body_or_never_ends_delivers_nothing(hook, status, tries):
+    hook.status, hook.headers = status, {"Location": "/again"}
+    with pytest.raises(Undelivered):
+        post(hook.url)
+    assert len(hook.refused) == tries
+
+
+@pytest.mark.parametrize(
+    ("retry_after", "wait_s"),
+    [("120", 120), (formatdate(time.time() + 10**6, usegmt=True), LONGEST_WAIT_S), ("soon", 0), ("nan", 0)],
+    ids=["seconds", "a far date", "words", "no number"],
+)
+def test_retry_after_is_read_as_seconds_or_as_a_date(hook, retry_after, wait_s):
+    hook.status, hook.headers = 429, {"Retry-After": retry_after}
+    with pytest.raises(Undelivered) as refusal:
+        post(hook.url)
+    assert refusal.value.wait_s == wait_s
+
+
+def test_a_station_waits_as_long_as_the_receiver_asks(tmp_path, hook, monkeypatch):
+    sleep, waits = asyncio.sleep, []
+    monkeypatch.setattr(webhook.asyncio, "sleep", lambda s: waits.append(s) or sleep(min(s, 0.01)))
+    hook.status, hook.headers = 503, {"Retry-After": "77"}
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: len(hook.refused) > 1)
+    assert 77 in waits
+
+
+@pytest.mark.parametrize("name", ["HTTP_PROXY", "ALL_PROXY", "SSL_CERT_FILE"])
+def test_a_receiver_and_a_station_on_loopback_are_reached_whatever_the_environment_says(
+    tmp_path, hook, monkeypatch, name
+):
+    with receiving() as proxy:
+        values = {"HTTP_PROXY": proxy.url, "ALL_PROXY": proxy.url.replace("http", "socks5")}
+        monkeypatch.setenv(name, values.get(name, str(tmp_path / "missing.pem")))
+        monkeypatch.setenv("no_proxy", "")
+        with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+            cluster.save(outliers=[4], times=3)
+            eventually(lambda: hook.accepted or proxy.accepted)
+            assert len(list(Results(cluster.urls[0]).rounds())) == 3
+    assert (changes(hook.accepted), proxy.accepted) == ([("raised", "outlier-4-2", 2, False)], [])
+
+
+def test_missing_certificates_are_logged_and_cost_the_lead_but_not_the_alarms(
+    tmp_path, hook, monkeypatch, caplog
+):
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "missing.pem"))
+    monkeypatch.setattr("oddspan.web.stalls.FAILING_S", 0)
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url.replace("http", "https")) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: not cluster.backends[0].fit)
+        assert get(f"{cluster.urls[0]}/api/alarms")["counts"]["new"] == 1
+    assert "the webhook failed: SSL_CERT_FILE or a proxy" in caplog.text
