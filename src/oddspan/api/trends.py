@@ -15,7 +15,8 @@ POINTS: Final = 240
 """The most in a trend."""
 MOST_READ_ROUNDS: Final = 10_000
 """A page that has any values ends once so many rounds have been read for it."""
-_CACHED_POINTS: Final = 64 * POINTS
+_CACHED_POINTS: Final = 8 * POINTS
+"""Enough for so many pages that each show another trend."""
 
 
 class Point(NamedTuple):
@@ -29,6 +30,13 @@ def sampled(rounds: range, most: int) -> range:
     """Evenly. They are multiples of the step, so a range that moves on keeps most of its samples."""
     step = max(1, -(-len(rounds) // most))
     return range(rounds.start + -rounds.start % step, rounds.stop, step)
+
+
+def saved_entries(backend: Backend, rounds: range) -> Sequence[Entry]:
+    entries = backend.rounds(rounds.start, len(rounds))
+    if len(entries) < len(rounds):
+        raise Unavailable("this station is copying its log again")
+    return entries
 
 
 class Trends:
@@ -48,12 +56,15 @@ class Trends:
             found += filter(None, self._views.sensor_values(Decision.decode(entry.body, False), [sensor]))
         return found
 
-    def trend(self, sensor: int, rounds: range) -> models.Trend:
+    def trend(self, sensor: int, rounds: range, others: Iterable[int] = ()) -> models.Trend:
+        """`others` follow its neighbours."""
         sites = self._backend.history().sites
         shown = self._point(rounds[-1], ()).revision if rounds else -1
         site = next(each for each in sites[shown:] if sensor < each.sensors).last_with(sensor)
         views = self._views.of(site)
-        sensors, samples = (sensor, *nearest(site, sensor)), sampled(rounds, POINTS)
+        others = (each for each in others if each < site.sensors)
+        sensors = tuple(dict.fromkeys((sensor, *nearest(site, sensor), *others)))
+        samples = sampled(rounds, POINTS)
         numbers = sorted({*samples, *rounds[-1:]})
         points = [self._point(number, sensors) for number in numbers]
         channel, series = views.channel_name(sensor), []

@@ -34,15 +34,18 @@ def sensors_with_values(decision: Decision) -> set[int]:
     return {*_listed(decision), *(Reader(decision.values).rising() if decision.values else ())}
 
 
+def decode_values(code: bytes) -> list[Value]:
+    if not code:
+        return []
+    source = Reader(code)
+    sensors, lowest = source.rising(), source.signed(10)
+    rows = zip(sensors, *(source.rice(len(sensors)) for _ in range(2)), strict=True)
+    return [Value(sensor, lowest + above, gap - 1 if gap else None) for sensor, above, gap in rows]
+
+
 def values_of(decision: Decision) -> dict[int, Value]:
     """By sensor, every reading that the round holds, in its lists or beside them."""
-    values = _listed(decision)
-    if decision.values:
-        source = Reader(decision.values)
-        sensors, lowest = source.rising(), source.signed(10)
-        for sensor, above, gap in zip(sensors, *(source.rice(len(sensors)) for _ in range(2)), strict=True):
-            values[sensor] = Value(sensor, lowest + above, gap - 1 if gap else None)
-    return values
+    return _listed(decision) | {each.sensor: each for each in decode_values(decision.values)}
 
 
 def _listed(decision: Decision) -> dict[int, Value]:

@@ -2,23 +2,26 @@
 
 Readers pull: each remembers only the next round that it needs, so a slow one has no queue and delays nobody.
 Those who keep up all ask for the same round at the same moment, and share one rendering. Rendering runs in
-threads, with one kept for the newest rounds, so that a reader of history never stands in their way.
+threads, with one kept for the newest rounds, so that a reader of history never stands in their way. A
+rendering that has not begun is dropped when its last reader leaves.
 """
 
 import asyncio
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterator
-from functools import partial
 from typing import Final
 
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
 from oddspan.log.record import Entry
 from oddspan.log.store import StoreError
+from oddspan.web.turns import in_turn
 
 PAGE_BYTES: Final = 8 * 2**20
 """A page ends with the round that takes it past this size."""
 CACHE_BYTES: Final = 32 * 2**20
+CACHE_ROUNDS: Final = 1024
+"""A whole page. By its bytes alone, a cache of small rounds would go on growing for months."""
 KEEP_ALIVE_S: Final = 2.0
 _STREAM_ROUNDS: Final = 32
 _READ_ROUNDS: Final = 250
@@ -35,6 +38,7 @@ class Feed:
         self._cache: OrderedDict[int, bytes] = OrderedDict()
         self._cache_bytes = 0
         self._rendering: dict[tuple[int, int], asyncio.Task[list[bytes]]] = {}
+        self._readers: Counter[asyncio.Task[list[bytes]]] = Counter()
         self.clients = 0
         self._newest = asyncio.Lock()
         self._older = asyncio.Lock()
@@ -93,27 +97,27 @@ class Feed:
     async def _fetch(self, first: int, limit: int) -> list[bytes]:
         key = (first, limit)
         if key not in self._rendering:
-            task = self._rendering[key] = asyncio.create_task(self._fill(first, limit))
-            task.add_done_callback(partial(self._forget, key))
+            self._rendering[key] = asyncio.create_task(self._fill(first, limit))
         task = self._rendering[key]
-        await asyncio.wait([task])
-        return task.result()
-
-    def _forget(self, key: tuple[int, int], task: asyncio.Task[list[bytes]]) -> None:
-        del self._rendering[key]
-        # Its readers may all have left, and an exception that nobody has looked at ends the process.
-        if not task.cancelled():
-            task.exception()
+        self._readers[task] += 1
+        try:
+            return await asyncio.shield(task)
+        finally:
+            self._readers[task] -= 1
+            if not self._readers[task]:
+                del self._readers[task], self._rendering[key]
+                task.cancel()
 
     async def _fill(self, first: int, limit: int) -> list[bytes]:
-        async with self._newest if first + _STREAM_ROUNDS >= self._watch.rounds else self._older:
+        newest = first + _STREAM_ROUNDS >= self._watch.rounds
+        async with self._newest if newest else self._older:
             if first in self._cache:
                 return [self._cache[first]]
-            bodies = await asyncio.to_thread(self._read, first, limit)
+            bodies = await (asyncio.to_thread if newest else in_turn)(self._read, first, limit)
             for number, body in enumerate(bodies, first):
                 self._cache_bytes += len(body) - len(self._cache.pop(number, b""))
                 self._cache[number] = body
-            while self._cache_bytes > CACHE_BYTES and len(self._cache) > len(bodies) + 1:
+            while len(self._cache) > (len(bodies) + 1 if self._cache_bytes > CACHE_BYTES else CACHE_ROUNDS):
                 self._cache_bytes -= len(self._cache.popitem(last=False)[1])
             return bodies
 

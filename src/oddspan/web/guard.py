@@ -1,4 +1,4 @@
-"""Who may ask, and what a browser may do with the answer.
+"""Who may ask, how much they may send, and what a browser may do with the answer.
 
 With a token, every request for data must carry it. It is never a cookie, so another site's page has nothing
 to borrow. Without one the station listens on loopback only, and the danger is a page in the operator's own
@@ -8,6 +8,7 @@ origin; or it can point its own domain at 127.0.0.1, which shows in the Host hea
 
 import hmac
 import ipaddress
+from collections import deque
 from collections.abc import Iterable
 from urllib.parse import urlsplit
 
@@ -16,10 +17,13 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+READING = ("GET", "HEAD")
 MAX_BODY_BYTES = 64 * 1024
-LARGER_BODIES = dict.fromkeys(("/api/revisions", "/api/revisions/preview"), 256 * 2**20) | {
-    "/api/works": 2**20
-}
+LARGER_BODIES = {"/api/works": 2**20, "/api/revisions": 32 * 2**20, "/api/revisions/preview": 32 * 2**20}
+HELD_BYTES = 2 * max(LARGER_BODIES.values())
+"""Of all the larger bodies that are being answered. Small ones, such as an acknowledgement, never wait."""
+MAX_BODY_VALUES = 20_000
+"""Parsing and checking JSON holds up every thread, for a time that goes by its values and not its bytes."""
 
 
 def is_loopback(host: str) -> bool:
@@ -46,6 +50,7 @@ class Guard:
         self._app = app
         self._stations = stations
         self._token = token
+        self._held_bytes = 0
         self._headers = {
             "Content-Security-Policy": (
                 "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
@@ -63,8 +68,38 @@ class Guard:
                 MutableHeaders(scope=message).update(self._headers)
             await send(message)
 
-        refusal = self._refusal(Request(scope)) if scope["type"] == "http" else None
-        await (refusal or self._app)(scope, receive, send_with_headers)
+        if scope["type"] != "http":
+            return await self._app(scope, receive, send)
+        request = Request(scope)
+        if refusal := self._refusal(request):
+            return await refusal(scope, receive, send_with_headers)
+        if request.method in READING:
+            return await self._app(scope, receive, send_with_headers)
+        length = int(request.headers["content-length"])
+        held = length if length > MAX_BODY_BYTES else 0
+        if self._held_bytes + held > HELD_BYTES:
+            busy = _refuse(503, "this station is busy with other large requests", {"Retry-After": "1"})
+            return await busy(scope, receive, send_with_headers)
+        self._held_bytes += held
+        try:
+            await self._take_body(scope, receive, send_with_headers)
+        finally:
+            self._held_bytes -= held
+
+    async def _take_body(self, scope: Scope, receive: Receive, send: Send) -> None:
+        """Each value of an array or object follows a comma or a bracket, so counting needs no parser."""
+        taken, values = deque[Message](), 0
+        while not taken or taken[-1].get("more_body"):
+            taken.append(await receive())
+            values += sum(map(taken[-1].get("body", b"").count, b",[{"))
+            if values > MAX_BODY_VALUES:
+                refusal = _refuse(413, f"the body must hold at most {MAX_BODY_VALUES:,} values")
+                return await refusal(scope, receive, send)
+
+        async def again() -> Message:
+            return taken.popleft() if taken else await receive()
+
+        await self._app(scope, again, send)
 
     def _refusal(self, request: Request) -> Response | None:
         headers = request.headers
@@ -74,7 +109,7 @@ class Guard:
                 return _refuse(403, "without a token, this station answers only to a loopback address")
         elif not _is_public(request.scope["path"]) and not self._has_token(request, self._token):
             return _refuse(401, "this station needs its token", {"WWW-Authenticate": "Bearer"})
-        if request.method in ("GET", "HEAD"):
+        if request.method in READING:
             return None
         if headers.get("origin") not in (None, f"{request.scope['scheme']}://{host}", *self._stations):
             return _refuse(403, "only a station's own pages may send this request")

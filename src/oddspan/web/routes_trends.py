@@ -12,10 +12,12 @@ from oddspan.api.trends import POINTS
 from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.routes_rounds import MAX_PAGE, After, Limit, array
 from oddspan.web.service import Station, answer
+from oddspan.web.turns import in_turn
 
 router = APIRouter(prefix="/api")
 
 MOST_VALUES: Final = 2880
+MOST_BESIDE: Final = 4
 
 
 class Pinning(Signed):
@@ -49,12 +51,15 @@ async def trend(
     name: str,
     rounds: Annotated[int, Query(ge=1, description="How far back it goes")] = POINTS,
     last: Annotated[int | None, Query(ge=0, description="Its last round; by default the newest")] = None,
+    beside: Annotated[
+        list[str] | None, Query(max_length=MOST_BESIDE, description="Further sensors of its channel, by name")
+    ] = None,
 ) -> Response:
     """The values of a sensor and of its neighbours, in an even sample of rounds, for drawing."""
     station.require_serving()
-    sensor = await asyncio.to_thread(sensor_number, station, name)
+    sensor, *others = [await asyncio.to_thread(sensor_number, station, n) for n in (name, *(beside or ()))]
     stop = station.watch.rounds if last is None else min(last + 1, station.watch.rounds)
-    return answer(await asyncio.to_thread(station.trends.trend, sensor, range(max(0, stop - rounds), stop)))
+    return answer(await in_turn(station.trends.trend, sensor, range(max(0, stop - rounds), stop), others))
 
 
 @router.get("/watched", response_model=list[Watched])

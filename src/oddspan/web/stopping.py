@@ -1,19 +1,29 @@
-"""The answer to a request that is still waiting when the station stops."""
+"""Requests that end before their answer: because the station stops, or because the client has left."""
 
 import asyncio
+from collections.abc import Callable
+from typing import Final
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from oddspan.web.guard import READING
 from oddspan.web.service import unavailable
+
+_SAVE_NOTHING: Final = ("/api/revisions/preview",)
 
 
 class Stopping:
-    """Uvicorn cancels such a request and answers 500, which would not send the client to another station."""
+    """At a stop uvicorn cancels a request and answers 500, which would not send the client elsewhere.
+
+    When a client leaves, uvicorn carries on. That is right only for a request that saves something.
+    """
 
     def __init__(self, app: ASGIApp) -> None:
         self._app = app
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["type"] != "http":
+            return await self._app(scope, receive, send)
         begun = False
 
         async def note_and_send(message: Message) -> None:
@@ -22,8 +32,35 @@ class Stopping:
             await send(message)
 
         try:
-            await self._app(scope, receive, note_and_send)
+            if scope["method"] in READING or scope["path"] in _SAVE_NOTHING:
+                await self._while_awaited(scope, receive, note_and_send, lambda: begun)
+            else:
+                await self._app(scope, receive, note_and_send)
         except asyncio.CancelledError:
-            if begun or scope["type"] != "http":
+            if begun:
                 raise
             await unavailable("this station is stopping; an action may still be saved")(scope, receive, send)
+
+    async def _while_awaited(
+        self, scope: Scope, receive: Receive, send: Send, begun: Callable[[], bool]
+    ) -> None:
+        """An answer that has begun, such as a stream, minds its client by itself."""
+        messages: asyncio.Queue[Message] = asyncio.Queue(1)
+
+        async def listen() -> None:
+            while (message := await receive())["type"] != "http.disconnect":
+                await messages.put(message)
+            if not begun():
+                patience.reschedule(0)
+            await messages.put(message)
+
+        try:
+            async with asyncio.timeout(None) as patience:
+                listening = asyncio.create_task(listen())
+                try:
+                    await self._app(scope, messages.get, send)
+                finally:
+                    listening.cancel()
+        except TimeoutError:
+            if not patience.expired():
+                raise
