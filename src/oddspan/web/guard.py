@@ -7,7 +7,6 @@ origin; or it can point its own domain at 127.0.0.1, which shows in the Host hea
 """
 
 import hmac
-import ipaddress
 from collections import deque
 from collections.abc import Iterable
 from urllib.parse import urlsplit
@@ -17,6 +16,8 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from oddspan.net.outbound import is_loopback
+
 READING = ("GET", "HEAD")
 MAX_BODY_BYTES = 64 * 1024
 LARGER_BODIES = {"/api/works": 2**20, "/api/revisions": 32 * 2**20, "/api/revisions/preview": 32 * 2**20}
@@ -24,13 +25,6 @@ HELD_BYTES = 2 * max(LARGER_BODIES.values())
 """Of all the larger bodies that are being answered. Small ones, such as an acknowledgement, never wait."""
 MAX_BODY_VALUES = 20_000
 """Parsing and checking JSON holds up every thread, for a time that goes by its values and not its bytes."""
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def origins(urls: Iterable[str]) -> list[str]:

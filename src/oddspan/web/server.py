@@ -15,8 +15,8 @@ from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
+from oddspan.net.outbound import is_loopback
 from oddspan.web.app import create_app
-from oddspan.web.guard import is_loopback
 
 MIN_TOKEN: Final = 16
 REQUEST_S: Final = 30.0
