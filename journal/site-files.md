@@ -55,9 +55,10 @@ million, whose first pass read one column, rose from 8.6 to 9.7.
 CSV goes through the standard library, for row numbers that match a spreadsheet's despite titles, blank rows
 and quoted line ends, and so that only Parquet needs Polars ([site-loading.md](site-loading.md)).
 
-charset-normalizer tells the encoding. Its own ranking was trusted at first. On 1,500 small rosters with names
-such as `µε` and `−1.5`, each in up to four encodings, it was wrong 201 times; every case looked at was UTF-8
-taken for Windows-1252. So of the encodings that it finds possible, UTF-8 is taken first.
+Text is UTF-8, or has a byte-order mark, or the site names its encoding. charset-normalizer used to tell it. Its own
+ranking was wrong on 201 of 1,500 small rosters with names such as `µε` and `−1.5`. A ranking of our own mended those,
+and read Windows-1250 as Windows-1252 without a word: every such file is valid in both. Stored revisions from that time
+are still read as they were then.
 
 dateutil reads only dates with a month's name. Given whole stamps it reads `GMT+1` as an hour behind, ignores
 `CET`, and fills in a missing day from today's date. Dates in figures go to `strptime`, once for each order.
@@ -76,5 +77,23 @@ Samples were rewritten one change at a time, and the parsed site was compared.
 With the present rules, 373 rewritings of seven samples gave no silent misreading. Still refused, with the row:
 accountants' negatives such as `(7)`, spreadsheet errors such as `#DIV/0!`, and dates left as serial numbers.
 
-A record that is cut off in its last cell looks like a whole one without a line end. The importer drops it if
-that cell is shorter than the one above, and says so. `readings.csv` only notes it, as people write those by hand.
+## Settings in place of guesses
+
+Seventeen more exports were misread or refused. Each earlier guess had been right for one logger and wrong for
+another: "no country writes month.day.year" (one logger does), "a bare number is seconds", "a heading with `GMT` in it
+is UTC" (`GMT + 2`).
+
+| option | |
+|---|---|
+| a reader for each logger | catman, LabVIEW, MATLAB and HOBO here alone, each with versions and languages that we have no samples of |
+| require a full description of every file | safe, but a clean file would need five settings |
+| read what can mean one thing, and refuse the rest with the name of a setting | chosen. Nine settings read all of them, and none names a logger |
+
+- **Cut records.** A row that was cut looks like one whose empty cells were trimmed. Dropping every short row would
+  empty a file in which the last sensor died. So the last cell must be shorter than its like above too. Comparing with
+  one row dropped a whole `-600.9` after `-601.25`, so it is ten. A cut that leaves the cell that long is read, with a note.
+- **Markers.** Taking -9999 for no reading would hide a true one, and refusing it everywhere would stop a channel whose
+  values pass through it. It is refused where it lies beyond the rest. 9999 is only noted: a saturated converter gives it.
+- **Milliseconds.** `%f` was the obvious way to read their column, and reads `50` as half a second.
+- **Days.** Four decimals of a day are 8.64 s, so half-hourly records seemed 1,797 s apart. They are put on whole
+  minutes or seconds if those round to what is written.

@@ -1,5 +1,7 @@
 import pytest
+import tomli_w
 
+from oddspan.site.formats import table
 from oddspan.site.load import load_site
 
 CLEAN = {
@@ -61,5 +63,20 @@ def site_with(tmp_path_factory):
             elif text is not None:
                 (folder / name).write_bytes(text if isinstance(text, bytes) else text.encode())
         return load_site(folder)
+
+    return load
+
+
+@pytest.fixture(params=[table.BATCH_CELLS, 5])
+def load(request, site_with, clean, monkeypatch):
+    """Loads readings under the given [readings] settings."""
+    monkeypatch.setattr(table, "BATCH_CELLS", request.param)
+
+    def load(text, **settings):
+        site = site_with(
+            readings_csv=text, site_toml=clean["site.toml"] + tomli_w.dumps({"readings": settings})
+        )
+        site.notes = "\n".join(site.check())
+        return site
 
     return load

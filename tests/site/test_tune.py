@@ -90,7 +90,7 @@ def test_hourly_records_are_tuned_in_their_own_time(site_with, clean, capsys):
     rows = (f"{3600 * n},600.5,601.5,602.5,{603.5 + 300 * (n >= 40)}\n" for n in range(200))
     site = site_with(
         sensors_csv=clean["sensors.csv"].replace("vibration", "strain").replace("12.5", ""),
-        readings_csv="time,H1,Süd 2,007,V4\n" + "".join(rows),
+        readings_csv="time (s),H1,Süd 2,007,V4\n" + "".join(rows),
     )
     sites.tune(site.folder)
     said = capsys.readouterr().out

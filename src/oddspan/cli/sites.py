@@ -217,6 +217,9 @@ def import_toa5(
     time_zone: Annotated[
         str | None, typer.Option(help="Of the loggers' clocks: Europe/Athens, +02:00. Default: the site's.")
     ] = None,
+    encoding: Annotated[
+        str | None, typer.Option(help="Of files that are not UTF-8: windows-1252. Default: the site's.")
+    ] = None,
 ) -> None:
     """Turn Campbell TOA5 logger files into a site's readings."""
     from rich.console import Console
@@ -226,5 +229,5 @@ def import_toa5(
     if every is not None and math.isnan(every):
         raise UserError("--every must be a number of seconds")
     with Console(stderr=True).status("Reading the logger files"):
-        report = toa5.import_toa5(folder, files, every, replace, date_order, time_zone)
+        report = toa5.import_toa5(folder, files, every, replace, date_order, time_zone, encoding)
     print(*report, sep="\n")

@@ -1,6 +1,7 @@
 """The files of a site that a revision holds, packed so that they outlast any edit of the folder."""
 
 import hashlib
+import io
 import os
 import zlib
 from collections.abc import Iterator, Mapping
@@ -13,6 +14,7 @@ from msgspec import Struct
 
 from oddspan.errors import UserError
 from oddspan.site import limits
+from oddspan.site.formats.table import as_text
 
 FileName = Literal["site.toml", "sensors.csv", "gateways.csv", "links.csv"]
 REVISED: Final[tuple[FileName, ...]] = get_args(FileName)
@@ -52,6 +54,17 @@ class SiteFiles(Struct, frozen=True, array_like=True):
         if not unpacker.eof:
             raise UserError(f"{name} is cut short, or larger than {limits.MAX_TABLE_BYTES:,} bytes")
         return content
+
+    def legible(self) -> "SiteFiles":
+        """Version 0.1.0 saved tables in Windows-1252 without an `encoding`. Those become UTF-8."""
+        packed = dict(self.packed)
+        for name in packed.keys() - {"site.toml"}:
+            content = self.content(name)
+            try:
+                as_text(io.BufferedReader(io.BytesIO(content)), None).read()
+            except UnicodeError:
+                packed[name] = zlib.compress(content.decode("cp1252", "replace").encode(), 3)
+        return SiteFiles(self.folder_name, packed)
 
     @contextmanager
     def unpacked(self) -> Iterator[dict[str, Path]]:

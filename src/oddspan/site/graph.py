@@ -17,9 +17,9 @@ TIE_BYTES: Final = 1e-7
 """Added for each gateway row, so that equal paths lead to the same gateway on every machine."""
 
 
-def read_links(path: Path, find: Callable[[str], int]) -> Links:
+def read_links(path: Path, find: Callable[[str], int], encoding: str | None) -> Links:
     """A link may be listed twice, either way round, if its loss is the same."""
-    table = Table(path, ["a", "b", "loss"])
+    table = Table(path, ["a", "b", "loss"], encoding)
     keys, losses, numbers = [np.empty(0, np.int64)], [np.empty(0)], [np.empty(0, np.int32)]
     for rows in table.batches(limits.MAX_LINKS):
         a, b, loss = rows.look_up("a", find), rows.look_up("b", find), rows.shares("loss")

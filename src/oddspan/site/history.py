@@ -68,12 +68,12 @@ class History:
 
     def then(self, revision: Revision) -> Self:
         assert revision.number == len(self.revisions)
-        site = self._revised(revision.files)
+        site = self._revised(revision.files, saved=True)
         return replace(self, revisions=(*self.revisions, revision), sites=(*self.sites, site))
 
     def draft(self, files: SiteFiles, comment: str = "", scripted: int | None = None) -> Revision:
         """The next revision, which may have no changes. Raises UserError if the files cannot be one."""
-        site = self._revised(files)
+        site = self._revised(files, saved=False)
         self.require_round(site)
         site.check()
         return Revision(len(self.revisions), files, tuple(differences(self.site, site)), comment, scripted)
@@ -89,7 +89,7 @@ class History:
         """Whether these files mean the same as some revision's."""
         if any(each.files.packed == files.packed for each in self.revisions):
             return True
-        listed = open_files(files)
+        listed = open_files(files, saved=False)
         return any(not differences(site, RevisedSite(listed, site, self.local)) for site in self.sites)
 
     def unplayed(self) -> Iterator[int]:
@@ -108,5 +108,5 @@ class History:
                 raise UserError(f"{self.local.folder / where}: {error}") from None
         return None
 
-    def _revised(self, files: SiteFiles) -> Site:
-        return RevisedSite(open_files(files), self.site, self.local)
+    def _revised(self, files: SiteFiles, saved: bool) -> Site:
+        return RevisedSite(open_files(files, saved), self.site, self.local)

@@ -34,3 +34,5 @@ MAX_WATCHED: Final = 400
 """A longer watch list would crowd a relay's memory, and take several frames in each round."""
 MAX_NEIGHBOURS: Final = 6
 """Of one sensor. A plot with more is unreadable."""
+MAX_HEAD_ROWS: Final = 10_000
+"""Above the first record of a readings file."""

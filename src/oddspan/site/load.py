@@ -7,7 +7,7 @@ from typing import Final
 from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
 from oddspan.site.model import Channel, Event, Site
-from oddspan.site.settings import read_settings, suggest
+from oddspan.site.settings import parse_settings, read_settings, suggest
 
 __all__ = ["Channel", "Event", "Site", "load_site"]
 
@@ -30,8 +30,11 @@ def load_site(
     return _open(Path(folder), files, need_readings and not live, lenient)
 
 
-def open_files(files: SiteFiles) -> Site:
+def open_files(files: SiteFiles, saved: bool = True) -> Site:
     """A revision's files as a site by themselves, without readings."""
+    if saved and "site.toml" in files.packed:
+        settings = parse_settings(files.content("site.toml").decode("utf-8-sig"), Path("site.toml"))
+        files = files if settings.readings.encoding else files.legible()
     with files.unpacked() as paths:
         site = _open(Path("the revision"), paths, need_readings=False, name=files.folder_name)
     site.files, site.paths = files, {}

@@ -1,11 +1,12 @@
 """site.toml: the queries, the radio, and the shape of a generated bridge."""
 
+import io
 import math
 import re
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass
-from datetime import datetime, tzinfo
+from datetime import date, datetime, tzinfo
 from decimal import Decimal
 from difflib import get_close_matches
 from fractions import Fraction
@@ -21,6 +22,10 @@ SLOTS_PER_SECOND: Final = 100
 FREQUENCIES: Final = 16
 DRIFT_PPM: Final = 5.0
 DATE_ORDERS: Final = ("dmy", "mdy", "ymd")
+TIME_UNITS_US: Final = {"ns": 1e-3, "us": 1, "ms": 1e3, "s": 1e6, "min": 60e6, "h": 3600e6, "d": 86_400e6}
+CALENDARS: Final = {"unix": ("s", 0), "unix_ms": ("ms", 0), "excel": ("d", 25_569), "matlab": ("d", 719_529)}
+"""Dates as numbers: each one's unit, and its number for the start of 1970."""
+NO_TIMES: Final = "none"
 STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""
 
@@ -81,6 +86,17 @@ class ReadingsSettings(Struct, frozen=True):
     date_order: str | None = None
     time_zone: str | None = None
     interval_seconds: float | None = None
+    encoding: str | None = None
+    """Of every table that has no byte-order mark."""
+    header_row: int | None = None
+    first_row: int | None = None
+    headings: dict[int, str] | None = None
+    """By column. Rows and columns count from 1."""
+    time_column: list[str | int] | None = None
+    time_format: str | None = None
+    start_time: str | None = None
+    am_pm: list[str] | None = None
+    missing: list[str | float] | None = None
 
 
 @dataclass(frozen=True)
@@ -128,6 +144,15 @@ class _Section:
         if not isinstance(value, str):
             raise UserError(f"{self.where} {key} must be text in quotes, not {value}")
         return value
+
+    def listed(self, key: str, rule: str, *kinds: type) -> list[Any] | None:
+        """One value stands for a list of it."""
+        if (value := self.values.get(key)) is None:
+            return None
+        values = value if isinstance(value, list) else [value]
+        if any(type(each) not in kinds for each in values):
+            raise UserError(f"{self.where} {key} must be {rule}")
+        return [float(each) if isinstance(each, Decimal) else each for each in values]
 
     def exact(self, key: str, low: float, high: float) -> Fraction | None:
         value = self.values.get(key)
@@ -237,15 +262,68 @@ def readings_settings(where: str, table: Any) -> ReadingsSettings:
     for key, value, known in (("decimal_mark", mark, (".", ",")), ("date_order", order, DATE_ORDERS)):
         if value and value not in known:
             raise UserError(f"{where} {key} is {value!r}; it must be {' or '.join(map(repr, known))}")
-    if zone := section.text("time_zone", ""):
+    checks = {
+        "time_zone": (time_zone, "such as 'Europe/Athens', '+02:00' or 'UTC'"),
+        "encoding": (
+            lambda name: io.TextIOWrapper(io.BytesIO(), name),
+            "such as 'windows-1252' or 'shift-jis'",
+        ),
+        "start_time": (datetime.fromisoformat, "such as '2027-03-16 08:00:00'"),
+        "time_format": (
+            _time_format,
+            f"one of {', '.join([*TIME_UNITS_US, *CALENDARS])}, or a pattern such as '%d.%m.%Y %I:%M:%S %p'",
+        ),
+    }
+    if isinstance(section.values.get("start_time"), date):
+        section.values["start_time"] = section.values["start_time"].isoformat()
+    for key, (check, rule) in checks.items():
         try:
-            time_zone(zone)
-        except (ValueError, KeyError, OSError):
-            raise UserError(
-                f"{where} time_zone is {zone!r}; it must be such as 'Europe/Athens', '+02:00' or 'UTC'"
-            ) from None
-    interval = section.number("interval_seconds", 0.001, 10**9)
-    return ReadingsSettings(mark or None, order or None, zone or None, interval)
+            if value := section.text(key, ""):
+                check(value)
+        except (ValueError, LookupError, OSError, re.error):
+            raise UserError(f"{where} {key} is {value!r}; it must be {rule}") from None
+    headings = section.values.get("headings", {})
+    if not isinstance(headings, dict) or not all(
+        re.fullmatch("[1-9][0-9]{0,6}", column) and isinstance(text, str) for column, text in headings.items()
+    ):
+        raise UserError(f'{where} headings must go by column, such as {{1 = "time", 4 = "S2"}}')
+    header_row = section.whole("header_row", 1, limits.MAX_HEAD_ROWS)
+    if len(am_pm := section.listed("am_pm", "two words in quotes", str) or []) not in (0, 2) or not all(
+        am_pm
+    ):
+        raise UserError(f"{where} am_pm must be two words: for before noon, and for after")
+    missing = section.listed("missing", "numbers, or words in quotes", str, int, Decimal)
+    if any(isinstance(each, str) and re.fullmatch(r"[-+\d.,]*\d", each) for each in missing or ()):
+        raise UserError(f"{where} missing must list numbers without quotes")
+    return ReadingsSettings(
+        decimal_mark=mark or None,
+        date_order=order or None,
+        interval_seconds=section.number("interval_seconds", 0.001, 10**9),
+        header_row=header_row,
+        first_row=section.whole("first_row", (header_row or 1) + 1, limits.MAX_HEAD_ROWS + 1),
+        headings={int(column): text.strip() for column, text in headings.items()} or None,
+        time_column=section.listed("time_column", "headings or the numbers of columns", str, int) or None,
+        am_pm=am_pm or None,
+        missing=missing,
+        **{key: section.text(key, "") or None for key in checks},
+    )
+
+
+def _time_format(pattern: str) -> None:
+    """A pattern must give back the hour that it wrote: `strptime` fills in what it lacks without a word."""
+    if pattern not in TIME_UNITS_US and pattern not in CALENDARS:
+        sample = datetime(2027, 3, 16, 20, tzinfo=time_zone("UTC"))
+        read = datetime.strptime(sample.strftime(pattern), pattern)
+        if read.date() != sample.date() or read.hour not in (0, sample.hour) or "%Z" in pattern:
+            raise ValueError(pattern)
+
+
+def how_to_set(*keys: str) -> str:
+    """The end of a message about something that a file cannot show. `import-toa5` has options for a few."""
+    option = f", or import with --{keys[0].replace('_', '-')}"
+    return f"set {' and '.join(keys)} in site.toml's [readings]" + option * (
+        keys[0] in ("encoding", "date_order", "time_zone")
+    )
 
 
 def time_zone(name: str) -> tzinfo:

@@ -28,9 +28,9 @@ _LISTED_IN: Final = "sensors.csv or gateways.csv"
 class TableSite(Site):
     def __init__(self, folder: Path, settings: SiteSettings, files: dict[str, Path], lenient: bool) -> None:
         super().__init__(folder, settings, files)
-        self._radio, self._lenient = settings.radio, lenient
+        self._radio, self._encoding, self._lenient = settings.radio, settings.readings.encoding, lenient
         self._raw: dict[tuple[str, ...], Spool] = {}
-        self._roster = read_roster(files["sensors.csv"], files["gateways.csv"], self.channels)
+        self._roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings)
         self.names = self._roster.names
         self.sensors = len(self._roster.channel_of)
         self.gateways = len(self.names) - self.sensors
@@ -42,14 +42,16 @@ class TableSite(Site):
         with self.files.unpacked() if "files" in vars(self) else nullcontext(self.paths) as paths:
             tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
             with (
-                cached(tables, self._radio, partial(self._write_mesh, paths)) as file,
+                cached(tables, (self._radio, self._encoding), partial(self._write_mesh, paths)) as file,
                 np.load(file) as stored,
             ):
                 return [stored[name] for name in arrays]
 
     def _write_mesh(self, paths: dict[str, Path], file: IO[bytes]) -> None:
         if "links.csv" in paths:
-            links = graph.read_links(paths["links.csv"], Index(self.names, "node", _LISTED_IN).find)
+            links = graph.read_links(
+                paths["links.csv"], Index(self.names, "node", _LISTED_IN).find, self._encoding
+            )
         else:
             links = graph.links_in_range(paths["site.toml"], self._roster.positions, self._radio)
         home, raw_bytes = graph.cheapest_paths(links, self.sensors, self.gateways)
@@ -69,7 +71,7 @@ class TableSite(Site):
         names: dict[str, set[str]] = {"sensor": set(), "gateway": set()}
         for paths, kind in product(self.script.values(), names):
             if path := paths.get(f"{kind}s.csv"):
-                for rows in Table(path, [kind]).batches(limits.MAX_SENSORS):
+                for rows in Table(path, [kind], self._encoding).batches(limits.MAX_SENSORS):
                     names[kind].update(rows.text(kind))
         return names
 
@@ -103,11 +105,11 @@ class TableSite(Site):
 
     def _write_spool(self, path: Path, roster: Roster, sensors: Index, raw: bool, file: IO[bytes]) -> None:
         if "readings.csv" in self.paths:
-            source: Source = CsvSource(path, sensors, self.settings.readings.decimal_mark)
+            source: Source = CsvSource(path, sensors, self.settings.readings)
         else:
             from oddspan.site.formats.parquet import ParquetSource
 
-            source = ParquetSource(path, sensors)
+            source = ParquetSource(path, sensors, self.settings.readings)
         SpoolWriter(source, roster, self.settings, file, raw).write()
 
     @cached_property

@@ -98,7 +98,7 @@ def parquet(**columns):
         ({"events_csv": None, "event_csv": ""}, "event.csv would not be read; name it events.csv"),
         ({"gateways_csv": "gateway,x,y,z\n"}, "lists no gateway"),
         ({"sensors_csv": ""}, "has no header row"),
-        ({"sensors_csv": b"sensor,\x81\x8d"}, "is not text in one encoding"),
+        ({"sensors_csv": b"sensor,\x81\x8d"}, "is not UTF-8 text; save it as 'CSV UTF-8', or set encoding"),
         ({"readings_csv": "round,H1\n"}, "has no readings"),
         ({"readings_csv": "round,H1,H2\n0,1,2\n"}, "column 3: sensor 'H2' is not in sensors.csv"),
         ({"readings_csv": "round,H1,h1\n0,1,2\n"}, "columns 2 and 3: duplicate sensor"),

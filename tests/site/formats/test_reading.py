@@ -261,16 +261,27 @@ def test_a_row_that_is_repeated_counts_once(site_with, clean):
     assert_is_clean(site_with(readings_csv=clean["readings.csv"] + "0,H1,612.5\n"))
 
 
-@pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
-def test_tables_in_other_encodings_mean_the_same(site_with, clean, encoding):
-    assert_is_clean(
-        site_with(**{name: text.encode(encoding) for name, text in clean.items() if "csv" in name})
-    )
+@pytest.mark.parametrize(
+    ("encoding", "stated"), [("cp1252", "windows-1252"), ("utf-16", ""), ("utf-8-sig", "windows-1252")]
+)
+def test_tables_in_other_encodings_mean_the_same(site_with, clean, encoding, stated):
+    tables = {name: text.encode(encoding) for name, text in clean.items() if "csv" in name}
+    assert_is_clean(site_with(**tables, site_toml=f'{clean["site.toml"]}[readings]\nencoding = "{stated}"'))
+
+
+def test_an_encoding_that_has_no_mark_is_never_guessed(site_with, clean):
+    tables = {
+        name: text.replace("Süd", "Věž").encode("cp1250") for name, text in clean.items() if "csv" in name
+    }
+    with pytest.raises(UserError, match=r"sensors.csv is not UTF-8 text.*set encoding in site.toml"):
+        site_with(**tables)
+    site = site_with(**tables, site_toml=clean["site.toml"] + '[readings]\nencoding = "windows-1250"')
+    assert site.names[1] == "Věž 2"
+    assert_array_equal(steps(site), STEPS)
 
 
 @pytest.mark.parametrize("text", ["sensor,x\n−1.50,0.5\n", "µε0,0.5\n°C,1\n", "a" * 63 + "é"])
-def test_utf_8_is_never_taken_for_another_encoding(tmp_path, text, monkeypatch):
-    monkeypatch.setattr(table, "SAMPLE_BYTES", 64)
+def test_utf_8_is_never_taken_for_another_encoding(tmp_path, text):
     (tmp_path / "file").write_bytes(text.encode())
-    with table.open_text(tmp_path / "file") as file:
+    with table.open_text(tmp_path / "file", None) as file:
         assert file.read() == text

@@ -10,23 +10,8 @@ from numpy import nan
 from numpy.testing import assert_array_equal
 
 from oddspan.errors import UserError
-from oddspan.site.formats import table
 
 START = datetime(2027, 3, 2, 8, tzinfo=UTC)
-
-
-@pytest.fixture(params=[table.BATCH_CELLS, 5])
-def load(request, site_with, clean, monkeypatch):
-    """Loads readings under the given [readings] settings."""
-    monkeypatch.setattr(table, "BATCH_CELLS", request.param)
-
-    def load(text, **settings):
-        stated = "".join(f"{key} = {value!r}\n" for key, value in settings.items())
-        site = site_with(readings_csv=text, site_toml=f"{clean['site.toml']}[readings]\n{stated}")
-        site.notes = "\n".join(site.check())
-        return site
-
-    return load
 
 
 def column(site, sensor="007"):
@@ -75,6 +60,8 @@ def test_a_time_belongs_to_the_nearest_round_across_time_zones(load):
     [
         ("02/03/2027", {"dmy": "2027-03-02", "mdy": "2027-02-03"}),
         ("21.04.08", {"dmy": "2008-04-21", "ymd": "2021-04-08"}),
+        ("04.08.2027", {"dmy": "2027-08-04", "mdy": "2027-04-08"}),
+        ("04.08.27", {"dmy": "2027-08-04", "mdy": "2027-04-08", "ymd": "2004-08-27"}),
     ],
 )
 def test_a_date_with_two_meanings_is_refused_unless_the_site_states_its_order(load, date, meanings):
@@ -93,7 +80,7 @@ def test_a_date_with_two_meanings_is_refused_unless_the_site_states_its_order(lo
         ],
         ("Date", ["2027-03-02 08:00:00", "2027-03-02 08:00:30"], START),
         ("Date Time, GMT-05:00", ["2027-03-02 03:00:00", "2027-03-02 03:00:30"], START),
-        ("Date;Time", ["02.03.2027;08:00:00", "02.03.2027;8:00:30"], START),
+        ("Date;Time", ["13.03.2027;08:00:00", "13.03.2027;8:00:30"], START + timedelta(11)),
         ("#;time_utc", ["1;2027-03-02 08:00:00", "2;2027-03-02 08:00:30"], START),
         ("time", [1803974400, 1803974430], START),
         ("time", [1803974400000, 1803974430000], START),
@@ -165,7 +152,7 @@ def test_a_time_that_is_unclear_is_refused_with_its_row(load, text, message):
 
 def test_of_faster_records_each_round_takes_the_nearest_in_any_order(load):
     seconds = np.random.default_rng(0).permutation(np.arange(0, 70, 7))
-    site = load("time,007\n" + "".join(f"{second},{second}\n" for second in seconds))
+    site = load("time,007\n" + "".join(f"{after([second])[0]},{second}\n" for second in seconds))
     assert column(site) == [0, 28, 63]
     assert "passed over for one nearer to the round: 7" in site.notes
 
@@ -192,9 +179,9 @@ def test_records_that_a_longer_round_could_match_keep_to_round_seconds(load):
 
 
 def test_rounds_beside_times_say_what_a_round_stands_for_if_they_keep_step(load):
-    site = load(counting(["0;0", "1;60", "3;180"], "round;time"))
+    site = load(counting(["0;0", "1;60", "3;180"], "round;time (s)"))
     assert (site.rounds, site.interval_s) == (4, 60)
-    site = load(counting(["0;0", "1;30", "2;300"], "round;time"))
+    site = load(counting(["0;0", "1;30", "2;300"], "round;time (s)"))
     assert (site.rounds, site.interval_s) == (11, 30) and "not read: the column 'round'" in site.notes
 
 

@@ -16,7 +16,7 @@ def logger(folder, name, fields, records, station="Pier", serial=1, unit="µm/m"
     lines += [
         f'"{"2027-03-02 08:" * (len(time) < 6)}{time}",{n},{cells}' for n, (time, cells) in enumerate(records)
     ]
-    (folder / name).write_bytes("\r\n".join(lines).encode("cp1252"))
+    (folder / name).write_bytes("\r\n".join(lines).encode())
     return folder / name
 
 
@@ -123,7 +123,41 @@ def test_a_record_cut_off_anywhere_gives_no_wrong_value(tmp_path, lost):
     file.write_bytes(file.read_bytes()[:-lost])
     report, _, table = imported(tmp_path, file)
     assert_array_equal(table, [[606.75, 607.5]] * 2)
-    assert "the last record is unfinished" in report or lost == 36
+    assert "left out as unfinished: row 7" in report or lost == 36
+
+
+@pytest.mark.parametrize("lost", range(5, 36))
+def test_a_record_cut_off_between_others_is_left_out_with_its_row(tmp_path, lost):
+    file = logger(tmp_path, "a.dat", ["A", "B"], every_ten_minutes(*["606.75,607.5"] * 4))
+    lines = file.read_bytes().split(b"\r\n")
+    lines[6] = lines[6][: -lost - 1]
+    file.write_bytes(b"\r\n".join(lines))
+    report, _, table = imported(tmp_path, file)
+    assert_array_equal(table, [[606.75, 607.5]] * 2 + [[nan, nan], [606.75, 607.5]])
+    assert "left out as unfinished: row 7" in report or lost == 35
+
+
+def test_a_whole_last_record_is_kept_though_it_has_no_line_end_and_fewer_digits(tmp_path):
+    file = logger(tmp_path, "a.dat", ["SG"], every_ten_minutes(-601.2, -601.25, -600.9))
+    assert imported(tmp_path, file)[2] == [[-601.2], [-601.25], [-600.9]]
+
+
+def test_an_altered_download_is_refused_with_both_values(tmp_path):
+    file = logger(tmp_path, "a.dat", ["SG"], [("16/03/2027 8:00", "600.3"), ("16/03/2027 8:05", "600.4")])
+    file.write_bytes(file.read_bytes() + b'\r\n"16/03/2027 8:05",1,650.4\r\n')
+    with pytest.raises(UserError, match=r"row 7: .*row 6: 600.4 there, and 650.4 here; .* the altered row$"):
+        imported(tmp_path, file)
+
+
+def test_an_import_is_read_back_whatever_encoding_the_site_states(tmp_path, site_with, clean):
+    site = site_with(
+        site_toml=clean["site.toml"] + '[readings]\nencoding = "cp1252"\n',
+        sensors_csv=clean["sensors.csv"].encode("cp1252"),
+    )
+    file = logger(tmp_path, "a.dat", ["Süd 2"], every_ten_minutes(1.5))
+    file.write_bytes(file.read_text("utf-8").encode("cp1252"))
+    import_toa5(site.folder, [file], replace=True)
+    assert_array_equal(values(site.folder)[1], [[nan, 1.5, nan, nan]])
 
 
 def test_a_gauge_with_one_cell_of_text_is_not_taken_for_a_field_of_text(tmp_path):
@@ -162,8 +196,8 @@ def test_a_field_whose_unit_changes_is_refused(tmp_path):
 @pytest.mark.parametrize("unit", ["µe", "°C", "1"])
 def test_units_keep_their_spelling(tmp_path, encoding, unit):
     file = logger(tmp_path, "a.dat", ["SG"], every_ten_minutes(1, 2), unit=unit)
-    file.write_bytes(file.read_bytes().decode("cp1252").encode(encoding))
-    imported(tmp_path, file)
+    file.write_bytes(file.read_bytes().decode().encode(encoding))
+    imported(tmp_path, file, encoding="cp1252" if encoding == "cp1252" else None)
     assert load_site(tmp_path / "site").channels[0].unit == unit
 
 

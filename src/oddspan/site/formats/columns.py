@@ -2,12 +2,14 @@
 
 import re
 from collections.abc import Iterable, Sequence
+from itertools import product
 from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.table import heading, shown
+from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
 
 _ROLES: Final = {
     "time": re.compile(
@@ -55,7 +57,9 @@ def mixed_units(units: Iterable[tuple[str, str, str]]) -> list[str]:
 
 
 class Columns:
-    def __init__(self, path: Path, header: list[str], units: Sequence[str], sensors: Index) -> None:
+    def __init__(
+        self, path: Path, header: list[str], units: Sequence[str], sensors: Index, stated: ReadingsSettings
+    ) -> None:
         self._path, self._header = path, header
         self._roles = [role(cell) for cell in header]
         self.long = "sensor" in self._roles and "value" in self._roles
@@ -71,9 +75,13 @@ class Columns:
         for column, (sensor, _) in enumerate(named):
             if sensor is not None and column not in clocks:
                 self._roles[column] = "a sensor's"
-        self.clock = self._clock()
-        """The columns that give the time: none, one, or a date and a time of day."""
-        self.label = " ".join(f"{header[column]} {units[column]}" for column in self.clock)
+        self.by_rows = stated.time_column == [NO_TIMES]
+        """The file has no times, and each row is the next record."""
+        if self.by_rows and self.long:
+            raise UserError(f"{path} has a row for each reading, so time_column cannot be {NO_TIMES!r}")
+        self.clock = [] if self.by_rows else list(map(self._find, stated.time_column or [])) or self._clock()
+        """The columns that give the time, such as a date and a time of day."""
+        self.label = [part for column in self.clock for part in (header[column], units[column]) if part]
         used = [self.round, *self.clock]
         if self.long:
             self.sensor, self.value = self._roles.index("sensor"), self._roles.index("value")
@@ -82,10 +90,12 @@ class Columns:
             if sensor is not None and column not in used:
                 if self.of_sensors.setdefault(sensor, column) != column:
                     both = f"columns {self.of_sensors[sensor] + 1} and {column + 1}"
-                    raise UserError(f"{path}, {both}: duplicate sensor {shown(header[column])}")
+                    cure = f'{how_to_set("headings")} to name one anew, as in {{{column + 1} = "S2"}}'
+                    raise UserError(f"{path}, {both}: duplicate sensor {shown(header[column])}; {cure}")
                 self.units[sensor] = units[column] or unit
-        read = {*used, *self.of_sensors.values()}
-        unread = [column for column, cell in enumerate(header) if cell and column not in read]
+        self.read = {column for column in (*used, *self.of_sensors.values()) if column is not None} or {0}
+        unread = [column for column, cell in enumerate(header) if cell and column not in self.read]
+        self._refuse_other_clocks(unread)
         self.notices = [f"not read: the column {shown(header[column])}" for column in unread]
         if not self.long and len(self.of_sensors) < len(sensors.numbers):
             self._refuse_strangers(unread, sensors)
@@ -102,12 +112,39 @@ class Columns:
             times = plain
         if len(times) > 1:
             first, second = (shown(self._header[column]) for column in times[:2])
-            raise UserError(f"{self._path}: {first} and {second} could each be the time; head one 'time'")
+            raise UserError(
+                f"{self._path}: {first} and {second} could each be the time; {how_to_set('time_column')}"
+            )
         if self.round is not None and not times:
             return []
         if not (clock := [column for column in (self._only("date"), *times) if column is not None]):
-            raise UserError(f"{self._path} has no column 'round' or 'time'")
+            raise UserError(f"{self._path} has no column 'round' or 'time'; {how_to_set('time_column')}")
         return clock
+
+    def _find(self, stated: str | int) -> int:
+        cells = [cell.casefold() for cell in self._header]
+        if isinstance(stated, str) and cells.count(stated.strip().casefold()) == 1:
+            return cells.index(stated.strip().casefold())
+        if isinstance(stated, int) and 1 <= stated <= len(cells):
+            return stated - 1
+        found = ", ".join(map(shown, self._header[:8]))
+        raise UserError(
+            f"{self._path}: time_column {stated!r} must be one column of the header, which has {found}"
+        )
+
+    def _refuse_other_clocks(self, unread: list[int]) -> None:
+        """Some loggers put a column of times before each group of channels that shares a rate."""
+        words = [re.findall(r"[^\W\d_]+", cell.casefold())[:1] for cell in self._header]
+        for column, clock in product(unread, self.clock[:1]):
+            alike = self._roles[column] == "time" or words[column] == words[clock] != []
+            if not alike or column > max(self.of_sensors.values(), default=0):
+                continue
+            if any(min(column, clock) < each < max(column, clock) for each in self.of_sensors.values()):
+                raise UserError(
+                    f"{self._path}, column {column + 1}: {shown(self._header[column])} may hold other times "
+                    "for the columns after it. Export all channels at one rate; if they are, "
+                    f'{how_to_set("headings")} to {{{column + 1} = ""}}'
+                )
 
     def _refuse_strangers(self, unread: list[int], sensors: Index) -> None:
         """While a sensor lacks a column, one that has no known use is more likely that one, misspelt."""
@@ -116,7 +153,9 @@ class Columns:
             if not (known or sensors.passes_over(_ANNOTATION.sub("", self._header[column]))):
                 raise UserError(
                     f"{self._path}, column {column + 1}: {sensors.why_not(self._header[column])} (the "
-                    "columns must be round or time, and then sensor and value, or one for each sensor)"
+                    "columns must be round or time, and then sensor and value, or one for each sensor); "
+                    f'to pass it over, {how_to_set("headings")} to {{{column + 1} = ""}}; '
+                    "if it is part of the time, set time_column"
                 )
         if not self.of_sensors:
             raise UserError(f"{self._path} has no column of readings")

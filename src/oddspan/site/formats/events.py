@@ -22,7 +22,7 @@ _FREQUENCY_LIST: Final = f"numbers from 0 to {FREQUENCIES - 1}, with spaces betw
 
 def read_events(path: Path, site: Site, find: Callable[[str], int]) -> list[Event]:
     """An event is left out if `find` gives -1 for one of its names."""
-    table = Table(path, ["round", "second", "action"])
+    table = Table(path, ["round", "second", "action"], site.settings.readings.encoding)
     table.unused(["round", "second", "action", "a", "b", "value", "frequencies"])
     actions = Index(ACTIONS, "action", f"the list {', '.join(ACTIONS)}")
     timed: list[tuple[Decimal, Event]] = []

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.site.formats.numerals import BadNumber, is_empty, is_number
 from oddspan.site.formats.table import Rows, Table, logger_format, shown
+from oddspan.site.settings import ReadingsSettings
 
 CLOCKS: Final = ("timestamp", "tmstamp")
 COUNTERS: Final = ("record", "recnbr")
@@ -46,20 +47,20 @@ class LoggerFile:
         return "".join(letter if letter.isprintable() else "?" for letter in letters)[:40].strip()
 
 
-def read_logger_file(path: Path) -> LoggerFile:
+def read_logger_file(path: Path, stated: ReadingsSettings) -> LoggerFile:
     kind = logger_format(path)
     if kind is None:
         raise UserError(f"{path} is not a TOA5 file: it must begin with a TOA5 row, and then the field names")
     if kind.startswith("TOB"):
         raise UserError(f"{path} is a binary {kind} file; convert it to TOA5 with the logger's software")
-    table = Table(path, ["|".join(CLOCKS)], logged=True)
+    table = Table(path, ["|".join(CLOCKS)], stated.encoding, logged=ReadingsSettings(missing=stated.missing))
     _, station, _, serial, *_ = (cell.strip() for cell in [*table.title, "", "", "", ""])
     file, clock = LoggerFile(table, station, serial), next(filter(table.has, CLOCKS))
     skipped = (*CLOCKS, *COUNTERS, "")
     parts: dict[int, list[NDArray[np.float64]]] = {
         column: [np.empty(0)] for column, name in enumerate(table.headings) if name not in skipped
     }
-    for rows in table.batches(whole_only=True):
+    for rows in table.batches(read=max(parts, default=0) + 1, by_hand=False):
         file.rows += rows.numbers
         file.stamps += rows.text(clock)
         numbers = rows.text(next(filter(table.has, COUNTERS), COUNTERS[0]))

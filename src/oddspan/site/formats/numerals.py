@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 EMPTY: Final = frozenset({"", "nan", "na", "n/a", "#n/a", "null", "none", "-", "–", "—"})
+NOT_A_NUMBER: Final = "is not a number"
 _TWO_WAYS: Final = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
 _MAY_BE_TWO_WAYS: Final = re.compile(r"\.\d{3}\b(?<!\d{4}\.\d{3})(?<!\b0\.\d{3})")
 _PLAIN: Final = re.compile(r"[+-]?(\d+[.,]?\d*|[.,]\d+)(e[+-]?\d+)?|[+-]?inf(inity)?")
@@ -34,7 +35,10 @@ class BadNumber(ValueError):
 class Numerals:
     """Reads the numbers of one file, remembering how it has used each mark."""
 
-    def __init__(self, separator: str, stated_mark: str | None = None) -> None:
+    def __init__(
+        self, separator: str, stated_mark: str | None = None, missing: Sequence[str | float] = ()
+    ) -> None:
+        self._empty = EMPTY | {_tidy(each) for each in missing if isinstance(each, str)}
         self._usual, self._stated = "," if separator == ";" else ".", stated_mark
         self._first: dict[Use, str] = {}
         """The first cell with each use."""
@@ -49,14 +53,14 @@ class Numerals:
         self._learn(cells, spellings)
         found = {}
         for cell, text in spellings.items():
-            if text in EMPTY:
+            if text in self._empty:
                 found[cell] = np.nan
             elif _TWO_WAYS.fullmatch(text):
                 found[cell] = float(text.replace(text[-4], self._taken[text[-4]]))
             elif plain := _ungrouped(text):
                 found[cell] = float(plain.replace(",", "."))
             else:
-                raise BadNumber(cells.index(cell), "is not a number")
+                raise BadNumber(cells.index(cell), NOT_A_NUMBER)
         return np.array([found[cell] for cell in cells], np.float64)
 
     def _as_python_reads(self, cells: Sequence[str]) -> NDArray[np.float64] | None:

@@ -38,7 +38,12 @@ def write_outline(folder: Path, name: str, units: dict[str, str], values: NDArra
         lines += [f"resolution = {_resolution(values[:, own]):g}", f"k = {min(max(sum(own) // 20, 1), 10)}"]
         lines += ["top = 3"]
     roster = ((sensor, names[unit], row, 0, 0) for row, (sensor, unit) in enumerate(units.items()))
-    write_csv(folder / "sensors.csv", ["sensor", "channel", *"xyz"], roster)
+    write_csv(
+        folder / "sensors.csv",
+        ["sensor", "channel", *"xyz"],
+        roster,
+        marked=not "".join([*units, *names]).isascii(),
+    )
     write_csv(folder / "gateways.csv", ["gateway", *"xyz"], [("gateway 1", len(units) / 2, 5, 0)])
     (folder / "site.toml").write_text("\n".join(lines) + "\n", encoding="utf-8")
 

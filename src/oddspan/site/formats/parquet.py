@@ -15,7 +15,8 @@ from oddspan.site.formats.columns import Columns
 from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sources import Batch, Source
-from oddspan.site.formats.table import check_size
+from oddspan.site.formats.table import check_size, headed
+from oddspan.site.settings import ReadingsSettings
 
 SLICE_CELLS: Final = 2**20
 """The usual size of a row group, which has to be decoded whole."""
@@ -31,14 +32,14 @@ def _reading(path: Path) -> Iterator[None]:
 
 
 class ParquetSource(Source):
-    def __init__(self, path: Path, sensors: Index) -> None:
+    def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
         check_size(path, limits.MAX_READINGS_BYTES)
         with _reading(path):
             self._file = pl.scan_parquet(path, glob=False).drop("^__index_level_.*$")
             schema = self._file.collect_schema()
             self._length: int = self._file.select(pl.len()).collect().item()
         names, types, self._sensors = schema.names(), schema.dtypes(), sensors
-        columns = Columns(path, [name.strip() for name in names], [""] * len(names), sensors)
+        columns = Columns(path, headed(path, names, stated), [""] * len(names), sensors, stated)
         super().__init__(path, columns, Numerals(",", "."))
         if self._length > limits.MAX_READINGS:
             raise UserError(f"{path} has more than the limit of {limits.MAX_READINGS:,} rows")
@@ -59,7 +60,7 @@ class ParquetSource(Source):
         if not clock.width:
             return np.empty(0, np.int64)
         distinct = clock.unique(maintain_order=True)
-        numbered = distinct.with_columns(pl.Series(" ", self._numbered(*map(_texts, distinct))))
+        numbered = distinct.with_columns(pl.Series(" ", self.numbered(*map(_texts, distinct))))
         return clock.join(numbered, clock.columns, "left", nulls_equal=True, maintain_order="left")[
             " "
         ].to_numpy()

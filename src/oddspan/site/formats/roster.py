@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.formats.table import Rows, Table, shown
-from oddspan.site.settings import Channel, suggest
+from oddspan.site.settings import SiteSettings, suggest
 
 SUGGEST_AMONG: Final = 100
 """Among more names than this, the closest is more likely another sensor than the one that was meant."""
@@ -87,11 +87,12 @@ class Roster:
     notices: list[str]
 
 
-def read_roster(sensors_path: Path, gateways_path: Path, channels: list[Channel]) -> Roster:
+def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings) -> Roster:
+    channels, encoding = settings.channels, settings.readings.encoding
     listed: dict[str, tuple[str, int]] = {}
     channel_index = Index((channel.name for channel in channels), "channel", "site.toml")
     channel_of, zeros, positions = [], [], []
-    sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"])
+    sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"], encoding)
     notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"])
     for rows in sensors.batches(limits.MAX_SENSORS):
         _list_names(rows, "sensor", listed)
@@ -103,7 +104,7 @@ def read_roster(sensors_path: Path, gateways_path: Path, channels: list[Channel]
     if not listed:
         raise UserError(f"{sensors_path} lists no sensor")
     count = len(listed)
-    gateways = Table(gateways_path, ["gateway", "x", "y", "z"])
+    gateways = Table(gateways_path, ["gateway", "x", "y", "z"], encoding)
     notices += gateways.unused(["gateway", "x", "y", "z"])
     for rows in gateways.batches(limits.MAX_GATEWAYS):
         _list_names(rows, "gateway", listed)

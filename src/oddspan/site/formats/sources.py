@@ -1,5 +1,6 @@
 """Readings files, long or wide, as a stream of batches that all have one shape."""
 
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from itertools import chain
@@ -15,6 +16,7 @@ from oddspan.site.formats.columns import Columns, is_header, role
 from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.table import Rows, Table, logger_format
+from oddspan.site.settings import ReadingsSettings
 
 
 class Batch(NamedTuple):
@@ -39,6 +41,12 @@ class Batch(NamedTuple):
         return np.nonzero(stated)[0], np.broadcast_to(self.sensors, stated.shape)[stated], self.values[stated]
 
 
+def _joined(*cells: str) -> str:
+    """A date, a time of day, and perhaps milliseconds. A time that has its own date needs no other."""
+    dated = re.match(r"[^:]{5,}\d:", cells[1])
+    return re.sub(r"(?<=:\d\d:\d\d) (\d{1,3})$", lambda ms: f".{ms[1]:0>3}", " ".join(cells[bool(dated) :]))
+
+
 class Source(ABC):
     def __init__(self, path: Path, columns: Columns, numerals: Numerals) -> None:
         self.path, self.columns, self.numerals = path, columns, numerals
@@ -49,11 +57,9 @@ class Source(ABC):
     def error(self, row: int, cause: str) -> UserError:
         return UserError(f"{self.path}, row {row}: {cause}")
 
-    def _numbered(self, *parts: list[str]) -> NDArray[np.int64]:
-        """Takes the cells of the clock's columns. A date is joined only to a time that has none."""
-        cells = parts[-1] if parts else []
-        if len(parts) == 2:
-            cells = [f"{date} {time}" if ":" in time[:3] else time for date, time in zip(*parts, strict=True)]
+    def numbered(self, *parts: list[str]) -> NDArray[np.int64]:
+        """Takes the cells of the clock's columns."""
+        cells = list(map(_joined, *parts)) if len(parts) > 1 else parts[0] if parts else []
         for cell in dict.fromkeys(cells):
             self.stamps.setdefault(cell, len(self.stamps))
         return np.fromiter(map(self.stamps.__getitem__, cells), np.int64, len(cells))
@@ -63,35 +69,34 @@ class Source(ABC):
 
 
 class CsvSource(Source):
-    def __init__(self, path: Path, sensors: Index, decimal_mark: str | None) -> None:
+    def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
         if kind := logger_format(path):
             raise UserError(f"{path} is a logger's {kind} file; `oddspan import-toa5` reads those")
         self._sensors = sensors
         self._table = table = Table(
             path,
             ["round|time|date"],
+            stated.encoding,
             limits.MAX_READINGS_BYTES,
             name=role,
             fits=lambda cells: is_header(cells, sensors),
-            logged=True,
-            decimal_mark=decimal_mark,
+            logged=stated,
         )
-        super().__init__(path, Columns(path, table.header, table.units, sensors), table.numerals)
+        super().__init__(path, Columns(path, table.header, table.units, sensors, stated), table.numerals)
 
     def batches(self) -> Iterator[Batch]:
         columns = self.columns
         names = [self._table.header[column] for column in columns.of_sensors.values()]
-        for rows in self._table.batches():
+        for rows in self._table.batches(read=max(columns.read) + 1):
             if columns.long:
                 sensors, values = rows.look_up("sensor", self._sensors.find)[:, None], rows.floats("value")
             else:
                 sensors = np.array([list(columns.of_sensors)])
                 cells = chain.from_iterable(map(rows.at, columns.of_sensors.values()))
                 values = rows.parse(list(cells), names)
-            stamps = self._numbered(*(list(map(str.strip, rows.at(column))) for column in columns.clock))
+            stamps = self.numbered(*(list(map(str.strip, rows.at(column))) for column in columns.clock))
             yield Batch(rows.numbers, self._rounds(rows), stamps, sensors, values.T)
-        if self._table.cut_short:
-            self.notices.append("the last row is short and has no line end; delete it if it was cut off")
+        self.notices += self._table.notices
 
     def _rounds(self, rows: Rows) -> NDArray[np.int64]:
         return np.empty(0, np.int64) if self.columns.round is None else rows.rounds(rows.whole("round"))

@@ -18,6 +18,7 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.formats.cells import Cells, Clash
 from oddspan.site.formats.columns import mixed_units
+from oddspan.site.formats.markers import Markers
 from oddspan.site.formats.roster import Roster, some
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.table import shown
@@ -25,7 +26,7 @@ from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import why_twice
 from oddspan.site.formats.times import SECOND_US, as_datetime
 from oddspan.site.model import Readings, to_steps
-from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings
+from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_set
 
 
 class Contents(Struct):
@@ -74,10 +75,11 @@ class SpoolWriter:
         self._sensors = len(roster.zero)
         self._resolution = np.array([channel.resolution for channel in self._channels])[roster.channel_of]
         self._timed = None
-        if source.columns.clock:
+        if source.columns.clock or source.columns.by_rows:
             round_seconds = settings.round_slots / SLOTS_PER_SECOND
             self._timed = TimedReadings(source, self._sensors, settings.readings, round_seconds)
         self._cells = _cells(file, self._timed is not None, raw)
+        self._markers = Markers(settings.readings.missing, len(self._channels))
         self._rounds = 0
         self._out_of_range = 0
         self._first_out_of_range = ""
@@ -102,6 +104,7 @@ class SpoolWriter:
     def _notices(self) -> list[str]:
         names, channel_of = self._roster.names, self._roster.channel_of
         notices = self._source.notices + (self._timed.notices if self._timed else [])
+        notices += self._markers.suspected(self._source.error)
         notices += mixed_units(
             (self._channels[channel_of[sensor]].name, names[sensor], unit)
             for sensor, unit in self._source.columns.units.items()
@@ -130,7 +133,9 @@ class SpoolWriter:
 
     def _add(self, batch: Batch, nearness: NDArray[np.uint32] | None) -> None:
         # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
-        rows, sensors, values = batch.stated()
+        rows, sensors, values = batch._replace(values=self._markers.blanked(batch.values)).stated()
+        if not self._raw:
+            self._markers.see(values, self._roster.channel_of[sensors], lambda index: batch.rows[rows[index]])
         names = self._roster.names
         steps = (
             values if self._raw else to_steps(values, self._roster.zero[sensors], self._resolution[sensors])
@@ -152,5 +157,7 @@ class SpoolWriter:
             if self._timed:
                 stamp = self._timed.written(batch.stamps[row])
                 when = f"{shown(stamp)}, with another value; {why_twice(stamp)}"
+                if self._source.notices:
+                    when += f"; if milliseconds have a column, {how_to_set('time_column')} to all three"
             cause = f"duplicate reading of {names[sensors[clash.index]]!r} for {when}"
             raise self._source.error(batch.rows[row], cause) from None

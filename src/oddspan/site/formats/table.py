@@ -1,9 +1,11 @@
 """CSV files as people and spreadsheets save them, read in batches so that size costs no memory."""
 
 import csv
-import math
+import io
+import json
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import chain, islice, takewhile
@@ -11,25 +13,26 @@ from pathlib import Path
 from typing import Final, TextIO
 
 import numpy as np
-from charset_normalizer import from_bytes
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.numerals import BadNumber, Numerals
-from oddspan.site.settings import suggest
+from oddspan.site.formats.numerals import NOT_A_NUMBER, BadNumber, Numerals
+from oddspan.site.settings import ReadingsSettings, how_to_set, suggest
 
 BATCH_CELLS: Final = 60_000
 TITLE_ROWS: Final = 60
 """How far down the header may be."""
 SEPARATORS: Final = ",;\t|"
-ENCODINGS: Final = {"utf_8": "utf-8-sig", "utf_16": "utf-16", "cp1252": "cp1252"}
-SAMPLE_BYTES: Final = 2**20
-"""A file's encoding is told from this much of it."""
+COMPARED_ROWS: Final = 10
+"""A last cell was cut if it is shorter than its like in each of so many rows above."""
 _OF_A_RECORD: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
 """A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
 _SETTING: Final = re.compile(r"\s*[^\W\d][^=:]*(=|(?<!\d):)")
 """Such as `T0 =08:50:00` or `Zero: 08:50`, which catman writes for each column under the header."""
+_CUT: Final = "left out as unfinished"
+_SHORT: Final = "read, though short; delete what was cut off"
+_REMARK: Final = "left out as a remark"
 
 
 def shown(cell: str) -> str:
@@ -40,22 +43,28 @@ def heading(cell: str) -> str:
     return re.sub(r"\s*[(\[](m|s)[)\]]$", "", cell.strip().casefold())
 
 
+def headed(path: Path, header: Sequence[str], stated: ReadingsSettings) -> list[str]:
+    """The header with the site's own `headings` in it."""
+    headings = stated.headings or {}
+    if max(headings, default=0) > len(header):
+        raise UserError(f"{path} has {len(header)} columns, and headings names column {max(headings)}")
+    return [headings.get(column, cell.strip()) for column, cell in enumerate(header, 1)]
+
+
+def as_text(raw: io.BufferedReader, encoding: str | None) -> TextIO:
+    """A byte-order mark overrules `encoding`, which is UTF-8 by default."""
+    marked = json.detect_encoding(raw.peek())
+    return io.TextIOWrapper(raw, encoding if encoding and marked == "utf-8" else marked, newline="")
+
+
 @contextmanager
-def open_text(path: Path) -> Iterator[TextIO]:
+def open_text(path: Path, encoding: str | None) -> Iterator[TextIO]:
     try:
-        with path.open("rb") as raw:
-            sample = raw.read(SAMPLE_BYTES)
-        while len(sample) > SAMPLE_BYTES // 2 and sample[-1] >= 0x80:
-            sample = sample[:-2]  # half a character would rule out the right encoding
-        matches = from_bytes(
-            sample, cp_isolation=list(ENCODINGS), threshold=math.inf, preemptive_behaviour=False
-        )
-        # Left to its own ranking, the library takes a UTF-8 minus sign among digits for Windows-1252.
-        best = min((list(ENCODINGS).index(match.encoding) for match in matches), default=0)
-        with path.open(encoding=list(ENCODINGS.values())[best], newline="") as file:
+        with as_text(path.open("rb"), encoding) as file:
             yield file
     except UnicodeError:
-        raise UserError(f"{path} is not text in one encoding; save it as 'CSV UTF-8'") from None
+        cure = f"save it as 'CSV UTF-8', or {how_to_set('encoding')}: Western Windows uses 'windows-1252'"
+        raise UserError(f"{path} is not {encoding or 'UTF-8'} text; {cure}") from None
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None
 
@@ -85,45 +94,70 @@ def check_size(path: Path, max_bytes: int) -> None:
 class Table:
     """A file whose header is the first row that has one of the spellings of each `needed` column.
 
-    A row that also `fits` is preferred. In a `logged` table, any rows under the header that hold no number
-    or time describe the columns; in others, only rows that begin with an empty cell do.
+    A row that also `fits` is preferred. A table of a logger's records is `logged` under some settings. There
+    any rows under the header that hold no number or time describe the columns; in others, only rows that
+    begin with an empty cell do.
     """
 
     def __init__(
         self,
         path: Path,
         needed: Sequence[str],
+        encoding: str | None,
         max_bytes: int = limits.MAX_TABLE_BYTES,
         *,
         name: Callable[[str], str] = heading,
         fits: Callable[[list[str]], bool] = bool,
-        logged: bool = False,
-        decimal_mark: str | None = None,
+        logged: ReadingsSettings | None = None,
     ) -> None:
         check_size(path, max_bytes)
-        self.path, self._name, self._fits, self._logged = path, name, fits, logged
-        with open_text(path) as file:
-            self.header_row, self.separator, header = self._find_header(file, [c.split("|") for c in needed])
+        self.path, self._encoding, self._name, self._fits = path, encoding, name, fits
+        self.logged, stated = logged is not None, logged or ReadingsSettings()
+        with open_text(path, encoding) as file:
+            self.header_row, self.separator, header = (
+                self._header_at(file, stated.header_row)
+                if stated.header_row
+                else self._find_header(file, [column.split("|") for column in needed])
+            )
             file.seek(0)
-            self._head = list(islice(file, self.header_row))
-            self._head += takewhile(self._describes_columns, islice(file, TITLE_ROWS))
-        self.header = [cell.strip() for cell in header]
-        self.headings = [name(cell) for cell in header]
+            self._head = list(islice(file, max(self.header_row, (stated.first_row or 0) - 1)))
+            if not stated.first_row:
+                self._head += takewhile(self._describes_columns, islice(file, TITLE_ROWS))
+        self.header = headed(path, header, stated)
+        self.headings = [name(cell) for cell in self.header]
         self.title = _cells(next(filter(str.strip, self._head)), self.separator)
         under = _cells(next(filter(str.strip, self._head[self.header_row :]), ""), self.separator)
         self.units = [cell.strip() for cell in under] + [""] * (len(header) - len(under))
-        self.numerals = Numerals(self.separator, decimal_mark)
-        self.cut_short = False
-        """Once all is read: the last line has no end, and less in it than the line above."""
+        self.numerals = Numerals(self.separator, stated.decimal_mark, stated.missing or ())
+        self._odd_rows: dict[str, list[int]] = {}
+        self._ended = True
+        """The last line that was read has its end."""
+
+    @property
+    def notices(self) -> list[str]:
+        """Once all is read."""
+        return [
+            f"{what}: row {rows[0]}" + f" and {len(rows) - 1:,} more" * (len(rows) > 1)
+            for what, rows in self._odd_rows.items()
+        ]
 
     def _describes_columns(self, line: str) -> bool:
         cells = _cells(line, self.separator)
         plain = (cell for cell in cells if not _SETTING.match(cell))
         return (
             line.count('"') % 2 == 0
-            and (self._logged or not cells or cells[0].strip() in ("", "-"))
+            and (self.logged or not cells or cells[0].strip() in ("", "-"))
             and (cells[:1] == ["TS"] or not any(map(_OF_A_RECORD.search, plain)))  # TOA5 allows the unit 1
         )
+
+    def _header_at(self, file: TextIO, number: int) -> tuple[int, str, list[str]]:
+        line = next(islice(file, number - 1, None), "")
+        separator = max(
+            SEPARATORS, key=lambda mark: (self._fits(_cells(line, mark)), len(_cells(line, mark)))
+        )
+        if not line.strip():
+            raise self.error(number, "this is the header_row, and it is empty")
+        return number, separator, _cells(line, separator)
 
     def _find_header(self, file: TextIO, needed: list[list[str]]) -> tuple[int, str, list[str]]:
         nearest: tuple[list[list[str]], int, list[str]] | None = None
@@ -137,13 +171,16 @@ class Table:
                     if self._fits(cells):
                         return number, separator, cells
                     unfit = number, separator, cells
+                elif self._fits is not bool and len(cells) > 1 and self._fits(cells):
+                    unfit = number, separator, cells
                 if len(missing) < len(nearest[0] if nearest else needed):
                     nearest = missing, number, cells
         if unfit:
             return unfit
         if nearest is None or not nearest[0]:
             columns = ", ".join(" or ".join(spellings) for spellings in needed)
-            raise UserError(f"{self.path} has no header row of two or more columns with {columns}")
+            cure = f"; {how_to_set('header_row', 'headings')}" * (self._fits is not bool)
+            raise UserError(f"{self.path} has no header row of two or more columns with {columns}{cure}")
         missing, number, cells = nearest
         found = ", ".join(map(shown, cells[:8]))
         raise UserError(f"{self.path}, row {number}: no column {missing[0][0]!r}; the header has {found}")
@@ -169,21 +206,27 @@ class Table:
                     raise self.error(self.header_row, f"unknown column {shown(cell)}{hint}")
         return [f"{self.path}: not read: the column {shown(cell)}" for cell in others]
 
-    def batches(self, max_rows: int | None = None, whole_only: bool = False) -> Iterator["Rows"]:
-        """With `whole_only`, a last line that is cut short is left out."""
+    def batches(self, max_rows: int | None = None, read: int = 0, by_hand: bool = True) -> Iterator["Rows"]:
+        """A record fills the first `read` columns. Only a file that is written `by_hand` has short ones."""
         width, count, last = len(self.header), 0, list[str]()
-        with open_text(self.path) as file:
+        with open_text(self.path, self._encoding) as file:
             body = islice(file, len(self._head), None)
             # The added blank line comes out as a row of its own, unless an open quote has swallowed it.
-            lines = chain(self._records(body, whole_only) if self._logged else body, ["\n"])
+            lines = chain(self._records(body, by_hand) if self.logged else body, ["\n"])
             reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True)
-            first = len(self._head) + 1
+            first, above = len(self._head) + 1, deque[list[str]](maxlen=COMPARED_ROWS)
             try:
-                while rows := list(islice(reader, max(1, BATCH_CELLS // width))):
+                while rows := list(islice(reader, max(3, BATCH_CELLS // width))):
                     numbers: Sequence[int] = range(first, first + len(rows))
                     first, last = first + len(rows), rows[-1]
-                    if set(map(len, rows)) != {width} or not all(map(str.strip, map("".join, rows))):
-                        numbers, rows = self._squared(numbers, rows)
+                    filled = ("".join(row[1:]).strip() for row in rows)
+                    if set(map(len, rows)) != {width} or not all(filled) or not self._ended:
+                        found = list(zip(numbers, rows, strict=True))
+                        numbers, rows = self._squared(
+                            self._whole(found, above, read, by_hand) if self.logged else found
+                        )
+                    else:
+                        above.extend(rows[-COMPARED_ROWS:])
                     count += len(rows)
                     if max_rows is not None and count > max_rows:
                         raise UserError(f"{self.path} has more than the limit of {max_rows:,} rows")
@@ -196,23 +239,40 @@ class Table:
         if last:
             raise self.error(first - 1, "a quote is left open")
 
-    def _records(self, lines: Iterator[str], whole_only: bool) -> Iterator[str]:
+    def _records(self, lines: Iterator[str], by_hand: bool) -> Iterator[str]:
         """Downloads that were joined repeat the head of the file, which becomes blank lines."""
-        head, above = {*self._head, "\ufeff" + self._head[0]}, self._head[-1]
-        for line in lines:
-            if line[-1] not in "\r\n":
-                cells, others = (text.strip().split(self.separator) for text in (line, above))
-                shorter = len(cells[-1]) < len(others[-1]) and above not in head and line[-1] != '"'
-                self.cut_short = len(cells) < len(others) or shorter or line.count('"') % 2 == 1
-                if self.cut_short and whole_only:
-                    return
-            above = line
-            yield "\n" if line in head else line
+        head = {*self._head, "\ufeff" + self._head[0]}
+        for number, line in enumerate(lines, len(self._head) + 1):
+            self._ended = line[-1] in "\r\n"
+            if torn := not by_hand and line.count('"') % 2:
+                self._odd_rows.setdefault(_CUT, []).append(number)
+            yield "\n" if torn or line in head else line
 
-    def _squared(self, numbers: Sequence[int], rows: list[list[str]]) -> tuple[list[int], list[list[str]]]:
+    def _whole(
+        self, rows: list[tuple[int, list[str]]], above: deque[list[str]], read: int, by_hand: bool
+    ) -> Iterator[tuple[int, list[str]]]:
+        """Leave out remarks, and the records that a loss of power or an early copy has cut."""
+        rows = [(number, row) for number, row in rows if "".join(row).strip()]
+        for place, (number, row) in enumerate(rows):
+            end, unended = len(row) - 1, not self._ended and place == len(rows) - 1
+            others = above or [row for _, row in rows[place + 1 : place + 2]]
+            like = [len(other[end].strip()) for other in others if any(other[end : end + 1])]
+            clipped = 0 < len(row[end].strip()) < min(like, default=0)
+            short = len(row) < min(read, max(map(len, others), default=read))
+            if not re.match(r"\W*\d", row[0]) and not "".join(row[1:]).strip():
+                self._odd_rows.setdefault(_REMARK, []).append(number)
+            elif (short and clipped) if by_hand else (short or (unended and (clipped or not row[end]))):
+                self._odd_rows.setdefault(_CUT, []).append(number)
+            else:
+                if (short and row[end]) or (unended and like and len(row[end].strip()) < like[-1]):
+                    self._odd_rows.setdefault(_SHORT, []).append(number)
+                above.append(row)
+                yield number, row
+
+    def _squared(self, rows: Iterable[tuple[int, list[str]]]) -> tuple[list[int], list[list[str]]]:
         """Drop blank rows, and give the others the header's width."""
         width, kept, squared = len(self.header), [], []
-        for number, row in zip(numbers, rows, strict=True):
+        for number, row in rows:
             if "".join(row[width:]).strip():
                 raise self.error(
                     number,
@@ -253,7 +313,10 @@ class Rows:
             return self.table.numerals.parse(cells).reshape(len(columns), len(self))
         except BadNumber as bad:
             column, index = divmod(bad.index, len(self))
-            raise self.error(index, f"{columns[column]} {shown(cells[bad.index])} {bad.cause}") from None
+            cause = f"{columns[column]} {shown(cells[bad.index])} {bad.cause}"
+            if self.table.logged and bad.cause == NOT_A_NUMBER:
+                cause += f"; if it marks no value, {how_to_set('missing')}; if records begin below, first_row"
+            raise self.error(index, cause) from None
 
     def floats(self, *columns: str) -> NDArray[np.float64]:
         return self.parse(list(chain.from_iterable(map(self.text, columns))), columns)

@@ -16,8 +16,8 @@ from oddspan.site import limits
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.table import shown
 from oddspan.site.formats.timeline import JITTER, Timeline, lay_out, seconds, usual_interval
-from oddspan.site.formats.times import SECOND_US, BadStamp, RepeatedHour, Stamps, Times, read_stamps
-from oddspan.site.settings import ReadingsSettings
+from oddspan.site.formats.times import NOT_A_TIME, SECOND_US, BadStamp, RepeatedHour, Stamps, Times, read_stamps
+from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
 
 SERIES: Final = 200
 SERIES_TIMES: Final = 2_000_000
@@ -43,13 +43,16 @@ class TimedReadings:
         """Each with its rounds, and with its rows' nearness to them."""
         with TemporaryFile() as scratch, self._naming_rows():
             for batch in self._source.batches():
+                if self._source.columns.by_rows:
+                    batch = batch._replace(stamps=self._source.numbered(list(map(str, batch.rows))))
                 self._survey(batch)
                 pickle.dump(batch, scratch)
             if not self._first_rows:
                 return
             source = self._source
+            step_us = round((self._settings.interval_seconds or 0) * SECOND_US) or self._round_us
             self.stamps = read_stamps(
-                list(source.stamps), source.columns.label, self._settings, source.numerals
+                list(source.stamps), source.columns.label, self._settings, source.numerals, step_us
             )
             series = self._series(scratch)
             self.timeline, notices = lay_out(self.stamps, series, self._interval_us(series))
@@ -66,7 +69,11 @@ class TimedReadings:
             yield
         except BadStamp as bad:
             cell = self.written(bad.index)
-            cause = f"time {shown(cell)} {bad.cause}" if cell else "time is empty"
+            cause = bad.cause if self._source.columns.by_rows else f"time {shown(cell)} {bad.cause}"
+            if bad.cause == NOT_A_TIME:
+                cause += f"; {how_to_set('time_format')}, or am_pm, or first_row if the records begin below"
+            if not cell.strip():
+                cause = f"time is empty; if no row has one, {how_to_set('time_column')} to {NO_TIMES!r}"
             raise self._source.error(self._first_rows[bad.index], cause) from None
 
     def _survey(self, batch: Batch) -> None:

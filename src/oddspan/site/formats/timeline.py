@@ -14,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.site import limits
-from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime, how_to_set
+from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime
+from oddspan.site.settings import how_to_set
 
 JITTER: Final = 0.25
 """A gap within this share of the usual one is the usual one."""
@@ -123,7 +124,7 @@ def _fitted(plain: Timeline, series: Sequence[Times]) -> Timeline:
 
 
 def why_twice(stamp: str) -> str:
-    """The likely cause of two values for one time, and its cure."""
+    """The cures for two values at one time."""
     if re.search(r"(?<![\d:+-])\d\d?:\d\d(?![\d:])", stamp):
-        return "the times have no seconds: export the file with seconds shown"
-    return f"delete one of the rows; or {SET_BACK}"
+        return "delete the wrong row; or, as the times have no seconds, export the file with seconds shown"
+    return "delete the wrong row" + f"; or {SET_BACK}" * (":" in stamp)

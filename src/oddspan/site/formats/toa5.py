@@ -12,24 +12,26 @@ from tempfile import TemporaryFile
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site.formats.cells import Cells, Clash
 from oddspan.site.formats.columns import mixed_units
 from oddspan.site.formats.logger_file import LoggerFile, read_logger_file
+from oddspan.site.formats.numerals import is_number
 from oddspan.site.formats.outline import write_outline
 from oddspan.site.formats.roster import Index, read_roster
 from oddspan.site.formats.table import shown
 from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, seconds, usual_interval, why_twice
-from oddspan.site.formats.times import SECOND_US, BadStamp, RepeatedHour, Times, as_datetime, read_stamps
+from oddspan.site.formats.times import NOT_A_TIME, SECOND_US, BadStamp, RepeatedHour, Times, as_datetime, read_stamps
 from oddspan.site.load import find_files
 from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings
 from oddspan.site.write import write_csv
 
 FP2_LIMIT: Final = 7999
 """The logger's two-byte format stores anything out of range as this, with either sign."""
+LAYOUT: Final = ("header_row", "first_row", "headings", "time_column", "time_format", "start_time")
+"""The settings that describe some other readings file."""
 MAX_CELLS: Final = 100_000_000
 """Rounds times sensors. An import is held in memory."""
 
@@ -46,6 +48,7 @@ def import_toa5(
     replace: bool = False,
     date_order: str | None = None,
     time_zone: str | None = None,
+    encoding: str | None = None,
 ) -> list[str]:
     """Write the folder's readings.csv, and the rest of a site if it has none. Returns a report."""
     files = find_files(folder) if folder.exists() else {}
@@ -53,14 +56,19 @@ def import_toa5(
     if old and not replace:
         raise UserError(f"{old[0]} exists already; add --replace to overwrite it")
     stated, channels = _site(folder, files) if files else (ReadingsSettings(), {})
-    asked = readings_settings("the option", {"date_order": date_order or "", "time_zone": time_zone or ""})
-    settings = structs.replace(
-        stated,
+    options = {"date_order": date_order, "time_zone": time_zone, "encoding": encoding}
+    for key in LAYOUT:
+        if getattr(stated, key):
+            raise UserError(f"{files['site.toml']} sets {key}, which would misread the import; take it out")
+    asked = readings_settings("the option", {key: value for key, value in options.items() if value})
+    settings = ReadingsSettings(
         date_order=asked.date_order or stated.date_order,
         time_zone=asked.time_zone or stated.time_zone,
+        encoding=asked.encoding or stated.encoding,
         interval_seconds=every_s or stated.interval_seconds,
+        missing=stated.missing,
     )
-    job = _Import([read_logger_file(path) for path in paths])
+    job = _Import([read_logger_file(path, settings) for path in paths])
     fields = job.match(list(channels) or job.new_names())
     timeline, values = job.place(fields, settings)
     units = {name: job.unit(name, own) for name, own in fields.items()}
@@ -69,8 +77,8 @@ def import_toa5(
     else:
         write_outline(folder, job.files[0].station, units, values)
         job.notes.append("wrote an outline of a site too: edit its positions, channels and queries")
-    rows = _rows(timeline, values, job.zoned, settings.decimal_mark or ".")
-    write_csv(folder / "readings.csv", ["round", "time", *fields], rows)
+    rows = _rows(timeline, values, job.zoned, stated.decimal_mark or ".")
+    write_csv(folder / "readings.csv", ["round", "time", *fields], rows, marked=bool(stated.encoding))
     for path in old:
         if not path.samefile(folder / "readings.csv"):
             path.unlink()
@@ -88,7 +96,7 @@ def _site(folder: Path, files: dict[str, Path]) -> tuple[ReadingsSettings, dict[
         if name not in files:
             raise UserError(f"{folder} has no {name}; name a whole site, or a new folder")
     settings = read_settings(files["site.toml"])
-    roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings.channels)
+    roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings)
     channels = (settings.channels[channel].name for channel in roster.channel_of)
     return settings.readings, dict(zip(roster.names, channels, strict=False))
 
@@ -102,11 +110,7 @@ def _rows(timeline: Timeline, values: NDArray[np.float64], zoned: bool, mark: st
 
 class _Import:
     def __init__(self, files: list[LoggerFile]) -> None:
-        self.notes = [
-            f"{file.table.path}: the last record is unfinished, and was left out"
-            for file in files
-            if file.table.cut_short
-        ]
+        self.notes = [f"{file.table.path}: {notice}" for file in files for notice in file.table.notices]
         self.notes += [f"{file.table.path} has no records" for file in files if not file.rows]
         self.files = [file for file in files if file.rows]
         if not self.files:
@@ -186,9 +190,9 @@ class _Import:
         cells = [stamp for file in self.files for stamp in file.stamps]
         owners = np.repeat(np.arange(len(self.files)), [len(file.rows) for file in self.files])
         try:
-            stamps = read_stamps(cells, "", settings, self.files[0].table.numerals)
-            if not stamps.dated:
-                raise BadStamp(0, "is not a date and time")
+            if is_number(cells[0]):
+                raise BadStamp(0, NOT_A_TIME)
+            stamps = read_stamps(cells, [], settings, self.files[0].table.numerals, SECOND_US)
             times = RepeatedHour(stamps).times(np.arange(len(cells)), owners)
             self.zoned = stamps.zoned
             self._times = np.split(times, np.flatnonzero(np.diff(owners)) + 1)
@@ -234,11 +238,17 @@ class _Import:
         except Clash as clash:
             records = [(self.files[n], column, i) for n, column in fields for i in range(len(self._times[n]))]
             file, column, index = records[kept[clash.index]]
-            other, _, first = records[int((times == times[kept[clash.index]]).argmax())]
-            cause = f"{file.table.header[column]} has another value for this time in {other.table.path}"
-            raise file.table.error(
-                file.rows[index], f"{cause}, row {other.rows[first]}; {why_twice(file.stamps[index])}"
-            ) from None
+            earlier = kept[(times[kept] == times[kept[clash.index]]).argmax()]
+            other, _, first = records[earlier]
+            cause = (
+                f"{file.table.header[column]} has another value for this time in {other.table.path}, "
+                f"row {other.rows[first]}: {values[earlier]} there, and {values[kept[clash.index]]} here"
+            )
+            altered = file.records[index] == other.records[first] >= 0
+            cure = (
+                "they are one record, so delete the altered row" if altered else why_twice(file.stamps[index])
+            )
+            raise file.table.error(file.rows[index], f"{cause}; {cure}") from None
 
 
 def _interval_us(series: list[Times], stated_s: float | None) -> int:
