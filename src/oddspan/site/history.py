@@ -25,6 +25,8 @@ class Revision(Struct, frozen=True, array_like=True):
     comment: str = ""
     scripted: int | None = None
     """The round of the `revisions/ROUND/` that it comes from. No earlier round is judged under it."""
+    operator: str = ""
+    """Who saved it."""
 
 
 @dataclass(frozen=True)
