@@ -2,12 +2,9 @@
 
 import hashlib
 import io
-import os
 import zlib
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Final, Literal, Self, get_args
 
 from msgspec import Struct
@@ -15,6 +12,7 @@ from msgspec import Struct
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.formats.table import as_text
+from oddspan.site.held import HeldFile
 
 FileName = Literal["site.toml", "sensors.csv", "gateways.csv", "links.csv"]
 REVISED: Final[tuple[FileName, ...]] = get_args(FileName)
@@ -61,22 +59,13 @@ class SiteFiles(Struct, frozen=True, array_like=True):
         for name in packed.keys() - {"site.toml"}:
             content = self.content(name)
             try:
-                as_text(io.BufferedReader(io.BytesIO(content)), None).read()
+                as_text(io.BytesIO(content), None).read()
             except UnicodeError:
                 packed[name] = zlib.compress(content.decode("cp1252", "replace").encode(), 3)
         return SiteFiles(self.folder_name, packed)
 
-    @contextmanager
-    def unpacked(self) -> Iterator[dict[str, Path]]:
-        """In a scratch folder, which errors do not mention."""
-        with TemporaryDirectory() as scratch:
-            for name in self.packed:
-                Path(scratch, name).write_bytes(self.content(name))
-            try:
-                yield {name: Path(scratch, name) for name in self.packed}
-            except UserError as error:
-                cause = str(error).replace(scratch + os.sep, "").replace(scratch, "the revision")
-                raise UserError(cause) from None
+    def held(self) -> dict[str, Path]:
+        return {name: HeldFile.of(name, self.content(name)) for name in self.packed}
 
 
 def read_script(folder: Path) -> dict[int, dict[str, Path]]:

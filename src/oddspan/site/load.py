@@ -35,8 +35,7 @@ def open_files(files: SiteFiles, saved: bool = True) -> Site:
     if saved and "site.toml" in files.packed:
         settings = parse_settings(files.content("site.toml").decode("utf-8-sig"), Path("site.toml"))
         files = files if settings.readings.encoding else files.legible()
-    with files.unpacked() as paths:
-        site = _open(Path("the revision"), paths, need_readings=False, name=files.folder_name)
+    site = _open(Path("the revision"), files.held(), need_readings=False, name=files.folder_name)
     site.files, site.paths = files, {}
     return site
 

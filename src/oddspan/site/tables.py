@@ -1,9 +1,9 @@
 """A site whose roster, links and readings are tables in its folder."""
 
 from collections.abc import Iterable, Sequence
-from contextlib import nullcontext
 from datetime import datetime
 from functools import cached_property, partial
+from io import BytesIO
 from itertools import product
 from pathlib import Path
 from typing import IO, Any, Final
@@ -39,13 +39,13 @@ class TableSite(Site):
         self._readings_path = files.get("readings.csv") or files.get("readings.parquet")
 
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
-        with self.files.unpacked() if "files" in vars(self) else nullcontext(self.paths) as paths:
-            tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
-            with (
-                cached(tables, (self._radio, self._encoding), partial(self._write_mesh, paths)) as file,
-                np.load(file) as stored,
-            ):
-                return [stored[name] for name in arrays]
+        paths = self.files.held() if "files" in vars(self) else self.paths
+        tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
+        with (
+            cached(tables, (self._radio, self._encoding), partial(self._write_mesh, paths), BytesIO) as file,
+            np.load(file) as stored,
+        ):
+            return [stored[name] for name in arrays]
 
     def _write_mesh(self, paths: dict[str, Path], file: IO[bytes]) -> None:
         if "links.csv" in paths:

@@ -24,13 +24,22 @@ IN_USE_S: Final = 600
 """An entry used this recently is kept in any case, as its cluster may still be starting."""
 
 
-def cached(tables: list[Path], settings: object, build: Callable[[IO[bytes]], None]) -> IO[bytes]:
+class NoScratchError(UserError):
+    """It may work later."""
+
+
+def cached(
+    tables: list[Path],
+    settings: object,
+    build: Callable[[IO[bytes]], None],
+    scratch: Callable[[], IO[bytes]] = tempfile.TemporaryFile,
+) -> IO[bytes]:
     """A file that holds what `build` writes, which must depend only on `tables` and `settings`."""
     if sum(table.stat().st_size for table in tables) >= WORTHWHILE_BYTES:
         with suppress(OSError, RuntimeError):  # the second: this user has no home
             return _shared(tables, settings, build)
     try:
-        file = tempfile.TemporaryFile()  # noqa: SIM115
+        file = scratch()
         try:
             build(file)
             file.seek(0)
@@ -38,7 +47,7 @@ def cached(tables: list[Path], settings: object, build: Callable[[IO[bytes]], No
             file.close()
             raise
     except OSError as error:
-        raise UserError(f"no scratch file: {error.strerror}; set TMPDIR to a folder with room") from None
+        raise NoScratchError(f"no scratch file: {error.strerror}; set TMPDIR to a folder with room") from None
     return file
 
 

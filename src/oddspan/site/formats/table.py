@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import chain, islice, takewhile
 from pathlib import Path
-from typing import Final, TextIO
+from typing import BinaryIO, Final, TextIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,9 +51,10 @@ def headed(path: Path, header: Sequence[str], stated: ReadingsSettings) -> list[
     return [headings.get(column, cell.strip()) for column, cell in enumerate(header, 1)]
 
 
-def as_text(raw: io.BufferedReader, encoding: str | None) -> TextIO:
+def as_text(raw: BinaryIO, encoding: str | None) -> TextIO:
     """A byte-order mark overrules `encoding`, which is UTF-8 by default."""
-    marked = json.detect_encoding(raw.peek())
+    marked = json.detect_encoding(raw.read(4))
+    raw.seek(0)
     return io.TextIOWrapper(raw, encoding if encoding and marked == "utf-8" else marked, newline="")
 
 

@@ -23,7 +23,15 @@ from oddspan.site.formats.outline import write_outline
 from oddspan.site.formats.roster import Index, read_roster
 from oddspan.site.formats.table import shown
 from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, seconds, usual_interval, why_twice
-from oddspan.site.formats.times import NOT_A_TIME, SECOND_US, BadStamp, RepeatedHour, Times, as_datetime, read_stamps
+from oddspan.site.formats.times import (
+    NOT_A_TIME,
+    SECOND_US,
+    BadStamp,
+    RepeatedHour,
+    Times,
+    as_datetime,
+    read_stamps,
+)
 from oddspan.site.load import find_files
 from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings
 from oddspan.site.write import write_csv
