@@ -120,12 +120,14 @@ class Views:
         return msgspec.json.encode(models.RoundValues(entry.round, time, channels))
 
     def sensor_values(self, decision: Decision, sensors: Sequence[int]) -> list[models.SensorValue | None]:
-        saved, time = values_of(decision), self._times.of_record(decision.round, decision.time_ms)
-        then = self.under(decision.revision)
-        return [
-            models.SensorValue(decision.round, time, *then._in_units(saved[each])) if each in saved else None
-            for each in sensors
-        ]
+        saved, head = values_of(decision), (decision.round, decision.time_ms, decision.revision)
+        return [self.sensor_value(*head, saved[each]) if each in saved else None for each in sensors]
+
+    def sensor_value(
+        self, round: int, time_ms: int | None, revision: int, saved: Value
+    ) -> models.SensorValue:
+        time = self._times.of_record(round, time_ms)
+        return models.SensorValue(round, time, *self.under(revision)._in_units(saved))
 
     def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
         site = self._site

@@ -27,6 +27,8 @@ from oddspan.net.health import HostHealth
 from oddspan.net.process import together
 from oddspan.site.history import History, Revision
 from oddspan.web.feed import Feed
+from oddspan.web.previews import Previews
+from oddspan.web.sensor_values import SensorValues
 from oddspan.web.stalls import Stalls
 
 T = TypeVar("T")
@@ -49,6 +51,8 @@ class Service:
         self.tallies = Feed(backend, self.watch, self.views.tally)
         self.values = Feed(backend, self.watch, self.views.values)
         self.trends = Trends(backend, self.views)
+        self.sensor_values = SensorValues(backend, self.watch, self.views, options.folder)
+        self.previews = Previews()
         self.revisions = RevisionViews(self.views, backend.rounds)
         self.indexer = AlarmIndexer(backend, self.watch, options.folder)
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
@@ -65,6 +69,7 @@ class Service:
 
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._sample_shares()]
+        parts += [self.sensor_values.run()]
         await together(*parts, self._tell_wanted(), *([self.webhook.run()] if self.webhook else []))
 
     def require_serving(self) -> None:
