@@ -10,7 +10,8 @@ remember another report of the same round. So a host says nothing to a neighbour
 that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
 
 It plays the site's revisions as the stations tell them. Its folder gives readings and events, and a first
-guess at revision 0.
+guess at revision 0. A revision may need the readings copied to a scratch file again. Without room for that,
+the host plays the revision that it has, and keeps trying.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from time import time as wall_s
 from typing import Final
 
 from oddspan.errors import DecodeError
+from oddspan.log.trouble import Trouble
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
@@ -36,6 +38,7 @@ from oddspan.sim.host.host import Host
 from oddspan.sim.host.pace import Pace
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.share import Share
+from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.model import Site
 
 log = logging.getLogger(__name__)
@@ -44,6 +47,7 @@ MEET_S: Final = 3.0
 """How long a starting host waits for its neighbours' connections before it says that it is ready."""
 CHECKPOINT_S: Final = 5.0
 """A checkpoint follows the end of a round, but no sooner than this after the last."""
+SCRATCH_RETRY_S: Final = 2.0
 SAME_TURN_S: Final = 0.001
 """A report this near its turn has taken it, or a rounding error could make it due again at once."""
 
@@ -65,6 +69,8 @@ class PacedHost(Host):
         self._history = self._follower.history
         """The revisions that it has prepared for."""
         self._notices: list[tuple[str, list[Notice]]] = []
+        self._no_scratch = Trouble("there is room for scratch files again, and the revision is played")
+        self._scratch_retry_s = -math.inf
         self._border = Border({}, self._cross)
         self._furnish(0)
         self._renew_border()
@@ -108,29 +114,45 @@ class PacedHost(Host):
 
     def _prepare(self, number: int) -> list[Change]:
         """For the revisions that it has not planned yet. Of those that are due together, only the last."""
-        changes, sites = [], self._follower.history.sites
+        changes, sites, latest = [], self._follower.history.sites, self._latest
         due = [max(each, number) for each in self._follower.due]
-        for revision in range(self._latest.site.revision + 1, len(sites)):
+        for revision in range(latest.site.revision + 1, len(sites)):
             if due[revision + 1 : revision + 2] != [due[revision]]:
-                self._latest, change = self._latest.revised(sites[revision], due[revision])
-                changes.append(self._followed(self._latest, change))
+                latest, change = latest.revised(sites[revision], due[revision])
+                changes.append(self._followed(latest, change))
+        self._latest = latest
         return changes
 
     async def _follow_revisions(self) -> bool:
         """Returns whether it must start afresh, as the site that it played was not the log's."""
-        replaced, known = False, set(self._border.neighbours)
+        replaced = False
         while self._notices:
             station, notices = self._notices.pop(0)
             try:
                 replaced |= await asyncio.to_thread(self._follower.take, notices)
             except DecodeError as error:
                 self._endpoint.refuse(station, f"sent a bad message: {error}")
-        if self._follower.history is self._history:
-            return False
+        if replaced and self._running:
+            self._lived, self._running = max(self._lived, self._medium.now + 1), False
+        while self._follower.history is not self._history:
+            if self._running and time.monotonic() < self._scratch_retry_s:
+                break
+            try:
+                await self._take_up_revisions()
+            except NoScratchError as error:
+                self._no_scratch.report(str(error), "the new revision waits for that")
+                self._scratch_retry_s = time.monotonic() + SCRATCH_RETRY_S
+                await asyncio.sleep(0 if self._running else SCRATCH_RETRY_S)
+            else:
+                self._no_scratch.end()
+                return not self._running
+        return False
+
+    async def _take_up_revisions(self) -> None:
+        """After a failure it may be tried again."""
+        known = set(self._border.neighbours)
         number = max(self._clock(), self._medium.now if self._running else 0) // self._world.round_slots
-        if afresh := replaced or not self._running:
-            if self._running:
-                self._lived, self._running = max(self._lived, self._medium.now + 1), False
+        if afresh := not self._running:
             await asyncio.to_thread(self._furnish, number)
             self._renew_border()
             await asyncio.to_thread(self._install)
@@ -141,7 +163,6 @@ class PacedHost(Host):
         for host in self._border.neighbours.keys() - known:
             self._greet(host)
         self._history, self._report_due_s = self._follower.history, -math.inf
-        return afresh
 
     def _greet(self, host: int) -> None:
         """A new radio neighbour."""

@@ -1,0 +1,37 @@
+"""A revision at processes that cannot write a scratch file."""
+
+import shutil
+
+from harness.processes import assert_exact, gone, oddspan, until
+from harness.sites import random_site
+from tests.launch.test_edits import grown, rounds_under
+
+
+def test_stations_take_a_revision_without_scratch_files_and_a_host_waits_for_room(
+    tmp_path, processes, monkeypatch
+):
+    site = random_site(tmp_path / "site", "disc", 30, gateways=2, rounds=1500)
+    edited, scratch = grown(site, tmp_path / "edited"), tmp_path / "scratch"
+    scratch.mkdir()
+    # A process settles on its scratch folder for good at the first use, and a test cannot fill a disk.
+    (tmp_path / "sitecustomize.py").write_text(f"import tempfile\ntempfile.tempdir = {str(scratch)!r}\n")
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+        _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    url = cluster["a"]["url"]
+    rounds_under(processes, url, 0)
+    shutil.rmtree(scratch)
+
+    done = oddspan("revise", edited.folder, "--to", url, "--yes")
+    assert done.returncode == 0, done.stderr
+    until(lambda: "no scratch file" in (tmp_path / "data/logs/host-0.log").read_text())
+    later = len(processes.rounds(url)) + 5
+    for name in "abc":
+        meanwhile = processes.rounds(cluster[name]["url"], at_least=later)
+    assert meanwhile[-1]["status"] in ("complete", "partial")
+    assert not any(gone(each["pid"]) for each in cluster.values())
+
+    scratch.mkdir()
+    rounds = rounds_under(processes, url, 1)
+    assert_exact(site, rounds, revision=0)
+    assert_exact(edited, rounds, revision=1)
