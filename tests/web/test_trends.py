@@ -1,13 +1,17 @@
 """Saved values and pins, over HTTP and from every kind of source."""
 
+import sqlite3
+from contextlib import closing, suppress
+
 import pytest
 
 import oddspan
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alarms.episodes import VALUE_BLOCK
-from oddspan.api import trends
+from oddspan.log.store import connect
 from oddspan.log.values import Value
+from oddspan.web import sensor_values
 
 
 @pytest.fixture
@@ -19,6 +23,16 @@ def cluster(tmp_path):
 def values(cluster, name, **query):
     found = get(f"{cluster.urls[0]}/api/sensor/values", name=name, **query)
     return [(each["round"], each["value"], each["distance"]) for each in found]
+
+
+def await_filing(cluster):
+    def filed():
+        path = cluster.options[0].folder / sensor_values.FILE
+        with suppress(sqlite3.Error), closing(connect(path, "ro")) as db:
+            return db.execute("SELECT max(key) >> 32 FROM columns").fetchone()[0]
+
+    eventually(lambda: filed() == cluster.tip.rounds // VALUE_BLOCK - 1)
+    eventually(lambda: http.get(f"{cluster.urls[0]}/api/alarms").is_success)
 
 
 def pin(cluster, name, station=0, key=None, **more):
@@ -48,17 +62,30 @@ def test_a_sensors_values_come_from_its_flags_and_from_beside_them_in_its_unit(c
 
 
 def test_scattered_values_are_paged_whole_without_reading_the_rounds_between(cluster, monkeypatch):
-    monkeypatch.setattr(trends, "MOST_READ_ROUNDS", VALUE_BLOCK)
+    monkeypatch.setattr(sensor_values, "MOST_BLOCKS", 1)
     rounds = [VALUE_BLOCK - 1, VALUE_BLOCK, 9 * VALUE_BLOCK + 5]
     for number in rounds:
         cluster.save(times=number - cluster.tip.rounds)
         cluster.save(values=[Value(4, number, None)])
-    eventually(lambda: http.get(f"{cluster.urls[0]}/api/alarms").is_success)
+    await_filing(cluster)
     found, cluster.backends[0].rounds_read = [], 0
     while page := values(cluster, "S4", after=found[-1] if found else -1):
         found += [number for number, _, _ in page]
     assert found == rounds
     assert cluster.backends[0].rounds_read < 5 * VALUE_BLOCK
+
+
+def test_a_watched_sensors_values_are_served_without_reading_their_rounds(cluster):
+    for number in range(4 * VALUE_BLOCK + 3):
+        if number == 300:
+            cluster.edit(toml={"resolution = 0.1": "resolution = 0.5"})
+        cluster.save(outliers={2: (-number, 50)}, values=[Value(4, number, None if number % 2 else number)])
+    await_filing(cluster)
+    cluster.backends[0].rounds_read = 0
+    found = {name: get(f"{cluster.urls[0]}/api/sensor/values", name=name, after=9) for name in ("S2", "S4")}
+    assert cluster.backends[0].rounds_read < 20
+    rounds = list(oddspan.Results(cluster.urls[0]).round_values())[10:]
+    assert found == {name: [vars(each.of(name)) for each in rounds] for name in found}
 
 
 def test_a_trend_has_the_neighbours_and_samples_a_long_span_up_to_its_last_round(cluster):

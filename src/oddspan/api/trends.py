@@ -1,6 +1,6 @@
-"""A sensor's saved values over time, read from the log."""
+"""A sample of some sensors' saved values over time, read from the log."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from typing import Final, NamedTuple
 
@@ -13,8 +13,6 @@ from oddspan.site.nearest import nearest
 
 POINTS: Final = 240
 """The most in a trend."""
-MOST_READ_ROUNDS: Final = 10_000
-"""A page that has any values ends once so many rounds have been read for it."""
 _CACHED_POINTS: Final = 8 * POINTS
 """Enough for so many pages that each show another trend."""
 
@@ -47,15 +45,6 @@ class Trends:
         # An open page asks for nearly the same points after every round.
         self._point: Callable[[int, tuple[int, ...]], Point] = lru_cache(_CACHED_POINTS)(self._read_point)
 
-    def values(self, sensor: int, stretches: Iterable[range], limit: int) -> list[models.SensorValue]:
-        """The first `limit` within these rounds."""
-        found: list[models.SensorValue] = []
-        for read, entry in enumerate(self._entries(stretches)):
-            if len(found) == limit or (found and read >= MOST_READ_ROUNDS):
-                break
-            found += filter(None, self._views.sensor_values(Decision.decode(entry.body, False), [sensor]))
-        return found
-
     def trend(self, sensor: int, rounds: range, others: Iterable[int] = ()) -> models.Trend:
         """`others` follow its neighbours."""
         sites = self._backend.history().sites
@@ -80,15 +69,8 @@ class Trends:
         return models.Trend(channel, samples.step, numbers, [point.time for point in points], series)
 
     def _read_point(self, number: int, sensors: Sequence[int]) -> Point:
-        (entry,) = self._entries([range(number, number + 1)])
+        (entry,) = saved_entries(self._backend, range(number, number + 1))
         decision = Decision.decode(entry.body, False)
         return Point(
             self._views.time(number), decision.revision, self._views.sensor_values(decision, sensors)
         )
-
-    def _entries(self, stretches: Iterable[range]) -> Iterator[Entry]:
-        for stretch in stretches:
-            entries = self._backend.rounds(stretch.start, len(stretch))
-            if len(entries) < len(stretch):
-                raise Unavailable("this station is copying its log again")
-            yield from entries

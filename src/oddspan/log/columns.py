@@ -48,7 +48,8 @@ class Columns:
             first, rows = rounds.start, self._rows(rounds)
         else:
             first = rounds.stop - self._block_rounds
-            rows = self._load(block - 1, (sensor, _HEADS)) or self.file(block - 1)
+            if not (rows := self._load(block - 1, (sensor, _HEADS))):
+                self._store(block - 1, rows := self._rows(self._rounds_of(block - 1)))
         heads = msgpack.decode(rows[_HEADS], type=list[tuple[int | None, int]])
         return [
             Sample(first + place, *heads[place], Value(sensor, value, distance))
@@ -61,17 +62,23 @@ class Columns:
         blocks = range(saved_rounds // self._block_rounds)
         return bisect_left(blocks, True, key=lambda block: not self._load(block, (_HEADS,)))
 
-    def file(self, block: int) -> dict[int, bytes]:
-        """Returns its rows, by sensor, whether or not the disk took them. The log has first call on room."""
-        rows, tip = self._rows(self._rounds_of(block)), self._tip(block)
-        if not lacks_room(self._path):
-            with suppress(StoreError), self._database() as db, db:
+    def file(self, block: int) -> bool:
+        """Returns whether the disk took it."""
+        return self._store(block, self._rows(self._rounds_of(block)))
+
+    def _store(self, block: int, rows: dict[int, bytes]) -> bool:
+        """The log has first call on the disk's room."""
+        tip = self._tip(block)
+        sealed = ((_key(block, each), _seal(tip, each, rows[each]), rows[each]) for each in sorted(rows))
+        if lacks_room(self._path):
+            return False
+        try:
+            with self._database() as db, db:
                 db.execute("BEGIN")
-                db.executemany(
-                    "REPLACE INTO columns VALUES (?, ?, ?)",
-                    ((_key(block, each), _seal(tip, each, rows[each]), rows[each]) for each in sorted(rows)),
-                )
-        return rows
+                db.executemany("REPLACE INTO columns VALUES (?, ?, ?)", sealed)
+        except StoreError:
+            return False
+        return True
 
     def _rows(self, rounds: range) -> dict[int, bytes]:
         """A column is coded like a round's values, with places in the block for sensors' numbers."""
@@ -105,9 +112,11 @@ class Columns:
     def _database(self) -> Iterator[sqlite3.Connection]:
         """A file that fails is deleted."""
         try:
-            with translated(), closing(connect(self._path, "rwc")) as db:
-                db.executescript(f"PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; {_SCHEMA}")
-                yield db
+            with translated():
+                self._path.parent.mkdir(exist_ok=True)
+                with closing(connect(self._path, "rwc")) as db:
+                    db.executescript(f"PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; {_SCHEMA}")
+                    yield db
         except StoreError:
             with suppress(OSError):
                 self._path.unlink()

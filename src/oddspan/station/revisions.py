@@ -6,6 +6,8 @@ from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from typing import Final
 
+from msgspec import structs
+
 from oddspan.api.backend import Conflict, Unavailable
 from oddspan.errors import UserError
 from oddspan.log.node import ReplicaNode
@@ -50,7 +52,7 @@ class Revisions:
                 self._notes = notes
             return self.known
 
-    def propose(self, files: SiteFiles, base: int, comment: str) -> Future[Revision]:
+    def propose(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Future[Revision]:
         """Save these files as the revision after `base`. One whose future is cancelled may still be saved.
 
         Raises UserError if they are unfit or change nothing. Conflict comes at once or from the future.
@@ -60,7 +62,7 @@ class Revisions:
             raise Unavailable(f"this station does not have revision {base}")
         if base < self.saved - 1:
             raise _conflict(history.revisions[base + 1])
-        revision = history.draft(files, comment)
+        revision = structs.replace(history.draft(files, comment), operator=operator)
         if not revision.changes:
             raise UserError(f"nothing differs from revision {base}")
         return self._save(revision)

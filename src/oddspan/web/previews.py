@@ -89,7 +89,8 @@ def _compare(job: _Job) -> tuple[str, ...] | UserError:
     for revision in later:
         history = history.then(revision)
     try:
-        if (added := open_files(job.files).sensors - history.site.sensors) > MOST_ADDED_SENSORS:
+        added = open_files(job.files, saved=False).sensors - history.site.sensors
+        if added > MOST_ADDED_SENSORS:
             return UserError(f"this adds {added:,} sensors; the limit is {MOST_ADDED_SENSORS:,} a revision")
         return history.draft(job.files).changes
     except UserError as error:

@@ -10,7 +10,7 @@ from oddspan.api.backend import Conflict, Unavailable
 from oddspan.api.models import Preview, Problem, Revision
 from oddspan.site.files import FileName, SiteFiles
 from oddspan.site.history import History
-from oddspan.web.actions import UNKNOWN, Comment, require_saving
+from oddspan.web.actions import UNKNOWN, Signed, require_saving
 from oddspan.web.service import Service, Station, answer
 
 router = APIRouter(prefix="/api/revisions")
@@ -37,17 +37,14 @@ class Folder(BaseModel):
         return SiteFiles(self.folder, self.files)
 
 
-class Proposal(Folder):
+class Proposal(Folder, Signed):
     base: int = Field(ge=0, description="The revision that these files were compared with")
-    comment: Comment = ""
 
 
 @router.get("", response_model=list[Revision])
 async def revisions(station: Station) -> Response:
     """Every saved revision, from 0."""
-    saved = (await _history(station)).revisions
-    show, rounds = station.revisions.revision, station.watch.rounds
-    return answer(await asyncio.to_thread(lambda: [show(each, rounds) for each in saved]))
+    return answer(await station.revision_views((await _history(station)).revisions))
 
 
 @router.get("/{number}/{file}", response_class=Download, responses=UNKNOWN)
@@ -64,8 +61,8 @@ async def preview(station: Station, request: Folder) -> Response:
     """How these files differ from the latest revision. Nothing is saved."""
     await station.catch_up()
     history = await _history(station)
-    draft, base = await asyncio.to_thread(history.draft, request.site_files), history.revisions[-1]
-    return answer(Preview(base.number, base.comment, list(draft.changes)))
+    changes, base = await station.previews.changes(history, request.site_files), history.revisions[-1]
+    return answer(Preview(base.number, base.comment, list(changes)))
 
 
 @router.post("", response_model=Revision, responses=_TAKEN)
@@ -74,20 +71,24 @@ async def revise(station: Station, request: Proposal) -> Response:
 
     async def repeated() -> bool:
         after = (await _history(station)).revisions[request.base + 1 :]
-        return bool(after) and (after[0].files, after[0].comment) == (request.site_files, request.comment)
+        asked = request.site_files, request.comment, request.operator
+        return any((each.files, each.comment, each.operator) == asked for each in after[:1])
 
     if not await repeated():
         require_saving(station)
+        await station.previews.changes(await _history(station), request.site_files)
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_S):
-                await station.backend.revise(request.site_files, request.base, request.comment)
+                await station.backend.revise(
+                    request.site_files, request.base, request.comment, request.operator
+                )
         except TimeoutError:
             raise Unavailable("this was not saved in time; it may still be") from None
         except Conflict as error:
             if not await repeated():
                 raise HTTPException(409, f"nothing was saved, because {error}") from None
     saved = (await station.history_with(request.base + 1)).revisions[request.base + 1]
-    return answer(await asyncio.to_thread(station.revisions.revision, saved, station.watch.rounds))
+    return answer((await station.revision_views([saved]))[0])
 
 
 async def _history(station: Service) -> History:

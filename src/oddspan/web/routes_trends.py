@@ -42,7 +42,7 @@ async def sensor_values(
     """One sensor's saved values, in order. Only an empty page means that there are no more."""
     sensor = await asyncio.to_thread(sensor_number, station, name)
     stretches = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
-    return answer(await asyncio.to_thread(station.trends.values, sensor, stretches, min(limit, MOST_VALUES)))
+    return answer(await station.sensor_values.page(sensor, stretches, min(limit, MOST_VALUES)))
 
 
 @router.get("/sensor/trend", response_model=Trend, responses=UNKNOWN)

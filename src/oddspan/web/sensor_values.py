@@ -25,8 +25,6 @@ class SensorValues:
     def __init__(self, backend: Backend, watch: StatusWatch, views: Views, folder: Path) -> None:
         self._watch, self._views = watch, views
         self._columns = Columns(folder / FILE, VALUE_BLOCK, partial(saved_entries, backend))
-        self.filed = 0
-        """How many blocks."""
 
     async def page(self, sensor: int, stretches: Iterable[range], limit: int) -> list[SensorValue]:
         """The first `limit` within these rounds. Each stretch lies in one block."""
@@ -38,19 +36,20 @@ class SensorValues:
         return found[:limit]
 
     async def run(self) -> None:
+        """At the end of each block it files all that are missing."""
+        blocks = 0
         while True:
-            if self._watch.serving and self.filed != self._watch.rounds // VALUE_BLOCK:
+            if self._watch.serving and blocks != (rounds := self._watch.rounds) // VALUE_BLOCK:
                 # The log's own troubles are reported, and repaired, by its replica node.
                 with suppress(StoreError, Unavailable):
-                    await self._catch_up(self._watch.rounds)
+                    await self._catch_up(rounds)
+                    blocks = rounds // VALUE_BLOCK
             await self._watch.next_round_or_tick()
 
     async def _catch_up(self, rounds: int) -> None:
-        if not 0 < self.filed < rounds // VALUE_BLOCK:
-            self.filed = await in_turn(self._columns.filed, rounds)
-        for block in range(self.filed, rounds // VALUE_BLOCK):
-            await in_turn(self._columns.file, block)
-            self.filed = block + 1
+        for block in range(await in_turn(self._columns.filed, rounds), rounds // VALUE_BLOCK):
+            if not await in_turn(self._columns.file, block):
+                break
 
     def _read(self, sensor: int, stretch: range) -> list[SensorValue]:
         return [self._views.sensor_value(*each) for each in self._columns.samples(sensor, stretch)]
