@@ -72,3 +72,23 @@ def test_batteries_last_as_a_short_run_projects_and_coverage_outlasts_the_first_
     assert projected == pytest.approx(first, rel=0.25)
     lost = [len(unreached(decisions[number]) - dead[number]) for number in range(first, tenth + 1)]
     assert np.mean(lost) < 0.01 * site.sensors
+
+
+def test_the_worst_of_a_ring_is_the_one_with_the_least_time_left():
+    left_share = np.where(SENSORS == 4, 0.3, np.where(SENSORS == 30, 0.01, 1))
+    report = Gauge(0, SENSORS, SENSORS[:0], RINGS, SHIFT).report(
+        0, 1, 10, radio_uc(0), radio_uc(0) + REST_UC, left_share
+    )
+    assert [(each.sensor, each.left_share) for each in report.worst] == [(4, 0.3), (30, 0.01)]
+
+
+def test_a_record_goes_on_from_its_dump_and_gives_a_new_sensor_the_usual_past():
+    whole, later = ChargeRecord(len(RINGS)), ChargeRecord(len(RINGS))
+    for number in range(100):
+        if number == 70:
+            later.load(whole.dump())
+        for record in [whole, later][: 1 + (number >= 70)]:
+            record.add(radio_uc(number // 20), radio_uc(number // 20) + REST_UC)
+    assert np.array(later.loads(SENSORS, RINGS)) == pytest.approx(np.array(whole.loads(SENSORS, RINGS)))
+    later.grow(len(RINGS) + 1)
+    assert later.mean_uc()[-1] == IDLE_UC

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from oddspan.net import life
@@ -17,18 +17,21 @@ from oddspan.site.survey import Survey
 
 BUSIEST: Final = 10
 NAMED_SINGLE_PARENTS: Final = 100
+SETTLING_ROUNDS: Final = 20
+"""A mesh that reboots as a whole scans and rejoins for some rounds. That says nothing of its lasting cost."""
 BINS_PER_E: Final = 50
 """Charges are counted in bins 2% wide, so the merged median is within 1%."""
 
 
 class SensorLoad(Struct, frozen=True, array_like=True):
-    """A row of `Loads`."""
+    """A row of `Loads`, and the share of its battery that is left."""
 
     sensor: int
     ring: int
     radio_uc: float
     quiet_uc: float
     rest_uc: float
+    left_share: float = 1
 
 
 class HostHealth(Struct, frozen=True, array_like=True):
@@ -42,13 +45,13 @@ class HostHealth(Struct, frozen=True, array_like=True):
     raw_bytes_total: float
     busiest: tuple[SensorLoad, ...]
     worst: tuple[SensorLoad, ...]
-    """One of each ring. Other hosts may share a ring, so only a station can tell which is the worst."""
+    """The first to run out in each ring. Hosts may share a ring, so only a station can compare them."""
     rings: dict[int, Ring]
     radio_bins: dict[int, int]
     single_parent_count: int
     single_parents: tuple[int, ...]
     basis: Basis
-    """Its rounds are those since the host started."""
+    """Its rounds are those that the host has recorded, across restarts."""
 
 
 class Gauge:
@@ -72,7 +75,17 @@ class Gauge:
         self._raw_bytes = 0.0
         self._rings = np.zeros_like(sensors) if rings is None else rings
         self._shift_rounds = shift_rounds
-        self._record = ChargeRecord(len(sensors))
+        self.record = ChargeRecord(len(sensors))
+        self._settled_round = 0
+
+    def take_over(self, old: "Gauge") -> None:
+        """Carry on from the gauge of its first sensors."""
+        self.record, self._settled_round = old.record, old._settled_round
+        self.record.grow(len(self._sensors))
+
+    def reboot(self, round: int) -> None:
+        """Every node does so in this round."""
+        self._settled_round = round + SETTLING_ROUNDS
 
     def report(
         self,
@@ -81,14 +94,21 @@ class Gauge:
         raw_bytes: float,
         radio_uc: NDArray[np.float64],
         total_uc: NDArray[np.float64],
+        left_share: NDArray[np.float64] | float = 1,
     ) -> HostHealth:
-        """Call once a round, with that round's bytes and each sensor's charge in it."""
+        """Call once a round, with that round's bytes, each sensor's charge in it, and what it has left."""
         self._air_bytes += air_bytes
         self._raw_bytes += raw_bytes
-        self._record.add(radio_uc, total_uc)
-        loads = self._record.loads(self._sensors, self._rings)
-        basis, rings = Basis(self._record.rounds, self._shift_rounds), life.rings_of(loads)
-        falling = loads.where(np.argsort(-life.projected_uc(loads, basis, rings), kind="stable"))
+        if round >= self._settled_round:
+            self.record.add(radio_uc, total_uc)
+        loads = self.record.loads(self._sensors, self._rings)
+        left = np.broadcast_to(left_share, len(self._sensors))[np.isin(self._sensors, loads.sensor)]
+        basis, rings = Basis(self.record.rounds, self._shift_rounds), life.rings_of(loads)
+        soonest = np.argsort(left / life.projected_uc(loads, basis, rings), kind="stable")
+
+        def rows(chosen: NDArray[np.intp]) -> tuple[SensorLoad, ...]:
+            return tuple(map(SensorLoad, *(column[chosen].tolist() for column in (*loads, left))))
+
         radio_uc = loads.radio_uc
         bins, counts = np.unique(np.rint(np.log1p(radio_uc) * BINS_PER_E).astype(int), return_counts=True)
         return HostHealth(
@@ -99,18 +119,14 @@ class Gauge:
             raw_bytes=float(raw_bytes),
             air_bytes_total=int(self._air_bytes),
             raw_bytes_total=float(self._raw_bytes),
-            busiest=_rows(loads.where(np.argsort(-radio_uc, kind="stable")[:BUSIEST])),
-            worst=_rows(falling.where(np.unique(falling.ring, return_index=True)[1])),
+            busiest=rows(np.argsort(-radio_uc, kind="stable")[:BUSIEST]),
+            worst=rows(soonest[np.unique(loads.ring[soonest], return_index=True)[1]]),
             rings=rings,
             radio_bins=dict(zip(bins.tolist(), counts.tolist(), strict=True)),
             single_parent_count=len(self._single_parents),
             single_parents=tuple(self._single_parents[:NAMED_SINGLE_PARENTS].tolist()),
             basis=basis,
         )
-
-
-def _rows(loads: Loads) -> tuple[SensorLoad, ...]:
-    return tuple(map(SensorLoad, *(column.tolist() for column in loads)))
 
 
 def basis_of(reports: Sequence[HostHealth]) -> Basis:
@@ -121,7 +137,7 @@ def projected_uc(rows: Sequence[SensorLoad], reports: Sequence[HostHealth]) -> l
     """The lasting charge a round of some sensors that these reports name."""
     if not rows:
         return []
-    loads = Loads._make(map(np.array, zip(*map(structs.astuple, rows), strict=True)))
+    loads = Loads._make(np.array([getattr(row, field) for row in rows]) for field in Loads._fields)
     rings = life.joined(report.rings for report in reports)
     charges: list[float] = life.projected_uc(loads, basis_of(reports), rings).tolist()
     return charges

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Mapping
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
 from oddspan.site.model import Site
@@ -97,12 +97,25 @@ class ChargeRecord:
         self._rest_uc, self._live = np.zeros(sensors), np.zeros(sensors, bool)
 
     def grow(self, sensors: int) -> None:
-        """To so many. The new ones count as having spent nothing so far."""
+        """To so many. The new ones count as having spent what the median sensor has."""
         more = (0, sensors - len(self._live))
         self._dearest_uc, self._stretches_uc = (
-            np.pad(each, ((0, 0), more)) for each in (self._dearest_uc, self._stretches_uc)
+            np.pad(each, ((0, 0), more), "median" if each.size else "constant")
+            for each in (self._dearest_uc, self._stretches_uc)
         )
         self._rest_uc, self._live = np.pad(self._rest_uc, more), np.pad(self._live, more)
+
+    def dump(self) -> bytes:
+        table = np.vstack([self._dearest_uc, self._stretches_uc, self._rest_uc, self._live])
+        return msgpack.encode((self.rounds, self._stretch_rounds, table.astype("<f4").tobytes()))
+
+    def load(self, dump: bytes) -> None:
+        """That of a record of the same sensors."""
+        self.rounds, self._stretch_rounds, cells = msgpack.decode(dump)
+        rows = len(self._dearest_uc), len(self._dearest_uc) + _STRETCHES
+        table = np.frombuffer(cells, "<f4").astype(float).reshape(rows[1] + 2, len(self._live))
+        self._dearest_uc, self._stretches_uc, (self._rest_uc, live) = np.split(table, rows)
+        self._live = live > 0
 
     def add(self, charge_uc: Floats, total_uc: Floats) -> None:
         """A round's charge by radio, and in all."""

@@ -38,16 +38,21 @@ class Checkpoint(Struct, frozen=True):
     revision: int = 0
     digests: tuple[bytes, bytes] | None = None
     """The history's, of revision 0 and of this one. An older checkpoint's seal says whose it is."""
+    record: bytes = b""
+    """The gauge's, from which lives are projected. Empty in an older checkpoint."""
 
     @classmethod
-    def of(cls, medium: Medium, survey: bytes = b"", digests: Sequence[bytes] = ()) -> "Checkpoint":
+    def of(
+        cls, medium: Medium, survey: bytes = b"", digests: Sequence[bytes] = (), record: bytes = b""
+    ) -> "Checkpoint":
         """`digests` are the history's, up to the revision that the medium plays."""
         meters = medium.world.meters
         charges = meters.radio, meters.rest, meters.earlier
         radio, rest, earlier = (charge.astype("<i8").tobytes() for charge in charges)
         counts = meters.rounds, radio, rest, earlier, meters.last_change_slot
-        revised = (len(digests) - 1, (digests[0], digests[-1])) if digests else (0, None)
-        return cls(medium.now, medium.flash(), *counts, installer.FLASH_VERSION, survey, *revised)
+        revision, ends = (len(digests) - 1, (digests[0], digests[-1])) if digests else (0, None)
+        flashed = installer.FLASH_VERSION, survey
+        return cls(medium.now, medium.flash(), *counts, *flashed, revision, ends, record)
 
     def fits(self, history: History) -> bool:
         """Whether its revision is one of these. A log that was restored from a backup may lack it."""

@@ -21,7 +21,7 @@ from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.pages import gather_pages
 from oddspan.sim.local import rare_collections
 from oddspan.sim.medium import Change, Medium
-from oddspan.sim.meter import Airtime
+from oddspan.sim.meter import PER_UC, Airtime
 from oddspan.sim.outputs import Part, start_part
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
@@ -42,6 +42,7 @@ class Host(ABC):
     _endpoint: Endpoint
     _medium: Medium
     _border: Border
+    _gauge: Gauge
 
     def __init__(self, cluster: Cluster, site: Site, index: int) -> None:
         self._cluster, self._site, self._index = cluster, site, index
@@ -69,9 +70,10 @@ class Host(ABC):
             return
         self._raw_bytes = share.site.raw_bytes(share.sensors)
         exposed = [single_parents(share.installer.survey(row)) for row in share.installer.homes]
-        self._gauge = Gauge(
-            self._index, share.sensors, np.concatenate([share.sensors[:0], *exposed]), *share.turns
-        )
+        gauge = Gauge(self._index, share.sensors, np.concatenate([share.sensors[:0], *exposed]), *share.turns)
+        if self._running:
+            gauge.take_over(self._gauge)
+        self._gauge = gauge
 
     def _followed(self, share: Share, change: Change) -> Change:
         """The change, which this host then follows too."""
@@ -181,8 +183,10 @@ class Host(ABC):
 
     def _health(self, airtime: Airtime) -> HostHealth:
         raw_bytes = float(self._raw_bytes[self._medium.powered()].sum())
+        meters, capacity = self._medium.world.meters, self._share.site.battery.capacity_uc * PER_UC
+        left_share = (1 - (meters.radio + meters.rest - meters.earlier) / capacity).clip(0)
         return self._gauge.report(
-            airtime.round, airtime.air_bytes, raw_bytes, *self._medium.world.meters.last_round()
+            airtime.round, airtime.air_bytes, raw_bytes, *meters.last_round(), left_share
         )
 
     def _report(self, report: HostToStation) -> None:

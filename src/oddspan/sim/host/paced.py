@@ -100,6 +100,8 @@ class PacedHost(Host):
         self._saved_slot = checkpoint.slot if checkpoint else 0
         if checkpoint:
             checkpoint.restore(self._world)
+        if checkpoint and checkpoint.record and flash:
+            self._gauge.record.load(checkpoint.record)
 
     def _install(self) -> None:
         """Ahead of time, for a start in round 0."""
@@ -199,7 +201,9 @@ class PacedHost(Host):
 
     def _snapshot(self) -> Checkpoint:
         digests = self._history.digests[: self._share.site.revision + 1]
-        return Checkpoint.of(self._medium, self._share.installer.fingerprint, digests)
+        return Checkpoint.of(
+            self._medium, self._share.installer.fingerprint, digests, self._gauge.record.dump()
+        )
 
     def _report(self, report: HostToStation) -> None:
         super()._report(self._stamped(report))
@@ -237,6 +241,7 @@ class PacedHost(Host):
         if self._running or self._saved_slot or self._lived or slot >= world.round_slots:
             self._booted = slot = max(slot, self._lived)
             log.info("rebooting every node in round %d", slot // world.round_slots)
+            self._gauge.reboot(slot // world.round_slots)
             self._running = False
             self._renew_border()
             slot = min(slot, world.rounds * world.round_slots)
