@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 import httpx
 import msgspec
 
-from oddspan.api.models import AlarmList, MeshHealth, Overview, Problem, Round, SiteInfo, Status
+from oddspan.api.models import AlarmList, MeshHealth, Overview, Problem, Round, SensorValue, SiteInfo, Status
 from oddspan.errors import UserError
 from oddspan.net.outbound import UNUSABLE, route_to
 
@@ -147,9 +147,12 @@ class StationSource:
         self._token = token
         self._patience_s = patience_s
 
-    def saved(self) -> int:
+    def status(self) -> Status:
         with self._reading() as client:
-            return _saved(_status(client, self._url))
+            return _status(client, self._url)
+
+    def saved(self) -> int:
+        return _saved(self.status())
 
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return self._pages("rounds", wanted.start - 1, len(wanted))
@@ -163,6 +166,18 @@ class StationSource:
                 yield from map(
                     bytes, self._page(client, "values", list[msgspec.Raw], after=number - 1, limit=1)
                 )
+
+    def values_of(self, sensor: str, first: int) -> Iterator[SensorValue]:
+        """From round `first` on. The station finds them without decoding every round."""
+        with self._reading() as client:
+            url = f"{self._url}/api/sensor/values"
+            if client.get(url, params={"name": sensor, "limit": 0}).status_code == httpx.codes.NOT_FOUND:
+                return
+            while page := self._page(
+                client, "sensor/values", list[SensorValue], name=sensor, after=first - 1
+            ):
+                yield from page
+                first = page[-1].round + 1
 
     def events(self) -> Iterator[bytes]:
         return self._pages("events", 0, sys.maxsize)
@@ -195,7 +210,7 @@ class StationSource:
                 yield from map(bytes, page)
                 after, count = after + len(page), count - len(page)
 
-    def _page(self, client: httpx.Client, path: str, kind: type[T], **query: int) -> T:
+    def _page(self, client: httpx.Client, path: str, kind: type[T], **query: int | str) -> T:
         return self._send(client, client.build_request("GET", f"{self._url}/api/{path}", params=query), kind)
 
     def _send(self, client: httpx.Client, request: httpx.Request, kind: type[T]) -> T:

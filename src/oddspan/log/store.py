@@ -299,7 +299,13 @@ def initialise(folder: Path, identity: Identity) -> None:
 
 def connect(path: Path, mode: str) -> sqlite3.Connection:
     uri = f"{path.absolute().as_uri()}?mode={mode}"
+    # SQLite shares its write-ahead log through an index file, which it cannot make in a read-only folder.
+    # A station that ran there would have made one, so this reader is alone, and needs none.
+    if alone := mode == "ro" and not (os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists()):
+        uri += "&vfs=unix-none" if Path(f"{path}-wal").exists() else "&immutable=1"
     db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    if alone:
+        db.execute("PRAGMA locking_mode = EXCLUSIVE")
     # Damaged text must reach the check of its digest.
     db.text_factory = lambda raw: raw.decode(errors="replace")
     return db
