@@ -14,37 +14,49 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.alternatives.web_array_timers import ArrayTimers
-from harness.web.fake import decide, decide_exactly
+from harness.web.fake import as_watched, decide, decide_exactly
 from harness.web.helpers import bridge
-from oddspan.alarms import rules, severity
+from oddspan.alarms import homes, rules, severity
 from oddspan.alarms.rules import Tracker
+from oddspan.alarms.watched import wanted
 from oddspan.site.load import load_site
 from oddspan.site.settings import AlarmSettings
 
 
 def delays(site, rounds):
     read = site.readings(np.arange(site.sensors))
-    decisions = [decide_exactly(site, number, read(number)) for number in range(min(rounds, site.rounds))]
+    rows = [np.array(read(number)) for number in range(min(rounds, site.rounds))]
+    decisions = [decide_exactly(site, number, row) for number, row in enumerate(rows)]
     flags = sum(len(channel.threshold) for decision in decisions for channel in decision.channels)
     print(f"{site.name}: {len(decisions):,} rounds, {flags:,} threshold flags")
     for on, off in (1, 1), (2, 2), (3, 3), (3, 10), (3, 60), (10, 10):
         site.alarms = AlarmSettings(on, off)
-        print(f"  on {on}, off {off}: {outcome(site, decisions)}")
+        print(f"  on {on}, off {off}: {outcome(site, decisions, rows)}")
     site.alarms = AlarmSettings()
-    print(f"  rounds in a row only: {outcome(site, [replace(each, version=1) for each in decisions])}")
+    for version in 1, 2:
+        former = [replace(each, version=version) for each in decisions]
+        print(f"  the rules of version {version}: {outcome(site, former, rows)}")
     rivals = [(rules, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
-    rivals += [(severity, "LEAST_GROWTH", thresholds) for thresholds in (1, 2, 8)]
     rivals += [(severity, "CREEP_ROUNDS", rounds) for rounds in (1, 16, 10**9)]
-    for module, name, value in rivals:
-        with patch.object(module, name, value):
-            print(f"  {name} = {value}: {outcome(site, decisions)}")
+    rivals += [(homes, "SLACK", thresholds) for thresholds in (1, 2)]
+    rivals += [(homes.Home, "take_drift", lambda _: None), (homes.Home, "follow", lambda *_: None)]
+    for owner, name, value in rivals:
+        with patch.object(owner, name, value):
+            print(f"  {name} = {'off' if callable(value) else value}: {outcome(site, decisions, rows)}")
 
 
-def outcome(site, decisions):
-    tracker = Tracker()
-    rises = [rise for each in decisions for rise in tracker.take(each, site).raised if rise.reading]
+def outcome(site, decisions, rows):
+    """The watch list changes at once, as if for nothing."""
+    tracker, rises, hidden = Tracker(), [], 0
+    for decision, row in zip(decisions, rows, strict=True):
+        step = tracker.take(as_watched(site, decision, row, wanted(site, tracker, ()).sensors), site)
+        rises += [rise for rise in step.raised if rise.reading]
+        hidden += sum(change == "hidden" for change, _ in step.remarked)
     first = [rise.alarm.sensor for rise in rises if not rise.escalated]
-    return f"{len(first):,} alarms, on {len(set(first)):,} sensors; {len(rises) - len(first):,} raised again"
+    return (
+        f"{len(first):,} alarms, on {len(set(first)):,} sensors; {len(rises) - len(first):,} raised again;"
+        f" {hidden:,} hidden; {len(tracker.outliers.courses):,} active in the end"
+    )
 
 
 def cost(site):

@@ -1,8 +1,12 @@
-"""The alarms that the saved rounds imply, as docs/alarms.md has it, and whether each station listed those."""
+"""The alarms that the saved rounds imply, as docs/alarms.md has it, and whether each station listed those.
+
+It reads verdicts, and no watched values. So it suits a site whose damage does not creep, or reach a crowd.
+"""
 
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+from datetime import datetime
 from fractions import Fraction
 from functools import cache
 from itertools import count, takewhile
@@ -26,6 +30,10 @@ def tag(alarm):
     return alarm.rpartition("-")[0] if alarm.startswith("outlier") else alarm
 
 
+def holds(shelf, round):
+    return datetime.fromisoformat(round["time"]) < datetime.fromisoformat(shelf["until"])
+
+
 def _evidence(round, truth):
     """For each kind, the sensors that count towards an alarm, and those that count towards its end."""
     verdicts = round["channels"].items()
@@ -45,11 +53,13 @@ class Growth:
 
     def __init__(self, value, distance, number):
         self.size, self.baseline, self.number, self.streak = distance, value, number, 0
+        self.value, self.distance = value, distance
         self.new_value = self.new_distance = False
 
     def revise(self, sensor, old, new):
         scale, name = old.step[sensor] / new.step[sensor], new.channel_of[sensor]
         self.size, self.baseline = round(self.size * scale), self.baseline * scale
+        self.value, self.distance = self.value * scale, self.distance * scale
         moved = (old.zero != new.zero) | (old.channel_of != new.channel_of)
         self.new_value |= moved[sensor]
         peers = (old.channel_of == name) | (new.channel_of == name)
@@ -57,15 +67,17 @@ class Growth:
         self.new_distance |= other_k or moved[peers].any()
 
     def doubled(self, value, distance, number, d, on):
-        # What a revision adds is no growth, unless the value has leapt as well.
-        self.baseline = value if self.new_value else self.baseline
-        if self.new_distance and abs(value - self.baseline) < 4 * d:
-            self.size = max(self.size, distance)
+        # What a revision adds is no growth.
+        moved = value - self.value
+        self.baseline += moved * self.new_value
+        if self.new_distance:
+            self.size += max(0, round(distance - self.distance - abs(moved) * (not self.new_value)))
+        self.value, self.distance = value, distance
         self.new_value = self.new_distance = False
         reach, self.number = d / 4 * (number - self.number), number
         self.baseline += np.clip(value - self.baseline, -reach, reach)
         grown = max(distance - self.size, int(abs(value - self.baseline)))
-        self.streak = (self.streak + 1) * (grown >= self.size and grown >= 4 * d)
+        self.streak = (self.streak + 1) * (grown >= self.size)
         if self.streak >= on:
             self.__init__(value, self.size + grown, number)
             return True
@@ -155,7 +167,11 @@ def listings(history, found, rounds):
             raised_again = max((each for each in episode.escalations if each <= number), default=None)
             if saved_in(alarm, raised_again) > listing["notes"]:
                 allowed.add(unseen)
-            if shelf and shelvings.get(shelf["comment"]) == tag(alarm) and number < shelf["until_round"]:
+            if (
+                shelf
+                and shelvings.get(shelf["comment"]) == tag(alarm)
+                and holds(shelf, history.rounds[number])
+            ):
                 allowed = {"shelved"}
             if state not in allowed and (listing["whole"] or state != "closed"):
                 yield "alarms", f"{who} shows {alarm} as {state}, not as {' or '.join(sorted(allowed))}"

@@ -230,7 +230,7 @@ class Recorder:
         if not (site := (await self.ask(station, "/api/site"))[1]):
             return False
         request = {"alarms": [alarm], "comment": comment, "seconds": (rounds - 0.5) * site["round_seconds"]}
-        self.log("shelving", alarm=alarm, comment=comment, rounds=rounds)
+        self.log("shelving", alarm=alarm, comment=comment, seconds=request["seconds"])
         fields, _ = await self.ask(station, "/api/alarms/shelve", request)
         self.log("shelved", **fields, comment=comment)
         return fields["code"] == 200

@@ -1,6 +1,8 @@
 """The webhook's promise, judged as by a receiver that ignores what is not above its last `sequence`."""
 
+import math
 from collections import Counter
+from datetime import datetime, timedelta
 from itertools import chain, pairwise
 
 from harness.promises.alarms import tag
@@ -93,18 +95,24 @@ def _of_actions(history, changes):
 
 
 def _shelves(history, changes):
-    rounds = {act["comment"]: act["rounds"] for act in history.events["shelving"]}
+    spans = {act["comment"]: timedelta(seconds=act["seconds"]) for act in history.events["shelving"]}
+    times = [
+        (number, datetime.fromisoformat(each["time"])) for number, each in sorted(history.rounds.items())
+    ]
     until = {}
     for change in changes:
         shelf, number = tag(change["alarm"]), change["round"]
         if change["change"] == "unshelved":
-            if until.pop(shelf, None) != number:
+            due = until.pop(shelf, None)
+            if due != number and not (due == math.inf and number not in history.rounds):
                 yield f"{change['alarm']} was unshelved in round {number}, when no shelving of it ran out"
             continue
         for overdue in [each for each, end in until.items() if end <= number]:
             yield f"never came: {overdue} was unshelved in round {until.pop(overdue)}"
         if change["change"] == "shelved":
-            until[shelf] = number + rounds.get(change["action"]["comment"], 0)
+            action = change["action"]
+            end = datetime.fromisoformat(action["time"]) + spans.get(action["comment"], timedelta())
+            until[shelf] = next((each for each, time in times if each > number and time >= end), math.inf)
         # An acknowledgement may be of an older alarm, which the shelf does not hold.
         if change["shelved"] != (shelf in until) and (
             change["shelved"] or change["change"] != "acknowledged"

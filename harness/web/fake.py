@@ -25,6 +25,7 @@ from oddspan.detect import exact
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
 from oddspan.log.decision import (
+    Band,
     ChannelVerdict,
     Decision,
     Explanation,
@@ -36,7 +37,7 @@ from oddspan.log.decision import (
 )
 from oddspan.log.record import Tip
 from oddspan.log.revisions import notes_of
-from oddspan.log.values import encode_values
+from oddspan.log.values import Value, encode_values
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.web.server import serve
@@ -101,6 +102,18 @@ def decide_exactly(site, number, steps, unreached=()):
     return Decision(number, status, None, 940, covered, list(unreached), no_reading, channels)
 
 
+def as_watched(site, decision, steps, sensors):
+    """Gives a true decision what a station adds: the values of these sensors, and its histograms."""
+    steps, histograms = np.asarray(steps, float), []
+    for index, channel in enumerate(site.channels):
+        own, width = steps[(site.channel_of == index) & np.isfinite(steps)], channel.threshold_steps or 1
+        cells = zip(*np.unique(own // width * width, return_counts=True), strict=True)
+        histograms.append([Band(int(low), int(low) + width - 1, int(n), False, "pruned") for low, n in cells])
+    listed = {each.sensor for channel in decision.channels for each in (*channel.threshold, *channel.top)}
+    values = [Value(s, int(steps[s]), None) for s in sensors if s not in listed and np.isfinite(steps[s])]
+    return replace(decision, values=encode_values(values), explanation=Explanation(histograms))
+
+
 class Log:
     """What the stations share. After changing `saving`, `leader` or `pending`, call `wake`."""
 
@@ -116,10 +129,11 @@ class Log:
     def site(self):
         return self.history.site
 
-    def revise(self, files, comment=""):
+    def revise(self, files, comment="", operator=""):
         """Rounds that `save` makes from now on are judged under the revision."""
         with self._lock:
-            self.history = self.history.then(revision := self.history.draft(files, comment))
+            revision = replace(self.history.draft(files, comment), operator=operator)
+            self.history = self.history.then(revision)
             for _, body in notes_of(revision):
                 self.save_note(body)
             return revision
@@ -184,7 +198,7 @@ class FakeBackend:
                 raise Conflict(f"someone else has saved revision {base + 1}")
             if not self.log.history.draft(files).changes:
                 raise UserError(f"nothing differs from revision {base}")
-            return self.log.revise(files, comment)
+            return self.log.revise(files, comment, operator)
 
     def status(self):
         log = self.log

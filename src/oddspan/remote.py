@@ -25,9 +25,9 @@ class Remote(StationSource):
     def preview(self, files: SiteFiles) -> Preview:
         return self._post("revisions/preview", Preview, folder=files.folder_name, files=files.packed)
 
-    def revise(self, files: SiteFiles, base: int, comment: str) -> Revision:
+    def revise(self, files: SiteFiles, base: int, comment: str, operator: str | None = None) -> Revision:
         body = {"folder": files.folder_name, "files": files.packed, "base": base, "comment": comment}
-        return self._post("revisions", Revision, **body)
+        return self._post("revisions", Revision, **body, operator=operator)
 
     def works(self) -> list[Works]:
         with self._reading() as client:

@@ -222,7 +222,7 @@ def test_an_acknowledgement_is_confirmed_only_once_it_is_saved(cluster, monkeypa
     monkeypatch.setattr("oddspan.web.actions.SAVE_TIMEOUT_S", 0.1)
     assert post(url, "acknowledge").status_code == 503
     cluster.saving = False
-    assert "nothing was saved" in post(url, "acknowledge").json()["detail"]
+    assert "may still be saved" in post(url, "acknowledge").json()["detail"]
     assert states(url) == {ALARM: "new"}
     (note,) = held
     cluster.save_note(note)
@@ -315,7 +315,8 @@ def shared(tmp_path_factory):
         yield cluster
 
 
-def test_a_restart_reads_only_what_is_new(cluster):
+def test_a_restart_reads_only_what_is_new(cluster, monkeypatch):
+    monkeypatch.setattr(service.SensorValues, "run", lambda _: asyncio.Event().wait())  # It reads rounds too.
     cluster.save(outliers=[4], times=600)
     post(cluster.urls[0], "acknowledge")
     cluster.stop(0)

@@ -1,10 +1,12 @@
 """Alarms across revisions of the site."""
 
 import pytest
+from typer.testing import CliRunner
 
-from harness.sites import with_cells
+from harness.sites import edit_site, with_cells
 from harness.web.fake import served
 from harness.web.helpers import answered, get, http, small_site, without
+from oddspan.cli.main import app
 from oddspan.mesh.battery import LOW_PARTS
 
 ON, OFF, GONE = 3, 10, 10
@@ -61,6 +63,27 @@ def test_damage_that_worsens_just_as_its_peers_are_revised_is_raised_again(clust
         (each["reading"]["value"], each["settings"]["unit"]) for each in (alarm, alarm["escalated"])
     )
     assert (first, again) == ((100, ""), (500, "mm"))
+
+
+def test_another_sensors_new_zero_hides_no_growth(cluster):
+    for number in range(40):
+        if number == 20:
+            cluster.edit(sensors=with_cells("zero", S6="0.1"))
+        cluster.save(outliers={4: (1000 - 8 * number, 160 + 8 * number)})
+    assert [(event["round"], event["severity"]) for event in events(cluster)] == [(2, 3), (26, 4)]
+
+
+def test_a_revision_has_its_author_and_lists_the_alarms_that_it_ended(cluster, tmp_path):
+    cluster.save(outliers=[4, 6], times=ON)
+    folder = edit_site(cluster.site.folder, tmp_path / "edited", **without("S4"))
+    command = ["revise", str(folder), "--to", cluster.urls[0], "--yes", "--operator", "Zoë"]
+    CliRunner().invoke(app, command, catch_exceptions=False)
+    cluster.save(times=OFF + 1)
+    revisions = answered(f"{cluster.urls[0]}/api/revisions")
+    assert [(each["operator"], each["ended_alarms"]) for each in revisions] == [
+        ("", []),
+        ("Zoë", ["outlier-4-2", "outlier-6-2"]),
+    ]
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ from oddspan.alarms.notes import decode_note
 from oddspan.alarms.rules import AlarmId, Tracker
 from oddspan.errors import DecodeError
 from oddspan.log.decision import members, ranges
+from oddspan.log.values import Value
 
 FLAGGED = {"outliers": [4]}
 MISSING = [
@@ -91,6 +92,17 @@ def test_temperature_a_spike_and_a_recovery_raise_nothing_again(site):
 def test_rounds_that_the_first_release_stored_keep_its_rules(site):
     assert play(site, [FLAGGED, FLAGGED, {}] * 9, version=1) == ([], [])
     assert play(site, [hanger(-1000, 200)] * 5 + [hanger(-5000, 4200)] * 9, version=1) == ([2], [])
+
+
+def test_a_slow_loss_that_began_at_the_threshold_is_raised_again_at_each_doubling(site):
+    rounds = [hanger(-number, 40 + number) for number in range(160)]
+    assert severities(site, rounds) == {2: 1, 46: 2, 134: 3}
+
+
+def test_rounds_that_the_second_release_stored_keep_its_rules(site):
+    assert play(site, [hanger(-number, 40 + number) for number in range(160)], version=2) == ([2], [])
+    hidden = {"values": [Value(4, -1000, 3)]}
+    assert play(site, [hanger(-1000, 200)] * 5 + [hidden] * 10, version=2) == ([2], [14])
 
 
 def test_a_channel_with_too_few_readings_does_not_hold_its_neighbours_timer(site):

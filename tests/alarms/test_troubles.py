@@ -123,7 +123,9 @@ def test_damage_that_is_met_after_the_reader_has_left_does_not_end_the_process(t
             await reader
         del reader
         left.set()
-        await asyncio.wait(asyncio.all_tasks() - {asyncio.current_task()})
+        for task in asyncio.all_tasks() - {asyncio.current_task()}:
+            await asyncio.wait([task])
+        await asyncio.get_running_loop().shutdown_default_executor()
         await asyncio.sleep(0)
         gc.collect()
         return unhandled

@@ -122,6 +122,40 @@ def test_works_that_make_no_sense_are_refused_with_the_cause(cluster, body, stat
     assert cause in answer.json()["detail"]
 
 
+@pytest.mark.parametrize(
+    ("body", "words"),
+    [
+        (
+            {"sensors": ["S1"], "start": "soon", **HOUR},
+            "start must be a date and time, such as 2027-03-08T22:00Z",
+        ),
+        ({"sensors": ["S1"], "seconds": 0}, "seconds must be more than 0"),
+        ({"sensors": ["S1"], "operator": " ", **HOUR}, "operator is wrong: a name must not be blank"),
+        ({"region": {"x": [1, None]}, **HOUR}, "region.x must be a number"),
+        ({"sensors": [1] * 5000, **HOUR}, "sensors must be text; " * 3 + "and 4,997 more"),
+        ({"k" * 5000: 1}, "k" * 60 + " is not a known field"),
+        (HOUR, "nothing was saved, because you must name some sensors, or a region"),
+    ],
+    ids=range(7),
+)
+def test_a_refused_plan_gets_a_few_plain_words(cluster, body, words):
+    assert post(cluster, **body).json() == {"detail": words}
+
+
+def test_works_and_their_early_end_are_events_and_a_second_end_is_refused(cluster):
+    plan(cluster, sensors=["S5"], operator="crew", comment="Painting", **HOUR)
+    cluster.save(times=10)
+    post(cluster, "/end", id=1, operator="day shift", comment="Done").raise_for_status()
+    again = post(cluster, "/end", station=1, id=1, operator="night shift", comment="Rained off")
+    assert again.status_code == 409
+    assert "already been ended by day shift" in again.json()["detail"]
+    events = get(f"{cluster.urls[0]}/api/events", sensor="S5")
+    assert [(e["change"], e["alarm"], e["operator"], e["comment"], e["works"]["end"]) for e in events] == [
+        ("works_planned", "works-1", "crew", "Painting", "2027-03-02T09:31:00Z"),
+        ("works_ended", "works-1", "day shift", "Done", "2027-03-02T08:35:30Z"),
+    ]
+
+
 def test_works_are_planned_listed_and_ended_by_command(cluster):
     url = cluster.urls[0]
     now = "works 1, active, from 2027-03-02T08:31:00Z until 2027-03-02T10:31:00Z: S5 (crew: Painting)\n"

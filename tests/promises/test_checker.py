@@ -56,7 +56,10 @@ def saved_round(number, unreached=()):
 
 def change(what, alarm, number, comment=None):
     fields = {"change": what, "alarm": alarm, "round": number, "shelved": what == "shelved"}
-    return fields | {"sensors": {"count": 1}, "action": comment and {"comment": comment}}
+    return fields | {
+        "sensors": {"count": 1},
+        "action": comment and {"comment": comment, "time": saved_round(number)["time"]},
+    }
 
 
 class Run:
@@ -118,7 +121,7 @@ class Run:
 
     def deliver(self):
         """All that a webhook is due. S6 is shelved for two rounds, and S9 never has a reading."""
-        self.add("shelving", 70, alarm="outlier-6-2", comment="later", rounds=2)
+        self.add("shelving", 70, alarm="outlier-6-2", comment="later", seconds=45)
         self.add("shelved", 70.5, comment="later")
         timed = [(69, change("raised", f"outlier-{sensor}-2", 2)) for sensor in (6, 7, 8)]
         timed += [(70.5, change("shelved", "outlier-6-2", 2, "later"))]
@@ -226,8 +229,10 @@ def deliver_late(run):
 
 
 def shelve_too_long(run):
-    run.add("shelving", 70, alarm="outlier-6-2", comment="later", rounds=2)
-    run.list_alarms(4, S6="shelved", shelves={"outlier-6-2": {"comment": "later", "until_round": 4}})
+    run.add("shelving", 70, alarm="outlier-6-2", comment="later", seconds=45)
+    run.list_alarms(
+        4, S6="shelved", shelves={"outlier-6-2": {"comment": "later", "until": saved_round(4)["time"]}}
+    )
 
 
 def send_a_fifth(run):
@@ -452,7 +457,9 @@ def test_true_alarms_and_a_webhook_with_refusals_and_twenty_repeats_pass(truth):
     deliver_again(run, 20)
     run.deliveries.insert(50, run.deliveries[50] | {"refused": True})
     run.list_alarms(2)
-    run.list_alarms(3, 9, 99, S6="shelved", shelves={"outlier-6-2": {"comment": "later", "until_round": 4}})
+    run.list_alarms(
+        3, 9, 99, S6="shelved", shelves={"outlier-6-2": {"comment": "later", "until": saved_round(4)["time"]}}
+    )
     run.list_alarms(20, 600, 610)
     assert broken(truth, run) == {}
 

@@ -6,6 +6,7 @@ import pytest
 from harness.scenes import played
 from harness.sites import random_site, write_site
 from harness.web.fake import decide
+from oddspan.alarms.outliers import Outliers
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.severity import Course
 from oddspan.alarms.watched import WORST_ALARMS, wanted
@@ -34,7 +35,7 @@ def line_site(folder, sensors=SENSORS, channels=CHANNELS, **alarms):
 
 
 def in_alarm(sizes):
-    return Tracker(courses={sensor: Course(size, 0, 0) for sensor, size in sizes.items()})
+    return Tracker(outliers=Outliers({sensor: Course(size, 0, 0) for sensor, size in sizes.items()}))
 
 
 def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_crowd(tmp_path):
@@ -127,6 +128,15 @@ def test_a_new_leader_keeps_the_list_that_the_mesh_holds(mesh, tmp_path):
     decision, said = paced(mesh)
     assert values_of(decision)[5].value == STEPS[5]
     assert Query.decode(said[-1][2].plan).lanes[0].watched == Query.decode(before).lanes[0].watched
+
+
+def test_a_station_that_has_not_been_told_yet_keeps_watching_those_whom_the_mesh_watches(mesh, tmp_path):
+    mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
+    paced(mesh)
+    roster = mesh.channels, mesh.channel_of, mesh.home, 3
+    mesh.conductor = Conductor(*roster, mesh.settings, False, watcher=Watcher(load_site(tmp_path)))
+    mesh.conductor.lead(2, mesh.round)
+    assert all(5 in values_of(paced(mesh)[0]) for _ in range(2 * PATIENCE_ROUNDS))
 
 
 def test_a_round_gives_back_its_values_with_those_of_its_lists(tmp_path):

@@ -2,22 +2,24 @@
 
 import sqlite3
 from collections.abc import Iterator
-from typing import Any, Final, NamedTuple, get_args
+from typing import Any, Final, Literal, NamedTuple, get_args
 
 import msgspec
 from msgspec import Struct, field
 
+from oddspan.alarms.outliers import Remarks
 from oddspan.alarms.revised import Ending
 from oddspan.alarms.rules import Range, Rise, Run, RunKind, Tracker
 from oddspan.alarms.runs import blocks_holding
 from oddspan.alarms.works import Booking
-from oddspan.api.models import AlarmState, ChangeKind, UnsavedKind
+from oddspan.api.models import ActionKind, AlarmState, ChangeKind, UnsavedKind, WorksKind
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
 FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
 SHOWN_ACTIONS: Final = 20
+SHOWN_ENDINGS: Final = 1000
 VALUE_BLOCK: Final = 256
 """Rounds. A longer block makes the file smaller, and a sensor's scattered values slower to find."""
 STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
@@ -27,7 +29,8 @@ SCHEMA: Final = """
 CREATE TABLE progress (basis TEXT PRIMARY KEY, body BLOB);
 CREATE TABLE acts (
     note INTEGER PRIMARY KEY, nonce BLOB UNIQUE, body BLOB,
-    round INTEGER, operator TEXT, comment TEXT, rounds INTEGER
+    deed BLOB,             -- its Deed, if it took effect
+    refusal TEXT           -- why it took none
 );
 CREATE TABLE alarms (
     id TEXT PRIMARY KEY, tag TEXT, raised INTEGER, cleared INTEGER, severity INTEGER,
@@ -36,6 +39,8 @@ CREATE TABLE alarms (
     acknowledged INTEGER,  -- the first act to acknowledge it since then
     shelf INTEGER,         -- the act that holds it now
     ending BLOB,           -- its Ending, if a revision ended it
+    ended_by INTEGER,      -- that revision
+    remarks BLOB,          -- its last Remarks, once it has cleared
     replaced DEFAULT 0,    -- the next alarm took its place, so it awaits no acknowledgement
     state INTEGER AS (     -- a place in STATES
         CASE WHEN shelf NOT NULL THEN 2 WHEN cleared IS NULL THEN acknowledged NOT NULL
@@ -45,13 +50,18 @@ CREATE TABLE alarms (
 CREATE INDEX listed ON alarms (state, raised DESC, tag) WHERE state < 4;
 CREATE INDEX by_tag ON alarms (tag, raised);
 CREATE INDEX by_shelf ON alarms (shelf) WHERE shelf NOT NULL;
+CREATE INDEX by_ender ON alarms (ended_by, cleared) WHERE ended_by NOT NULL;
 CREATE TABLE events (
     number INTEGER PRIMARY KEY, sequence INTEGER, round INTEGER, change TEXT, alarm TEXT,
     shelved INTEGER, severity INTEGER, act INTEGER,
-    escalation BLOB        -- the Rise, if it was raised again
+    escalation BLOB,       -- the Rise, if it was raised again
+    remarks BLOB,
+    works INTEGER,         -- those that it is about, in place of an alarm
+    time_ms INTEGER        -- if that is not its round's
 );
 CREATE INDEX by_sequence ON events (sequence);
 CREATE INDEX by_round ON events (round);
+CREATE INDEX by_time ON events (time_ms) WHERE time_ms NOT NULL;
 CREATE INDEX by_alarm ON events (alarm);
 CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WITHOUT ROWID;
 CREATE TABLE runs (
@@ -66,15 +76,54 @@ _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FRO
 _RISE: Final = msgspec.msgpack.Decoder(Rise)
 _BOOKING: Final = msgspec.msgpack.Decoder(Booking)
 _ENDING: Final = msgspec.msgpack.Decoder(Ending)
+_REMARKS: Final = msgspec.msgpack.Decoder(Remarks)
+
+
+class Shelf(NamedTuple):
+    """It ends with the first round from `until_ms` on. An earlier version's goes by its round."""
+
+    act: int
+    until_round: int
+    until_ms: int | None
+
+    def holds(self, tracker: Tracker, site: Site) -> bool:
+        """In the last round that the tracker has taken."""
+        if self.until_ms is None:
+            return tracker.rounds <= self.until_round
+        return tracker.schedule.time_ms(tracker.rounds - 1, site) < self.until_ms
 
 
 class Deed(NamedTuple):
-    """An act, and the last round before it in the log. `rounds` is as in `Act`."""
+    """An act, and the last round before it in the log. Without `time_ms`, it has that round's time."""
 
     round: int
+    time_ms: int | None
     operator: str
     comment: str
-    rounds: int | None
+    change: Literal[ActionKind, WorksKind] | None
+    """None for a pin."""
+    shelf: Shelf | None = None
+
+
+_DEED: Final = msgspec.msgpack.Decoder(Deed)
+
+
+class Window(NamedTuple):
+    """A span of time, and the rounds that lie in it."""
+
+    rounds: range
+    since_ms: int
+    until_ms: int
+
+
+class WorksHappening(NamedTuple):
+    """An event that is about works, as they were planned."""
+
+    number: int
+    round: int
+    id: int
+    booking: Booking
+    deed: Deed
 
 
 class Happening(NamedTuple):
@@ -88,6 +137,7 @@ class Happening(NamedTuple):
     severity: int
     deed: Deed | None
     ending: Ending | None = None
+    remarks: Remarks | None = None
 
 
 class Episode(NamedTuple):
@@ -101,6 +151,7 @@ class Episode(NamedTuple):
     shelved: Deed | None
     deeds: list[Deed]
     ending: Ending | None
+    remarks: Remarks | None
     revision: int
     """The last round's while it is active, and then the one under which it rose."""
 
@@ -130,8 +181,8 @@ class Progress(Struct):
     round_digest: bytes = b""
     notes: int = 0
     note_digest: bytes = b""
-    shelves: dict[str, tuple[int, int]] = field(default_factory=dict)
-    """By tag: the act that shelved it, and until which round."""
+    shelves: dict[str, Shelf] = field(default_factory=dict)
+    """By tag."""
     sequence: int = -1
     """The number that a delivery of the last record would have."""
     numbered: bool = False
@@ -158,10 +209,15 @@ class Episodes:
     def rounds(self) -> int:
         return self.progress.tracker.rounds
 
-    def act(self, nonce: bytes) -> bytes | None:
-        """The note that was saved with this nonce."""
-        body: bytes | None = self._value("SELECT body FROM acts WHERE nonce = ?", nonce)
-        return body
+    def act(self, nonce: bytes) -> tuple[bytes, str | None] | None:
+        """The note that was saved with this nonce, and why it took no effect, if so."""
+        query = "SELECT body, refusal FROM acts WHERE nonce = ?"
+        row: tuple[bytes, str | None] | None = self._db.execute(query, (nonce,)).fetchone()
+        return row
+
+    def ended_by(self, revision: int) -> list[str]:
+        query = "SELECT id FROM alarms WHERE ended_by = ? ORDER BY cleared, rowid LIMIT ?"
+        return [alarm for (alarm,) in self._db.execute(query, (revision, SHOWN_ENDINGS))]
 
     def has_alarm(self, alarm: str) -> bool:
         return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
@@ -229,16 +285,24 @@ class Episodes:
         after: int,
         limit: int,
         before: int | None = None,
-        rounds: range | None = None,
+        window: Window | None = None,
         sensor: int | None = None,
         alarm: str | None = None,
-    ) -> list[Happening]:
+    ) -> list[Happening | WorksHappening]:
         """The first `limit` that match or, with `before`, the last. Either way they are in order."""
-        stop = self._first_event(self.rounds if rounds is None else rounds.stop)
-        bindings: dict[str, Any] = {"alarm": alarm, "limit": limit}
-        bindings["after"] = after if rounds is None else max(after, self._first_event(rounds.start) - 1)
+        stop = self._first_event(self.rounds if window is None else window.rounds.stop)
+        bindings: dict[str, Any] = {"alarm": alarm, "limit": limit, "after": after}
         bindings["before"] = stop if before is None else min(before, stop)
         clauses = "number > :after AND number < :before"
+        if window is not None:
+            # An action in a standstill comes long after its round.
+            first = self._first_event(window.rounds.start)
+            query = "SELECT min(number) FROM events INDEXED BY by_time WHERE time_ms >= ?"
+            earliest = min(first, self._value(query, window.since_ms) or first)
+            clauses += " AND coalesce(time_ms >= :since AND time_ms < :until, number >= :first)"
+            bindings.update(
+                after=max(after, earliest - 1), first=first, since=window.since_ms, until=window.until_ms
+            )
         if alarm is not None:
             clauses += " AND alarm = :alarm"
         if sensor is not None:
@@ -247,7 +311,7 @@ class Episodes:
         clauses += f" ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
         return sorted(self._happenings(clauses, **bindings), key=lambda event: event.number)
 
-    def next_changes(self, after: int | None) -> tuple[int, list[Happening]] | None:
+    def next_changes(self, after: int | None) -> tuple[int, list[Happening | WorksHappening]] | None:
         """The first delivery after the one with that number: its own number, and its events."""
         if after is None:
             query = "SELECT sequence FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
@@ -272,35 +336,44 @@ class Episodes:
         return number
 
     def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
-        active = self.progress.tracker.active()
-        query = "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf, ending"
+        tracker = self.progress.tracker
+        wanting = tracker.wanting()
+        query = (
+            "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf, ending, remarks"
+        )
         actions = "SELECT act FROM events WHERE alarm = ? AND act NOT NULL ORDER BY number DESC LIMIT ?"
         for row in self._db.execute(f"{query} FROM alarms WHERE {clauses}", bindings):
-            alarm, body, state, cleared, severity, escalation, acknowledged, shelf, ending = row
-            origin = _RISE.decode(body)
+            alarm, body, state, cleared, severity, escalation, acknowledged, shelf, ending, remarks = row
+            origin, active = _RISE.decode(body), cleared is None
+            again = escalation and next(self._happenings("number = :number", number=escalation))
             yield Episode(
                 origin,
                 STATES[state],
                 cleared,
-                active.get(origin.alarm, origin.sensors),
+                wanting.get(origin.alarm, []) if active and not origin.reading else origin.sensors,
                 severity,
-                None if escalation is None else self.events(escalation - 1, 1)[0],
+                again if isinstance(again, Happening) else None,
                 None if acknowledged is None else self._deed(acknowledged),
                 None if shelf is None else self._deed(shelf),
                 [self._deed(act) for (act,) in self._db.execute(actions, (alarm, SHOWN_ACTIONS))][::-1],
                 ending and _ENDING.decode(ending),
-                self.site.revision if cleared is None else origin.revision,
+                tracker.remarks_on(origin.alarm) if active else remarks and _REMARKS.decode(remarks),
+                self.site.revision if active else origin.revision,
             )
 
-    def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening]:
-        query = """SELECT number, round, change, shelved, severity, act,
+    def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening | WorksHappening]:
+        query = """SELECT number, round, change, shelved, severity, act, remarks, works,
             coalesce(escalation, (SELECT origin FROM alarms WHERE id = alarm)),
             iif(change = 'cleared', (SELECT ending FROM alarms WHERE id = alarm), NULL) FROM events"""
         for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
-            number, round, change, shelved, severity, act, rise, ending = row
+            number, round, change, shelved, severity, act, remarks, works, rise, ending = row
+            if works:
+                booking = _BOOKING.decode(self._value("SELECT booking FROM works WHERE id = ?", works))
+                yield WorksHappening(number, round, works, booking, self._deed(act))
+                continue
             deed = None if act is None else self._deed(act)
-            ending = ending and _ENDING.decode(ending)
-            yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed, ending)
+            more = ending and _ENDING.decode(ending), remarks and _REMARKS.decode(remarks)
+            yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed, *more)
 
     def _works(self, clauses: str, *bindings: Any) -> list[Planned]:
         live = self.progress.tracker.schedule.bookings
@@ -317,8 +390,7 @@ class Episodes:
         ]
 
     def _deed(self, note: int) -> Deed:
-        query = "SELECT round, operator, comment, rounds FROM acts WHERE note = ?"
-        return Deed(*self._db.execute(query, (note,)).fetchone())
+        return _DEED.decode(self._value("SELECT deed FROM acts WHERE note = ?", note))
 
     def _blocks(self, sensor: int) -> str:
         return str(blocks_holding(sensor, self.site.sensors))

@@ -5,6 +5,7 @@ same alarms and the same events. Rounds alone raise and clear an episode; notes 
 A snapshot also stores the `Progress`, so a start takes only what came after it.
 """
 
+import math
 import sys
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -15,7 +16,8 @@ from typing import Final, Protocol, TypeVar
 import msgspec
 
 from oddspan.alarms import snapshot
-from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, VALUE_BLOCK, Episodes, Progress
+from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, VALUE_BLOCK, Deed, Episodes, Progress, Shelf
+from oddspan.alarms.former import has_first_rules
 from oddspan.alarms.notes import (
     Act,
     Action,
@@ -24,15 +26,15 @@ from oddspan.alarms.notes import (
     Numbering,
     Pin,
     Works,
-    change_of,
     decode_note,
 )
-from oddspan.alarms.rules import Rise, has_first_rules
+from oddspan.alarms.rules import Rise
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.snapshot import Untrusted
 from oddspan.alarms.watched import wanted
+from oddspan.alarms.works import works_name
 from oddspan.api.backend import Unavailable, Wanted
-from oddspan.api.models import ChangeKind
+from oddspan.api.models import ChangeKind, WorksKind
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Ranges
 from oddspan.log.record import Entry, Note
@@ -45,6 +47,7 @@ SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
 _VERSION: Final = 8
+_WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
@@ -115,7 +118,7 @@ class AlarmIndex(Episodes):
                 progress.notes, progress.note_digest = note.number + 1, note.digest
             if entry:
                 progress.sequence = self.next_sequence
-                self._take_round(Decision.decode(entry.body, explained=False))
+                self._take_round(entry.body)
                 progress.round_digest = entry.digest
         self._db.commit()
 
@@ -127,24 +130,33 @@ class AlarmIndex(Episodes):
     def wanted(self) -> Wanted:
         return wanted(self.site, self.progress.tracker, self.progress.pins)
 
-    def _take_round(self, decision: Decision) -> None:
-        round, shelves = decision.round, self.progress.shelves
+    def _take_round(self, body: bytes) -> None:
+        decision = Decision.decode(body, explained=False)
+        round, tracker = decision.round, self.progress.tracker
         site = self._history.sites[decision.revision]
         if decision.revision != self.progress.tracker.revision:
             self._drop_charges_beyond(site.roster)
-        step = self.progress.tracker.take(decision, site)
-        for tag in sorted(tag for tag, (_, until) in shelves.items() if until <= round):
+        step = tracker.take(decision, site, lambda: Decision.decode(body).explanation)
+        for alarm in step.cleared:
+            ending, remarks = step.endings.get(str(alarm)), step.remarks.get(alarm)
+            self._db.execute(
+                "UPDATE alarms SET cleared = ?, ending = ?, ended_by = ?, remarks = ? WHERE id = ?",
+                (round, _encoded(ending), ending and ending.revision, _encoded(remarks), str(alarm)),
+            )
+        for tag in sorted(
+            tag for tag, shelf in self.progress.shelves.items() if not shelf.holds(tracker, site)
+        ):
             self._move_shelf(tag, None)
             self._record("unshelved", self._latest(tag), round)
-        for alarm in map(str, step.cleared):
-            ending = msgspec.msgpack.encode(step.endings[alarm]) if alarm in step.endings else None
-            self._db.execute("UPDATE alarms SET cleared = ?, ending = ? WHERE id = ?", (round, ending, alarm))
-            self._record("cleared", alarm, round)
+        for alarm in step.cleared:
+            self._record("cleared", str(alarm), round)
         for rise in step.raised:
             if rise.escalated:
                 self._escalate(rise, round)
             else:
                 self._raise(rise, replacing=has_first_rules(decision))
+        for change, alarm in step.remarked:
+            self._record(change, str(alarm), round)
         self._file_values(decision)
         for sensor, parts in decision.charges:
             self.progress.charged += self.charge_of(sensor) is None
@@ -181,14 +193,19 @@ class AlarmIndex(Episodes):
             " WHERE id = ?2",
             (replacing, self._latest(tag)),
         )
-        shelf, _ = self.progress.shelves.get(tag, (None, None))
+        shelf = self.progress.shelves.get(tag)
         db.execute(
             "INSERT INTO alarms (id, tag, raised, severity, origin, shelf) VALUES (?, ?, ?, ?, ?, ?)",
-            (alarm, tag, rise.alarm.raised, rise.severity, msgspec.msgpack.encode(rise), shelf),
+            (alarm, tag, rise.alarm.raised, rise.severity, msgspec.msgpack.encode(rise), shelf and shelf.act),
         )
-        blocks = (block for start, stop in rise.sensors for block in blocks_tiling(start, stop))
-        db.executemany("INSERT OR IGNORE INTO members VALUES (?, ?)", ((block, alarm) for block in blocks))
+        self._file_members(alarm, rise.sensors)
         self._record("raised", alarm, rise.alarm.raised)
+
+    def _file_members(self, subject: str, sensors: Ranges) -> None:
+        blocks = (block for start, stop in sensors for block in blocks_tiling(start, stop))
+        self._db.executemany(
+            "INSERT OR IGNORE INTO members VALUES (?, ?)", ((each, subject) for each in blocks)
+        )
 
     def _escalate(self, rise: Rise, round: int) -> None:
         self._db.execute(
@@ -219,47 +236,97 @@ class AlarmIndex(Episodes):
         progress.sequence, progress.numbered = max(progress.sequence, floor), True
 
     def _take_act(self, note: Note, act: Action) -> None:
-        db, round = self._db, note.rounds_before - 1
-        rounds = act.rounds if isinstance(act, Act) else None
-        row = note.number, act.nonce, note.body, round, act.operator, act.comment, rounds
-        db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
+        deed, refusal = self._as_deed(note, act), self._refusal(act)
+        row = note.number, act.nonce, note.body, None if refusal else _encoded(deed), refusal
+        self._db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?)", row)
+        if refusal:
+            return
         if isinstance(act, Works | EndWorks):
-            return self._take_works(note.number, act)
-        if isinstance(act, Pin):
+            self._take_works(note.number, act, deed)
+        elif isinstance(act, Act):
+            self._act_on_alarms(note.number, act, deed)
+        else:
             self.progress.pins.pop(act.sensor, None)
             if act.pinned:
                 self.progress.pins[act.sensor] = note.number
-            return
+
+    def _as_deed(self, note: Note, act: Action) -> Deed:
+        round, schedule = note.rounds_before - 1, self.progress.tracker.schedule
+        time_ms = shelf = None
+        if isinstance(act, Act) and act.rounds:
+            shelf = Shelf(note.number, round + act.rounds, None)
+        if act.stamp:
+            schedule.date(act.stamp.first_round_ms)
+            round_ms = schedule.time_ms(round, self.site)
+            time_ms = act.stamp.now_ms and max(act.stamp.now_ms, round_ms)
+            if isinstance(act, Act) and act.lasts_ms:
+                until_ms = (time_ms or round_ms) + act.lasts_ms
+                rounds = math.ceil((until_ms - round_ms) / (1000 * self.site.interval_s))
+                shelf = Shelf(note.number, round + rounds, until_ms)
+        change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
+        return Deed(round, time_ms, act.operator, act.comment, change, shelf)
+
+    def _refusal(self, act: Action) -> str | None:
+        if isinstance(act, Act) and act.seen_round is not None and act.change != "unshelved":
+            query = "SELECT round FROM alarms JOIN events ON number = alarms.escalation WHERE id = ?"
+            for alarm in act.alarms:
+                if (self._value(query, alarm) or -1) > act.seen_round:
+                    return f"{alarm} was raised again after you saw it; look at it once more"
+        elif isinstance(act, Pin) and act.pinned:
+            site = self.site
+            pins = {s for s in (*self.progress.pins, act.sensor) if s >= site.sensors or site.in_use([s])[0]}
+            if act.sensor not in pins:
+                return "that sensor is retired"
+            if act.sensor not in self.progress.pins and len(pins) > site.alarms.watched_sensors:
+                return (
+                    f"at most {site.alarms.watched_sensors} sensors are watched, and all of them are pinned"
+                )
+        elif isinstance(act, EndWorks) and act.id not in self.progress.tracker.schedule.bookings:
+            ender = next((each.ended.operator for each in self.works_with(act.id) if each.ended), None)
+            return f"works {act.id} " + (
+                f"have already been ended by {ender}" if ender else "are already over"
+            )
+        return None
+
+    def _act_on_alarms(self, note: int, act: Act, deed: Deed) -> None:
         for alarm in act.alarms:
             # An alarm that was named under other delays may not exist under these.
             if (tag := self._value("SELECT tag FROM alarms WHERE id = ?", alarm)) is None:
                 continue
-            if act.rounds is None:
+            if act.change == "acknowledged":
                 query = "UPDATE alarms SET acknowledged = coalesce(acknowledged, ?) WHERE id = ?"
-                db.execute(query, (note.number, alarm))
-            elif act.rounds:
-                self._move_shelf(tag, (note.number, round + act.rounds))
-                db.execute(
-                    "UPDATE alarms SET shelf = ? WHERE id IN (?, ?)", (note.number, alarm, self._latest(tag))
-                )
+                self._db.execute(query, (note, alarm))
             else:
-                self._move_shelf(tag, None)
-            self._record(change_of(act.rounds), alarm, round, note.number)
+                self._move_shelf(tag, deed.shelf)
+            if deed.shelf:
+                query = "UPDATE alarms SET shelf = ? WHERE id IN (?, ?)"
+                self._db.execute(query, (note, alarm, self._latest(tag)))
+            self._record(act.change, alarm, deed.round, note, time_ms=deed.time_ms)
 
-    def _take_works(self, note: int, act: Works | EndWorks) -> None:
+    def _take_works(self, note: int, act: Works | EndWorks, deed: Deed) -> None:
         db, schedule = self._db, self.progress.tracker.schedule
         if isinstance(act, Works):
             works_id = self._value("SELECT coalesce(max(id), 0) + 1 FROM works")
-            booking = msgspec.msgpack.encode(schedule.book(works_id, act, self.rounds, self.site))
-            db.execute("INSERT INTO works VALUES (?, ?, ?, NULL)", (works_id, note, booking))
-        elif schedule.bookings.pop(act.id, None):
-            db.execute("UPDATE works SET ended = ? WHERE id = ?", (note, act.id))
+            booking = schedule.book(works_id, act, self.rounds, self.site)
+            db.execute("INSERT INTO works VALUES (?, ?, ?, NULL)", (works_id, note, _encoded(booking)))
+            self._file_members(works_name(works_id), booking.sensors)
+        else:
+            del schedule.bookings[works_id := act.id]
+            db.execute("UPDATE works SET ended = ? WHERE id = ?", (note, works_id))
+        # Earlier versions made no such events, and the numbers of those that they did make must stay.
+        if act.stamp:
+            place = self.progress.sequence, max(deed.round, 0), deed.time_ms
+            db.execute(
+                "INSERT INTO events (sequence, round, time_ms, alarm, act, works) VALUES (?, ?, ?, ?, ?, ?)",
+                (*place, works_name(works_id), note, works_id),
+            )
 
-    def _move_shelf(self, tag: str, shelf: tuple[int, int] | None) -> None:
+    def _move_shelf(self, tag: str, shelf: Shelf | None) -> None:
         """Puts what the tag's shelf holds on another one, or on none."""
         if old := self.progress.shelves.pop(tag, None):
             query = "UPDATE alarms SET shelf = ? WHERE shelf = ? AND tag = ?"
-            self._db.execute(query, (shelf[0] if shelf else None, old[0], tag))
+            self._db.execute(query, (shelf and shelf.act, old.act, tag))
         if shelf:
             self.progress.shelves[tag] = shelf
 
@@ -274,12 +341,21 @@ class AlarmIndex(Episodes):
         round: int,
         act: int | None = None,
         escalation: bytes | None = None,
+        time_ms: int | None = None,
     ) -> None:
-        self._db.execute(
-            "INSERT INTO events SELECT NULL, ?, ?, ?, id, shelf NOT NULL, severity, ?, ?"
-            " FROM alarms WHERE id = ?",
-            (self.progress.sequence, round, change, act, escalation, alarm),
+        origin = msgspec.msgpack.decode(
+            self._value("SELECT origin FROM alarms WHERE id = ?", alarm), type=Rise
         )
+        remarks = _encoded(self.progress.tracker.remarks_on(origin.alarm))
+        self._db.execute(
+            "INSERT INTO events SELECT NULL, ?, ?, ?, id, shelf NOT NULL, severity, ?, ?,"
+            " iif(cleared IS NULL, ?, remarks), NULL, ? FROM alarms WHERE id = ?",
+            (self.progress.sequence, round, change, act, escalation, remarks, time_ms, alarm),
+        )
+
+
+def _encoded(value: object) -> bytes | None:
+    return None if value is None else msgspec.msgpack.encode(value)
 
 
 def _basis(history: History) -> str:

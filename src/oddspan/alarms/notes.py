@@ -1,17 +1,26 @@
 """What the replicated log of notes holds: operators' actions, and the webhook's progress."""
 
-from typing import Literal
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
-from oddspan.api.models import Region
+from oddspan.api.models import ActionKind, Region
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Ranges
 
 
+class Stamp(NamedTuple):
+    """When an action was asked for. Those that earlier versions saved have none."""
+
+    first_round_ms: int
+    """It dates the rounds that have no time of their own."""
+    now_ms: int | None
+    """The true time, in a cluster that runs by it. Otherwise the site's time is that of the last round."""
+
+
 class Act(Struct, frozen=True, array_like=True, tag=1):
-    """An acknowledgement or, with `rounds`, a shelving for so many rounds. Zero ends a shelving."""
+    """An acknowledgement or, with `lasts_ms`, a shelving for so long. Zero ends a shelving."""
 
     nonce: bytes
     """Makes a note that was saved twice, or a request that was sent twice, count once."""
@@ -19,11 +28,16 @@ class Act(Struct, frozen=True, array_like=True, tag=1):
     operator: str
     comment: str
     rounds: int | None = None
+    """What earlier versions saved in place of `lasts_ms`."""
+    lasts_ms: int | None = None
+    seen_round: int | None = None
+    """The last round of which the operator knew."""
+    stamp: Stamp | None = None
 
-
-def change_of(rounds: int | None) -> Literal["acknowledged", "shelved", "unshelved"]:
-    """What an `Act` with these `rounds` does."""
-    return "acknowledged" if rounds is None else "shelved" if rounds else "unshelved"
+    @property
+    def change(self) -> ActionKind:
+        span = self.rounds if self.lasts_ms is None else self.lasts_ms
+        return "acknowledged" if span is None else "shelved" if span else "unshelved"
 
 
 class Delivered(Struct, frozen=True, array_like=True, tag=2):
@@ -49,6 +63,7 @@ class Pin(Struct, frozen=True, array_like=True, tag=8):
     pinned: bool
     operator: str
     comment: str
+    stamp: Stamp | None = None
 
 
 class Works(Struct, frozen=True, array_like=True, tag=9):
@@ -62,14 +77,14 @@ class Works(Struct, frozen=True, array_like=True, tag=9):
     lasts_ms: int
     """Counts only without `end_ms`."""
     first_round_ms: int
-    """It dates the rounds that have no time of their own."""
     operator: str
     comment: str
+    stamp: Stamp | None = None
 
-    def period(self, next_round_ms: int) -> tuple[int, int]:
-        """Its start and its end, if it is saved just before that round."""
-        start_ms = next_round_ms if self.start_ms is None else self.start_ms
-        return max(start_ms, next_round_ms), start_ms + self.lasts_ms if self.end_ms is None else self.end_ms
+    def period(self, earliest_ms: int) -> tuple[int, int]:
+        """Its start and its end, if it can begin no earlier than that."""
+        start_ms = earliest_ms if self.start_ms is None else self.start_ms
+        return max(start_ms, earliest_ms), start_ms + self.lasts_ms if self.end_ms is None else self.end_ms
 
 
 class EndWorks(Struct, frozen=True, array_like=True, tag=10):
@@ -77,6 +92,7 @@ class EndWorks(Struct, frozen=True, array_like=True, tag=10):
     id: int
     operator: str
     comment: str
+    stamp: Stamp | None = None
 
 
 Action = Act | Pin | Works | EndWorks

@@ -3,7 +3,8 @@
 They carry over, with their acknowledgements and shelves. Only a retired sensor leaves its alarms at once. An
 outlier whose terms have changed goes on by the usual delays, but is *in doubt* until a round has confirmed it
 under the new terms. If it clears before that, the revision may have ended it, and the event says so. The same
-goes for a low battery whose capacity has been raised.
+goes for a low battery whose capacity has been raised. An outlier that is already hidden is put in doubt only
+by a change of its own zero or channel.
 """
 
 from functools import cache
@@ -68,15 +69,21 @@ class Terms:
         }
         return [cause for cause, has_changed in changed.items() if has_changed]
 
+    def moves_value(self, sensor: int) -> bool:
+        return bool({"channel", "zero"}.intersection(self.changes(sensor)))
+
+    def scale(self, sensor: int) -> float:
+        """How many new steps make an old one."""
+        before, after = self._channels(sensor)
+        return before.resolution / after.resolution
+
     def carry(self, course: Course, sensor: int) -> Course:
         """The sensor's course in the new steps."""
-        (before, after), changes = self._channels(sensor), set(self.changes(sensor))
-        if changes & {"channel", "zero"}:
+        if self.moves_value(sensor):
             course = course._replace(revised="value")
-        elif changes & {"k", "peers"}:
+        elif {"k", "peers"}.intersection(self.changes(sensor)):
             course = course._replace(revised=course.revised or "distance")
-        scale = before.resolution / after.resolution
-        return course._replace(size=round(course.size * scale), baseline=course.baseline * scale)
+        return course.scaled(self.scale(sensor))
 
     def _channels(self, sensor: int) -> list[Channel]:
         return [site.channels[site.channels_of([sensor])[0]] for site in self._sites]

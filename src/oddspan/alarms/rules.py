@@ -6,24 +6,27 @@ after `off` rounds of "absent" with no "present" among them. "Unknown" holds the
 data never clears an alarm, and why a lossy link cannot keep one from being raised. It does not end a run
 either.
 
-An outlier alarm belongs to one sensor. Sensors that go missing and reach the delay in the same round share
-one alarm, which clears when the last of them is back. So do those that report a low battery together.
+An outlier alarm belongs to one sensor. Its condition is present while the sensor is listed, or is hidden, or
+hides another: see `homes.py`. Sensors that go missing and reach the delay in the same round share one alarm,
+which clears when the last of them is back. So do those that report a low battery together.
 
 All state is kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs
 time in proportion to its lists of ranges, however many sensors they hold.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from enum import Enum
 from itertools import compress
 from typing import Final, Literal, NamedTuple, TypeVar
 
 from msgspec import Struct, field
 
+from oddspan.alarms.former import has_first_rules, has_former_rules
+from oddspan.alarms.outliers import Judged, Outliers, Remarks
 from oddspan.alarms.revised import SETTLING_ROUNDS, Ending, Terms
-from oddspan.alarms.severity import Course, absence_severity, outlier_severity
+from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.works import Schedule
-from oddspan.log.decision import Decision, Outlier, ranges
+from oddspan.log.decision import Decision, Explanation, Outlier, members, ranges
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.site.load import Site
 
@@ -100,6 +103,9 @@ class Step(NamedTuple):
     ended: list[Run]
     endings: dict[str, Ending]
     """By id, for those of the cleared alarms that have ended through a revision."""
+    remarks: dict[AlarmId, Remarks]
+    """The last on each outlier alarm that has cleared."""
+    remarked: list[tuple[Literal["confirmed", "hidden"], AlarmId]]
 
 
 class Tracker(Struct):
@@ -110,26 +116,31 @@ class Tracker(Struct):
     timers: dict[Kind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
     runs: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
     """The stretches whose runs have not ended, with the first and last round of each so far."""
-    courses: dict[int, Course] = field(default_factory=dict)
-    """By sensor, for the active outlier alarms."""
+    outliers: Outliers = field(default_factory=Outliers)
     revision: int = 0
     endings: dict[str, Ending] = field(default_factory=dict)
     """By id, for the active alarms that a revision has put in doubt."""
     schedule: Schedule = field(default_factory=Schedule)
 
-    def take(self, decision: Decision, site: Site) -> Step:
-        """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
+    def take(self, decision: Decision, site: Site, explain: Callable[[], Explanation] | None = None) -> Step:
+        """`site` is under the decision's revision. Rounds that are skipped count as unknown.
+
+        `explain` is for a decision that was decoded without its explanation, which few rounds need.
+        """
         assert decision.round >= self.rounds
         self.rounds = decision.round + 1
-        step = Step([], [], [], {})
-        step.cleared.extend(self._revise(site, decision.round))
+        step, judged = (
+            Step([], [], [], {}, {}, []),
+            Judged(decision, site, explain or (lambda: decision.explanation)),
+        )
+        self._clear(self._revise(site, decision.round), step)
         delays, evidence = site.alarms, self._evidence(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
-        readings = {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
+        outlying = self._with_values(evidence["threshold"], unlisted, judged)
         excused = self.schedule.take(decision, site)
         unreached, no_reading = (_excusing(evidence[kind], excused) for kind in ("unreached", "no_reading"))
         rules: list[tuple[Kind, _Evidence, Condition, int, int]] = [
-            ("outlier", evidence["threshold"], unlisted, delays.on_rounds, delays.off_rounds),
+            ("outlier", outlying, unlisted, delays.on_rounds, delays.off_rounds),
             ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds),
             ("no_reading", no_reading, unlisted, delays.unreached_rounds, delays.off_rounds),
             ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1),
@@ -141,18 +152,14 @@ class Tracker(Struct):
                 for start, stop, timer, said in overlay(before, listed)
             )
             active = _members(after)
-            step.cleared.extend(alarm for alarm in _members(before) if alarm not in active)
+            self._clear([alarm for alarm in _members(before) if alarm not in active], step)
             for alarm, sensors in active.items():
-                if outlier := readings.get(alarm.sensor):
-                    step.raised.extend(self._follow_outlier(alarm, outlier, decision, site))
+                if kind == "outlier":
+                    self._follow_outlier(alarm, judged, step)
                 elif alarm.raised == decision.round:
                     severity = absence_severity(sum(stop - start for start, stop in sensors))
                     step.raised.append(Rise(alarm, sensors, None, severity, False, site.revision))
         self._confirm_low_batteries(decision)
-        for alarm in step.cleared:
-            self.courses.pop(alarm.sensor, None)
-            if ending := self.endings.pop(str(alarm), None):
-                step.endings[str(alarm)] = ending
         for run_kind, said in evidence.items():
             step.ended.extend(self._follow_runs(run_kind, said, unlisted, decision.round))
         return step
@@ -160,6 +167,14 @@ class Tracker(Struct):
     def active(self) -> dict[AlarmId, list[Range]]:
         """Each active alarm, and the sensors that keep it so."""
         return _members(stretch for timers in self.timers.values() for stretch in timers)
+
+    def wanting(self) -> dict[AlarmId, list[Range]]:
+        """The same, without the sensors that are back and only await the delay."""
+        return _members(each for timers in self.timers.values() for each in timers if not each[2].rounds)
+
+    def remarks_on(self, alarm: AlarmId) -> Remarks | None:
+        """For an active alarm."""
+        return self.outliers.remarks.get(alarm.sensor)
 
     def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
         """The stretches that were in a list in the last round, and since which round."""
@@ -188,6 +203,7 @@ class Tracker(Struct):
         before, terms = self.active(), Terms(site.previous, site)
         self.revision = site.revision
         self.schedule.revise(site)
+        self.outliers.forget_values()
         roster = [(start, stop, True) for start, stop in site.roster]
         for kind, timers in self.timers.items():
             self.timers[kind] = _joined(
@@ -199,11 +215,19 @@ class Tracker(Struct):
                 retired = Ending(site.revision, "some_retired" if alarm in after else "retired", round)
                 self.endings[str(alarm)] = retired
             elif alarm.kind == "outlier" and (changes := terms.changes(alarm.sensor)):
-                self.endings[str(alarm)] = Ending(site.revision, changes[0], round)
-                self.courses[alarm.sensor] = terms.carry(self.courses[alarm.sensor], alarm.sensor)
+                if self.outliers.revise(alarm.sensor, terms):
+                    self.endings[str(alarm)] = Ending(site.revision, changes[0], round)
             elif alarm.kind == "low_battery" and terms.larger_batteries:
                 self.endings[str(alarm)] = Ending(site.revision, "capacity", round)
         return skipped + [alarm for alarm in before if alarm not in after]
+
+    def _clear(self, alarms: list[AlarmId], step: Step) -> None:
+        step.cleared.extend(alarms)
+        for alarm in alarms:
+            if alarm.kind == "outlier":
+                step.remarks[alarm] = self.outliers.drop(alarm.sensor)
+            if ending := self.endings.pop(str(alarm), None):
+                step.endings[str(alarm)] = ending
 
     def _confirm_low_batteries(self, decision: Decision) -> None:
         if not self.endings:
@@ -235,22 +259,44 @@ class Tracker(Struct):
             "no_reading": _said(decision.no_reading, unreached),
         }
 
-    def _follow_outlier(self, alarm: AlarmId, outlier: Outlier, decision: Decision, site: Site) -> list[Rise]:
-        threshold = site.channels[site.channel_of[alarm.sensor]].threshold_steps or 1
-        doubt = self.endings.get(str(alarm))
-        if doubt and (outlier.certain or decision.round >= doubt.round + SETTLING_ROUNDS):
+    def _with_values(self, listed: _Evidence, unlisted: Condition, round: Judged) -> _Evidence:
+        """Adds what the values say of the sensors that the round has judged, and not listed."""
+        timers = self.timers.get("outlier", [])
+        counts = {sensor: timer.rounds for start, stop, timer in timers for sensor in range(start, stop)}
+        silent = ((a, b) for a, b, timer, said in overlay(timers, listed) if timer and not said)
+        judged = set(members(list(silent))) if unlisted is Condition.ABSENT else set()
+        further: _Evidence = []
+        for sensor, wrong in sorted(self.outliers.look(round, counts, judged).items()):
+            if wrong:
+                further.append((sensor, sensor + 1, Condition.PRESENT))
+            elif wrong is None and counts[sensor] + 1 >= round.site.alarms.off_rounds:
+                further.append((sensor, sensor + 1, Condition.UNKNOWN))
+        return (
+            [(a, b, said or more or unlisted) for a, b, said, more in overlay(listed, further)]
+            if further
+            else listed
+        )
+
+    def _follow_outlier(self, alarm: AlarmId, round: Judged, step: Step) -> None:
+        sensor, number, site = alarm.sensor, round.decision.round, round.site
+        before, doubt = self.remarks_on(alarm), self.endings.get(str(alarm))
+        if raised := self.outliers.follow(sensor, round):
+            step.raised.append(
+                Rise(alarm, [(sensor, sensor + 1)], *raised, before is not None, site.revision)
+            )
+        outlier, hidden = round.listed.get(sensor), self.outliers.newly_hidden(sensor, site.alarms.off_rounds)
+        if hidden:
+            step.remarked.append(("hidden", alarm))
+        elif (
+            before
+            and before.uncertain
+            and outlier
+            and outlier.certain
+            and not has_former_rules(round.decision)
+        ):
+            step.remarked.append(("confirmed", alarm))
+        if doubt and (hidden or (outlier and (outlier.certain or number >= doubt.round + SETTLING_ROUNDS))):
             del self.endings[str(alarm)]
-        if before := self.courses.get(alarm.sensor):
-            before = before.rebased(outlier, threshold)
-            delay = None if has_first_rules(decision) else site.alarms.on_rounds
-            course = before.after(outlier, decision.round, threshold, delay)
-        else:
-            course = Course.starting(outlier, decision.round)
-        self.courses[alarm.sensor] = course
-        if before and before.size == course.size:
-            return []
-        sensors, severity = [(alarm.sensor, alarm.sensor + 1)], outlier_severity(course.size, threshold)
-        return [Rise(alarm, sensors, outlier, severity, before is not None, site.revision)]
 
     def _follow_runs(self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int) -> list[Run]:
         ended, going = [], []
@@ -263,14 +309,6 @@ class Tracker(Struct):
                 ended.append(Run(kind, start, stop, *rounds))
         self.runs[kind] = _joined(going)
         return ended
-
-
-def has_first_rules(decision: Decision) -> bool:
-    """Under those, one absence restarted the delay, nothing escalated, and an alarm replaced the one before.
-
-    Stored actions name alarms by the round in which they rose, so the rounds of that time keep those rules.
-    """
-    return decision.version == 1
 
 
 def _advance(

@@ -1,19 +1,21 @@
 """How bad an alarm is, and when an outlier has become so much worse that its alarm is raised again.
 
-An outlier's *size* starts as its distance. It has *grown* by as much as its distance now exceeds that size,
-or by as much as its value has moved, whichever is more. The value matters because a failing member can pass
-other members' readings, and its distance then shrinks. Temperature moves all values, but slowly, so the value
-is measured from a baseline that creeps after it.
+1. An outlier's *size* is the distance that raised it. Its severity is 1 at d, and one more for each doubling.
+2. It has grown to its present distance or, if that is more, by its value's move that is not temperature's.
+3. Once it has grown to twice its size for `on_rounds` running, that is its size, and it is raised again.
+4. What a revision adds to its distance is added to its size, so that is no growth, and hides none.
+5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
+
+The value counts because a failing member can pass other members' readings, and its distance then shrinks.
+Temperature is what moves its neighbours or, while those are not watched, whatever is slow.
 """
 
 from typing import Final, Literal, NamedTuple, Self
 
 from oddspan.log.decision import Outlier
 
-LEAST_GROWTH: Final = 4
-"""In thresholds. With less, traffic re-raises alarms that lie just beyond d; with more, damage waits."""
 CREEP_ROUNDS: Final = 4
-"""The baseline follows the value by one threshold in this many rounds, which must outrun the temperature."""
+"""Without neighbours, the baseline follows the value by a threshold in so many rounds: faster than heat."""
 
 
 class Course(NamedTuple):
@@ -21,40 +23,53 @@ class Course(NamedTuple):
 
     size: int
     baseline: float
+    """Where its value would be if only temperature had moved it."""
     seen: int
-    """The last round in which it was an outlier."""
+    """The last round in which it was an outlier, with this `value` and `distance`."""
+    value: float = 0
+    distance: float = 0
     worse_rounds: int = 0
     revised: Literal["distance", "value"] | None = None
     """What a revision may have moved since it was last seen. A moved value moves the distance too."""
 
     @classmethod
-    def starting(cls, outlier: Outlier, round: int) -> Self:
-        return cls(outlier.distance, outlier.value, round)
+    def starting(cls, size: int, outlier: Outlier, round: int) -> Self:
+        return cls(size, outlier.value, round, outlier.value, outlier.distance)
 
-    def rebased(self, outlier: Outlier, threshold: int) -> "Course":
-        """What a revision has added to its value or distance is no growth, so known damage stays quiet."""
-        baseline = outlier.value if self.revised == "value" else self.baseline
-        if self.revised is None or abs(outlier.value - baseline) >= LEAST_GROWTH * threshold:
+    def scaled(self, scale: float) -> "Course":
+        steps = self.baseline * scale, self.seen, self.value * scale, self.distance * scale
+        return Course(round(self.size * scale), *steps, self.worse_rounds, self.revised)
+
+    def rebased(self, outlier: Outlier) -> "Course":
+        """Rule 4."""
+        if self.revised is None:
             return self
-        return self._replace(size=max(self.size, outlier.distance), baseline=baseline)
+        moved = outlier.value - self.value
+        own, baseline = (0.0, self.baseline + moved) if self.revised == "value" else (moved, self.baseline)
+        added = max(0, round(outlier.distance - self.distance - abs(own)))
+        return self._replace(size=self.size + added, baseline=baseline)
 
-    def after(self, outlier: Outlier, round: int, threshold: int, delay: int | None) -> "Course":
-        """Its size changes once it has doubled in `delay` rounds running. With None it never does."""
+    def after(
+        self, outlier: Outlier, round: int, threshold: int, delay: int, drift: float | None, least: float = 0
+    ) -> tuple["Course", bool]:
+        """Rules 2 and 3, and whether it is raised again. Growth below `least` does not count.
+
+        `drift` is how far its neighbours have moved since it was last seen, if that is known.
+        """
         creep = threshold * (round - self.seen) / CREEP_ROUNDS
-        baseline = min(max(outlier.value, self.baseline - creep), self.baseline + creep)
+        baseline = self.baseline + (
+            min(max(outlier.value - self.baseline, -creep), creep) if drift is None else drift
+        )
         growth = max(outlier.distance - self.size, int(abs(outlier.value - baseline)))
-        if delay is None or growth < max(self.size, LEAST_GROWTH * threshold):
-            return Course(self.size, baseline, round)
-        if self.worse_rounds + 1 < delay:
-            return Course(self.size, baseline, round, self.worse_rounds + 1)
-        return Course(self.size + growth, outlier.value, round)
+        worse_rounds = self.worse_rounds + 1 if growth >= max(self.size, least) else 0
+        if worse_rounds >= delay:
+            return Course.starting(self.size + growth, outlier, round), True
+        return Course(self.size, baseline, round, outlier.value, outlier.distance, worse_rounds), False
 
 
 def outlier_severity(size: int, threshold: int) -> int:
-    """1 at the threshold, and one more for each doubling."""
     return max(1, (size // threshold).bit_length())
 
 
 def absence_severity(sensors: int) -> int:
-    """1 for up to nine sensors, and one more for each power of ten."""
     return len(str(sensors))

@@ -10,7 +10,7 @@ from copy import deepcopy
 from dataclasses import replace
 from typing import Final
 
-from oddspan.alarms.episodes import Happening
+from oddspan.alarms.episodes import Happening, Shelf
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer
 from oddspan.alarms.rules import Tracker
@@ -35,7 +35,7 @@ class UnsavedAlarms:
         self._saved: tuple[int, int] | None = None
         """The rounds and notes on which the rest is built."""
         self._tracker = Tracker()
-        self._shelves: dict[str, tuple[int, int]] = {}
+        self._shelves: dict[str, Shelf] = {}
         self._raised: list[Change] = []
 
     async def raised(self) -> list[Change]:
@@ -57,13 +57,15 @@ class UnsavedAlarms:
     def _take(self, tracker: Tracker, decisions: Sequence[Decision]) -> list[Change]:
         changes, sites = [], self._backend.history().sites
         for decision in decisions:
-            for rise in tracker.take(decision, sites[decision.revision]).raised:
-                _, until = self._shelves.get(rise.alarm.tag, (None, -1))
-                shelved = decision.round < until
-                event = Happening(0, decision.round, "unsaved_raised", rise, shelved, rise.severity, None)
+            for rise in tracker.take(decision, site := sites[decision.revision]).raised:
+                shelf, remarks = self._shelves.get(rise.alarm.tag), tracker.remarks_on(rise.alarm)
+                shelved = shelf is not None and shelf.holds(tracker, site)
+                event = Happening(
+                    0, decision.round, "unsaved_raised", rise, shelved, rise.severity, None, None, remarks
+                )
                 changes.append(replace(self._views.change(event), time=self._views.pending_time(decision)))
         return changes
 
 
-def _state(index: AlarmIndex) -> tuple[Tracker, dict[str, tuple[int, int]]]:
+def _state(index: AlarmIndex) -> tuple[Tracker, dict[str, Shelf]]:
     return deepcopy(index.progress.tracker), dict(index.progress.shelves)

@@ -3,26 +3,47 @@
 import heapq
 from collections.abc import Iterable
 from datetime import UTC, datetime
-from typing import Final, Literal
+from itertools import islice
+from typing import Final, Literal, TypedDict
 
-from oddspan.alarms.episodes import Charge, Deed, Episode, Episodes, Happening, Planned
+from oddspan.alarms.episodes import Charge, Deed, Episode, Episodes, Happening, Planned, WorksHappening
+from oddspan.alarms.homes import WORDS
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.notes import change_of
+from oddspan.alarms.outliers import Remarks
+from oddspan.alarms.revised import Ending
 from oddspan.alarms.rules import Rise, Run, Tracker
 from oddspan.alarms.severity import absence_severity
+from oddspan.alarms.works import works_name
 from oddspan.api import models
-from oddspan.api.views import VIEW_RANGES, Views
+from oddspan.api.times import unix_ms
+from oddspan.api.views import NAMED, VIEW_RANGES, Views
+from oddspan.log.decision import Ranges, members
 from oddspan.mesh.battery import LOW_PARTS, PARTS
 from oddspan.site.nearest import nearest
 
 ALARM_RANGES: Final = 1_000
 LOWEST_BATTERIES: Final = 10
+ALL_BACK: Final = "all of its sensors are back, and it clears if they stay"
+_NAMED_HIDERS: Final = 3
+
+
+class _Outcome(TypedDict):
+    """The fields that alarms and their changes share."""
+
+    ended_by_revision: int | None
+    reason: str | None
+    value: float | None
+    uncertain: bool
+    hidden_by: list[str]
 
 
 class AlarmViews(Views):
     def alarm(self, episode: Episode) -> models.Alarm:
         alarm, ending, views = episode.origin.alarm, episode.ending, self.under(episode.revision)
         settings, reading = self._reading(episode.origin)
+        outcome = self._outcome(episode.origin, ending, episode.remarks)
+        if not episode.sensors:
+            outcome["reason"] = ALL_BACK
         return models.Alarm(
             id=str(alarm),
             kind=alarm.kind,
@@ -41,41 +62,88 @@ class AlarmViews(Views):
             shelved=self._action(episode.shelved) if episode.shelved else None,
             actions=[self._action(deed) for deed in episode.deeds],
             settings=settings,
-            ended_by_revision=ending.revision if ending else None,
-            reason=str(ending) if ending else None,
+            raised_for=sum(stop - start for start, stop in episode.origin.sensors),
+            **outcome,
         )
 
-    def change(self, happening: Happening) -> models.Change:
-        origin, ending = happening.rise, happening.ending
+    def change(self, happening: Happening | WorksHappening) -> models.Change:
+        if isinstance(happening, WorksHappening):
+            return self._change_of_works(happening)
+        origin, action = happening.rise, self._action(happening.deed) if happening.deed else None
         settings, reading = self._reading(origin)
+        places = self.under(origin.revision)._named_places(origin.sensors)
         return models.Change(
             change=happening.change,
             alarm=str(origin.alarm),
             kind=origin.alarm.kind,
             round=happening.round,
-            time=self.time(happening.round),
+            time=action.time if action else self.time(happening.round),
             shelved=happening.shelved,
             severity=happening.severity,
             escalated=origin.escalated,
             sensors=self.under(origin.revision)._set(origin.sensors, ALARM_RANGES),
             channel=settings.name if settings else None,
             reading=reading,
-            action=self._action(happening.deed) if happening.deed else None,
-            reason=str(ending) if ending else None,
+            action=action,
             settings=settings,
-            ended_by_revision=ending.revision if ending else None,
+            place=places[0] if reading else None,
+            places=places,
+            **self._outcome(origin, happening.ending, happening.remarks),
         )
 
-    def event(self, happening: Happening) -> models.Event:
-        deed, reading = happening.deed, happening.rise.reading
-        site = self.under(happening.rise.revision)._site
-        around = nearest(site, reading.sensor) if reading and happening.change == "raised" else ()
+    def _change_of_works(self, happening: WorksHappening) -> models.Change:
+        action, (start_ms, end_ms, *_) = self._action(happening.deed), happening.booking
+        if action.change == "works_ended":
+            end_ms = max(start_ms, min(end_ms, unix_ms(datetime.fromisoformat(action.time))))
+        return models.Change(
+            change=action.change,
+            alarm=works_name(happening.id),
+            kind="works",
+            round=happening.round,
+            time=action.time,
+            shelved=False,
+            severity=0,
+            escalated=False,
+            sensors=self.under()._set(happening.booking.sensors, ALARM_RANGES),
+            channel=None,
+            reading=None,
+            action=action,
+            reason=None,
+            places=self.under()._named_places(happening.booking.sensors),
+            works=models.Period(happening.id, self.moment(start_ms), self.moment(end_ms)),
+        )
+
+    def _named_places(self, sensors: Ranges) -> list[models.Place]:
+        return self.places(list(islice(members(sensors), NAMED)))
+
+    def _outcome(self, rise: Rise, ending: Ending | None, remarks: Remarks | None) -> _Outcome:
+        value, reason, names = None, str(ending) if ending else None, []
+        if remarks:
+            then = self.under(remarks.revision)
+            value = then._units(int(then._site.channel_of[rise.alarm.sensor]), remarks.value)
+            names = [self.under()._site.names[sensor] for sensor in remarks.hiders]
+            if remarks.hiding:
+                some = ", ".join(names[:_NAMED_HIDERS]) + " and others" * (len(names) > _NAMED_HIDERS)
+                reason = WORDS[remarks.hiding].format(some or "other sensors")
+        return _Outcome(
+            ended_by_revision=ending.revision if ending else None,
+            reason=reason,
+            value=value,
+            uncertain=remarks is not None and remarks.uncertain,
+            hidden_by=names,
+        )
+
+    def event(self, happening: Happening | WorksHappening) -> models.Event:
+        deed, around = happening.deed, []
+        if isinstance(happening, Happening) and happening.rise.reading and happening.change == "raised":
+            site = self.under(happening.rise.revision)._site
+            around = [site.names[sensor] for sensor in nearest(site, happening.rise.reading.sensor)]
         return models.Event(
             **vars(self.change(happening)),
             number=happening.number,
             operator=deed.operator if deed else None,
             comment=deed.comment if deed else None,
-            neighbours=[site.names[sensor] for sensor in around],
+            neighbours=around,
         )
 
     def notice(self, name: str, round: int, outage: str | None) -> models.Change:
@@ -110,7 +178,7 @@ class AlarmViews(Views):
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
 
     def watched(self, index: AlarmIndex) -> list[models.Watched]:
-        pins, alarmed = index.pins(), index.progress.tracker.courses
+        pins, alarmed = index.pins(), index.progress.tracker.outliers.courses
         views = self.of(index.site)
         return [
             models.Watched(
@@ -122,21 +190,21 @@ class AlarmViews(Views):
             for place in views.places(index.wanted().sensors)
         ]
 
-    def works(self, episodes: Episodes, listed: Iterable[Planned]) -> list[models.Works]:
+    def works(self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None) -> list[models.Works]:
         schedule, latest = episodes.progress.tracker.schedule, self.under()
 
         def state(works: Planned) -> Literal["planned", "active", "over"]:
-            if works.id not in schedule.bookings:
+            earliest_ms = schedule.earliest_ms(episodes.rounds, episodes.site, now_ms)
+            if works.id not in schedule.bookings or (now_ms and works.booking.end_ms <= now_ms):
                 return "over"
-            begun = works.booking.start_ms <= schedule.time_ms(episodes.rounds, episodes.site)
-            return "active" if begun else "planned"
+            return "active" if works.booking.start_ms <= earliest_ms else "planned"
 
         return [
             models.Works(
                 id=each.id,
                 state=state(each),
-                start=self._times.of_record(0, each.booking.start_ms),
-                end=self._times.of_record(0, each.booking.end_ms),
+                start=self.moment(each.booking.start_ms),
+                end=self.moment(each.booking.end_ms),
                 sensors=latest._set(each.booking.sensors, VIEW_RANGES),
                 region=each.booking.region,
                 planned=self._signature(each.planned),
@@ -146,7 +214,11 @@ class AlarmViews(Views):
         ]
 
     def _signature(self, deed: Deed) -> models.Signature:
-        return models.Signature(self.time(max(deed.round, 0)), deed.operator, deed.comment)
+        time = self.time(max(deed.round, 0)) if deed.time_ms is None else self.moment(deed.time_ms)
+        return models.Signature(time, deed.operator, deed.comment)
+
+    def moment(self, time_ms: int) -> str:
+        return self._times.of_record(0, time_ms)
 
     def batteries(self, episodes: Episodes) -> models.Batteries:
         timers = episodes.progress.tracker.timers.get("low_battery", [])
@@ -179,6 +251,12 @@ class AlarmViews(Views):
         return models.Escalation(event.round, self.time(event.round), reading, settings) if reading else None
 
     def _action(self, deed: Deed) -> models.Action:
-        round, operator, comment, rounds = deed
-        until = (round + rounds, self._times.expected(round + rounds, round)) if rounds else (None, None)
-        return models.Action(change_of(rounds), round, self.time(round), operator, comment, *until)
+        assert deed.change
+        until_round = until = None
+        if deed.shelf:
+            _, until_round, until_ms = deed.shelf
+            until = (
+                self._times.expected(until_round, deed.round) if until_ms is None else self.moment(until_ms)
+            )
+        signed = self._signature(deed).time, deed.operator, deed.comment
+        return models.Action(deed.change, max(deed.round, 0), *signed, until_round, until)

@@ -14,11 +14,15 @@ WORST_ALARMS: Final = 5
 
 
 def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
-    """Pins and the worst alarms, their neighbours, the other alarms from the worst down, and theirs."""
+    """Pins and the worst alarms, their neighbours, the other alarms from the worst down, and theirs.
+
+    Of those other alarms, the ones that are no longer listed go first: they cannot clear without a value.
+    """
+    courses, homes = tracker.outliers.courses, tracker.outliers.homes
 
     def size(sensor: int) -> float:
         threshold = site.channels[site.channel_of[sensor]].threshold_steps
-        return tracker.courses[sensor].size / (threshold or 1)
+        return courses[sensor].size / (threshold or 1)
 
     def around(sensors: Iterable[int]) -> Iterator[int]:
         return chain.from_iterable(nearest(site, sensor) for sensor in sensors)
@@ -32,7 +36,10 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
                 chosen[sensor] = None
         return tuple(chosen)
 
-    pinned, alarmed = first(pins), first(sorted(tracker.courses, key=size, reverse=True))
+    pinned, alarmed = first(pins), first(sorted(courses, key=size, reverse=True))
     foremost = [*pinned, *alarmed[:WORST_ALARMS]]
     pressing = first(foremost, around(foremost))
-    return Wanted(first(pressing, alarmed, around(alarmed)), frozenset(pressing), frozenset(pinned))
+    unlisted = sorted(
+        (each for each in homes if homes[each].unlisted), key=lambda each: bool(homes[each].away)
+    )
+    return Wanted(first(pressing, unlisted, alarmed, around(alarmed)), frozenset(pressing), frozenset(pinned))

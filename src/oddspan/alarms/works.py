@@ -35,9 +35,13 @@ class Schedule(Struct):
     dated: tuple[int, int] | None = None
     """The last round whose time is known, and that time."""
 
+    def date(self, first_round_ms: int) -> None:
+        """Makes `time_ms` known, even if no round has a time of its own."""
+        self.dated = self.dated or (0, first_round_ms)
+
     def book(self, works_id: int, works: Works, next_round: int, site: Site) -> Booking:
-        self.dated = self.dated or (0, works.first_round_ms)
-        period = works.period(self.time_ms(next_round, site))
+        self.date(works.first_round_ms)
+        period = works.period(self.earliest_ms(next_round, site, works.stamp and works.stamp.now_ms))
         booking = Booking(*period, works.sensors, works.region, []).placed(site)
         self.bookings[works_id] = booking
         return booking
@@ -59,10 +63,20 @@ class Schedule(Struct):
         in_force = (each for each in self.bookings.values() if each.start_ms <= self.time_ms(round, site))
         return ranges((), (span for booking in in_force for span in booking.sensors))
 
+    def earliest_ms(self, next_round: int, site: Site, now_ms: int | None) -> int:
+        """When the next round can begin. In a standstill its expected time has passed."""
+        expected_ms = self.time_ms(next_round, site)
+        return max(expected_ms, now_ms or expected_ms)
+
     def time_ms(self, round: int, site: Site) -> int:
-        """Of the last round, or as expected of a later one. Known once anything has been booked."""
+        """Of the last round, or as expected of a later one."""
         assert self.dated
         return self.dated[1] + int((round - self.dated[0]) * site.interval_s * 1000 + 0.5)
+
+
+def works_name(works_id: int) -> str:
+    """What their events have in place of an alarm's id."""
+    return f"works-{works_id}"
 
 
 def sensors_in(region: Region, site: Site) -> Ranges:

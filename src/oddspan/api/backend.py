@@ -111,3 +111,5 @@ class WebOptions:
     """With `certificate`, PEM files that turn on HTTPS."""
     webhook: str | None = None
     """The URL to which the leader posts changes of alarms."""
+    real_time: bool = False
+    """Rounds go by the wall clock."""

@@ -37,6 +37,7 @@ class Status:
     station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
     `stalls` gives the cause for each part of this station that is stuck or damaged. `warning` repeats those
     that `reason` does not give, and says if this station's site folder has edits that no revision holds.
+    `now` is the true time, if rounds are dated by it.
     """
 
     name: str
@@ -55,6 +56,7 @@ class Status:
     pace_s: float | None = None
     stalls: dict[Part, str] = field(default_factory=dict)
     log: str | None = None
+    now: str | None = None
 
 
 @dataclass(frozen=True)
@@ -301,7 +303,7 @@ class Alarm:
 
     An `outlier` alarm has a `place`, a `channel`, and the reading that raised it. The other kinds stand for
     all the sensors that went missing, or reported a low battery, together. `sensors` holds those of which
-    that is still so, or, once the alarm has cleared, those that raised it.
+    that is still so, or, once the alarm has cleared, those that raised it. `raised_for` counts the latter.
 
     `severity` counts from 1, and `escalated` tells when it last rose. `acknowledged` is the first
     acknowledgement since then, and `shelved` is the shelving that holds the alarm now. `actions` has the last
@@ -337,6 +339,7 @@ class Alarm:
     value: float | None = None
     uncertain: bool = False
     hidden_by: list[str] = field(default_factory=list)
+    raised_for: int = 1
 
 
 @dataclass(frozen=True)
@@ -375,6 +378,8 @@ class Change:
     `value`, `uncertain` and `hidden_by` are the alarm's, just after the change. `confirmed` ends its being
     uncertain, and `hidden` says in `reason` why it stands though it is no longer an outlier.
 
+    `place` is an outlier's, and `places` are those of the named `sensors`.
+
     The kind `works` is about no alarm. It has the `works`, their `sensors`, and the `action` on them.
     """
 
@@ -396,6 +401,8 @@ class Change:
     value: float | None = field(default=None, kw_only=True)
     uncertain: bool = field(default=False, kw_only=True)
     hidden_by: list[str] = field(default_factory=list, kw_only=True)
+    place: Place | None = field(default=None, kw_only=True)
+    places: list[Place] = field(default_factory=list, kw_only=True)
     works: Period | None = field(default=None, kw_only=True)
 
 

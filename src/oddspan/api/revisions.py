@@ -17,7 +17,9 @@ class RevisionViews:
         self._views, self._rounds = views, rounds
         self._firsts: dict[int, int] = {}
 
-    def revision(self, revision: Revision, saved_rounds: int) -> models.Revision:
+    def revision(
+        self, revision: Revision, saved_rounds: int, ended: list[str] | None = None
+    ) -> models.Revision:
         first, site = self._first(revision.number, saved_rounds), self._views.under(revision.number)
         return models.Revision(
             revision=revision.number,
@@ -27,6 +29,8 @@ class RevisionViews:
             comment=revision.comment,
             sensors=site.sensors,
             channels=site.channels,
+            operator=revision.operator,
+            ended_alarms=ended,
         )
 
     def _first(self, revision: int, saved_rounds: int) -> int | None:

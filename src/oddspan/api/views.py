@@ -1,6 +1,7 @@
 """Turns sensor numbers, steps and round numbers into names, units and times."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from datetime import datetime
 from fractions import Fraction
 from functools import cached_property, lru_cache
 from itertools import compress, islice
@@ -10,7 +11,7 @@ import msgspec
 import numpy as np
 
 from oddspan.api import models
-from oddspan.api.times import Times
+from oddspan.api.times import Times, unix_ms
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.record import Entry
 from oddspan.log.values import Value, values_of
@@ -207,6 +208,9 @@ class Views:
 
     def time(self, round: int) -> str:
         return self._times.of_round(round)
+
+    def time_ms(self, round: int) -> int:
+        return unix_ms(datetime.fromisoformat(self.time(round)))
 
     def _head(self, decision: Decision) -> dict[str, Any]:
         return {

@@ -28,6 +28,7 @@ def revise(
     site: Annotated[Path, typer.Argument(help="The edited site's folder.")],
     to: To,
     comment: Comment = "",
+    operator: Operator = None,
     yes: Annotated[bool, typer.Option("--yes", help="Save without asking.")] = False,
     token: Token = None,
 ) -> None:
@@ -48,7 +49,7 @@ def revise(
     _say(*(f"Note: {notice}" for notice in notices))
     if not yes:
         typer.confirm(f"Save this as revision {preview.base + 1}?", abort=True)
-    saved = station.revise(files, base if yes else preview.base, comment)
+    saved = station.revise(files, base if yes else preview.base, comment, operator)
     _say(f"Saved revision {saved.revision}. It takes effect within a few rounds.")
 
 

@@ -28,7 +28,7 @@ __all__ = [
     "time_of",
 ]
 
-_VERSION: Final = 2
+_VERSION: Final = 3
 _TIME_BYTES: Final = 8
 _REVISION_BYTES: Final = 4
 _DATED: Final = 1
@@ -80,7 +80,7 @@ class Decision(Struct, frozen=True):
     """Empty in a refusal made without knowing the site."""
     explanation: Explanation = Explanation()
     version: int = _VERSION
-    """Of its stored form. Rounds of version 1 keep the alarm rules under which operators acted on them."""
+    """Of its stored form, and of the alarm rules under which operators act on it. 2 and 3 share a form."""
     time_ms: int | None = None
     """When its readings were taken, in Unix milliseconds, if `calendar.py` has dated it."""
     charges: list[tuple[int, int]] = []
@@ -159,9 +159,9 @@ class Decision(Struct, frozen=True):
 
 def dated(body: bytes, time_ms: int | None) -> bytes:
     """Gives an encoded decision a time, unless it has one or is of version 1."""
-    if time_ms is None or body[0] != _VERSION or _flags(body) & _DATED:
+    if time_ms is None or body[0] == 1 or _flags(body) & _DATED:
         return body
-    return bytes((_VERSION, body[1] | _DATED)) + time_ms.to_bytes(_TIME_BYTES, signed=True) + body[2:]
+    return bytes((body[0], body[1] | _DATED)) + time_ms.to_bytes(_TIME_BYTES, signed=True) + body[2:]
 
 
 def time_of(body: bytes) -> int | None:

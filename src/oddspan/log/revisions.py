@@ -34,6 +34,7 @@ class _Record(Struct, frozen=True, array_like=True, tag="revision"):
     changes: tuple[str, ...]
     comment: str
     scripted: int | None
+    operator: str = ""
 
 
 def revision_id(number: int) -> str:
@@ -49,7 +50,12 @@ def notes_of(revision: Revision) -> list[tuple[str, bytes]]:
             notes.append((f"piece-{hashlib.sha256(body).hexdigest()}", body))
             pieces.setdefault(name, []).append(notes[-1][0])
     record = _Record(
-        revision.files.folder_name, pieces, revision.changes, revision.comment, revision.scripted
+        revision.files.folder_name,
+        pieces,
+        revision.changes,
+        revision.comment,
+        revision.scripted,
+        revision.operator,
     )
     return [*notes, (revision_id(revision.number), msgspec.msgpack.encode(record))]
 
@@ -69,7 +75,7 @@ def read_revisions(reader: Reader, first: int = 0) -> Iterator[Revision]:
     while note := reader.note(revision_id(first)):
         record = msgspec.msgpack.decode(note.body, type=_Record)
         files = SiteFiles(record.folder_name, {name: file(tuple(ids)) for name, ids in record.pieces.items()})
-        yield Revision(first, files, record.changes, record.comment, record.scripted)
+        yield Revision(first, files, record.changes, record.comment, record.scripted, record.operator)
         first += 1
 
 

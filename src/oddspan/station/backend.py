@@ -36,6 +36,7 @@ def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
         Path(station.certificate) if station.certificate else None,
         Path(station.private_key) if station.private_key else None,
         cluster.webhook,
+        cluster.speed == 1 and not cluster.lockstep,
     )
 
 
@@ -53,7 +54,7 @@ class StationBackend:
         return self._pair.revisions.history()
 
     async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Revision:
-        saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment)
+        saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment, operator)
         self._pair.wake()
         return await asyncio.wrap_future(saved)
 

@@ -16,7 +16,7 @@ from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
 from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, Explanation
 from oddspan.site.model import Site
 
 PATIENCE_ROUNDS: Final = 24
@@ -36,10 +36,14 @@ class Watcher:
         self._plan: Query | None = None
         """The plan with which the list last went out."""
         self._waited = self._rest = 0
+        self._inherited: list[int] = []
+        """Those that were watched before this station began. Until it is told, any of them may be pinned."""
 
     def adopt(self, held: Query) -> Query:
         """Takes over the list that the mesh holds, and returns the plan without it."""
         self._watches = [lane.watch for lane in held.lanes]
+        if not self.tracker.rounds:
+            self._inherited = [sensor for watch in self._watches for sensor, _ in watch]
         self._plan = Query(tuple(replace(lane, watch=()) for lane in held.lanes))
         return self._plan
 
@@ -51,9 +55,13 @@ class Watcher:
     def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
         if self.told is None and decision.round >= self.tracker.rounds:
-            channels = [decision.channels[lane] for lane in self._site.lanes]
-            self.tracker.take(structs.replace(decision, channels=channels), self._site)
-        wanted = self.told or watched.wanted(self._site, self.tracker, ())
+            lanes, bands = self._site.lanes, decision.explanation.histograms
+            channels = [decision.channels[lane] for lane in lanes]
+            explanation = Explanation([bands[lane] for lane in lanes if bands])
+            self.tracker.take(
+                structs.replace(decision, channels=channels, explanation=explanation), self._site
+            )
+        wanted = self.told or watched.wanted(self._site, self.tracker, self._inherited)
         held = {sensor for watch in self._watches for sensor, _ in watch}
         self._waited = 0 if held == set(wanted.sensors) else self._waited + 1
         self._rest -= 1

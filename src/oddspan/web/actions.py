@@ -8,21 +8,24 @@ from contextlib import suppress
 from typing import Annotated, Any, Final
 
 from fastapi import Header, HTTPException
+from msgspec import structs
 from pydantic import BaseModel, ConfigDict, Field, field_validator
 
-from oddspan.alarms.notes import Action, encode_note
+from oddspan.alarms.notes import Action, Pin, Stamp, decode_note, encode_note
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
 from oddspan.web.service import Service
 
 SAVE_TIMEOUT_S: Final = 10.0
 UNKNOWN: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "No such name"}}
+OUTDATED: Final = UNKNOWN | {409: {"model": Problem, "description": "What it is about has changed meanwhile"}}
 Key = Annotated[
     str | None,
     Header(min_length=1, max_length=255, description="Requests with one key are saved once, at any stations"),
 ]
 Comment = Annotated[str, Field(max_length=2000)]
 _NONCE_BYTES: Final = 16
+_LONGEST_NAME: Final = 200
 
 
 class Signed(BaseModel):
@@ -46,22 +49,28 @@ def nonce_for(key: str | None) -> bytes:
 async def save_once(
     station: Service, note: Action, check: Callable[[], Awaitable[None]] | None = None
 ) -> None:
-    """`check` may refuse a note that is not saved yet."""
+    """`check` may refuse a note that is not saved yet. The index may refuse one that is."""
     if not (saved := await station.ask(lambda index: index.act(note.nonce))):
         if check:
             await check()
-        saved = await _save(station, note)
-    if saved != encode_note(note):
+        stamp = Stamp(await asyncio.to_thread(station.views.time_ms, 0), station.now_ms())
+        saved = await _save(station, structs.replace(note, stamp=stamp))
+    body, refusal = saved
+    first = decode_note(body)
+    if not isinstance(first, type(note)) or structs.replace(first, stamp=None) != note:
         raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
+    if refusal:
+        raise HTTPException(422 if isinstance(note, Pin) else 409, f"nothing was changed, because {refusal}")
 
 
 def require_saving(station: Service) -> None:
+    """No station can know what became of an earlier try, which a paused one may still hold."""
     if not station.watch.status.saving:
-        raise Unavailable("nothing was saved, because the cluster is not saving")
+        raise Unavailable("the cluster is not saving; if this was sent before, it may still be saved")
 
 
-async def _save(station: Service, note: Action) -> bytes:
-    """Returns the first note that was saved with its nonce."""
+async def _save(station: Service, note: Action) -> tuple[bytes, str | None]:
+    """Returns what the index has of the first note that was saved with its nonce."""
     require_saving(station)
     try:
         async with asyncio.timeout(SAVE_TIMEOUT_S):
@@ -80,4 +89,4 @@ def sensor_number(station: Service, name: str) -> int:
     with suppress(KeyError):
         if (number := site.number(name)) < site.sensors:
             return number
-    raise HTTPException(404, f"no sensor is named {name!r}")
+    raise HTTPException(404, f"no sensor is named {name[:_LONGEST_NAME]!r}")

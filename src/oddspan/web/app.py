@@ -26,6 +26,7 @@ from oddspan.web import (
     routes_works,
 )
 from oddspan.web.guard import Guard, origins
+from oddspan.web.mistakes import in_words
 from oddspan.web.service import Service, answer, unavailable
 from oddspan.web.stopping import Stopping
 
@@ -80,8 +81,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
 
     @app.exception_handler(RequestValidationError)
     async def invalid(_: Request, error: RequestValidationError) -> Response:
-        causes = (f"{'.'.join(map(str, cause['loc']))}: {cause['msg']}" for cause in error.errors())
-        return answer(Problem("; ".join(causes)), 422)
+        return answer(Problem(in_words(error.errors())), 422)
 
     stations = origins(options.stations.values())
     app.add_middleware(Stopping)

@@ -2,16 +2,18 @@
 
 import math
 from bisect import bisect_left
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Annotated, Final, Literal
 
 from fastapi import APIRouter, HTTPException, Query, Response
 from pydantic import Field
 
+from oddspan.alarms.episodes import Window
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act
 from oddspan.api.models import AlarmList, AlarmState, Change, Event, SensorHistory
-from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
+from oddspan.api.times import unix_ms
+from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.routes_rounds import MAX_PAGE
 from oddspan.web.service import Service, Station, answer
 
@@ -26,6 +28,12 @@ Limit = Annotated[int, Query(ge=1, le=1000)]
 
 class Acknowledgement(Signed):
     alarms: list[Annotated[str, Field(max_length=60)]] = Field(min_length=1, max_length=1000)
+    round: int | None = Field(
+        None,
+        ge=0,
+        le=2**62,
+        description="That of the list in which they were seen. One raised again since is refused",
+    )
 
 
 class Shelving(Acknowledgement):
@@ -43,17 +51,16 @@ async def alarms(
     return await _list(station, state, offset, limit)
 
 
-@router.post("/alarms/acknowledge", response_model=AlarmList, responses=UNKNOWN)
+@router.post("/alarms/acknowledge", response_model=AlarmList, responses=OUTDATED)
 async def acknowledge(station: Station, request: Acknowledgement, idempotency_key: Key = None) -> Response:
     """Acknowledges alarms, and answers once that is saved."""
     return await _act(station, request, None, idempotency_key)
 
 
-@router.post("/alarms/shelve", response_model=AlarmList, responses=UNKNOWN)
+@router.post("/alarms/shelve", response_model=AlarmList, responses=OUTDATED)
 async def shelve(station: Station, request: Shelving, idempotency_key: Key = None) -> Response:
     """Shelves alarms, and answers once that is saved."""
-    rounds = math.ceil(request.seconds / station.backend.site.round_seconds)
-    return await _act(station, request, rounds, idempotency_key)
+    return await _act(station, request, math.ceil(1000 * request.seconds), idempotency_key)
 
 
 @router.get("/events", response_model=list[Event], responses=UNKNOWN)
@@ -67,17 +74,19 @@ async def events(
     sensor: str | None = None,
     alarm: str | None = None,
 ) -> Response:
-    """Every change of every alarm, in order. Only an empty page means that there are no more."""
+    """Every change of every alarm and of works, in order. Only an empty page means that there are no more."""
 
-    def first_round(moment: datetime, rounds: int) -> int:
-        moment = moment if moment.tzinfo else moment.replace(tzinfo=UTC)
-        return bisect_left(range(rounds), moment, key=lambda n: datetime.fromisoformat(station.views.time(n)))
+    since_ms, until_ms = unix_ms(since) if since else -(2**62), unix_ms(until) if until else 2**62
 
     def page(index: AlarmIndex) -> Response:
-        start = first_round(since, index.rounds) if since else 0
-        stop = first_round(until, index.rounds) if until else index.rounds
+        window = None
+        if since or until:
+            start, stop = (
+                bisect_left(range(index.rounds), ms, key=station.views.time_ms) for ms in (since_ms, until_ms)
+            )
+            window = Window(range(start, stop), since_ms, until_ms)
         number = None if sensor is None else sensor_number(station, sensor)
-        found = index.events(after, min(limit, MAX_PAGE), before, range(start, stop), number, alarm)
+        found = index.events(after, min(limit, MAX_PAGE), before, window, number, alarm)
         return answer([station.views.event(each) for each in found])
 
     return await station.ask(page)
@@ -122,8 +131,9 @@ async def _list(station: Service, state: AlarmState | None, offset: int, limit: 
     return await station.ask(listing)
 
 
-async def _act(station: Service, request: Acknowledgement, rounds: int | None, key: str | None) -> Response:
-    act = Act(nonce_for(key), tuple(dict.fromkeys(request.alarms)), request.operator, request.comment, rounds)
+async def _act(station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None) -> Response:
+    alarms, signed = tuple(dict.fromkeys(request.alarms)), (request.operator, request.comment)
+    act = Act(nonce_for(key), alarms, *signed, lasts_ms=lasts_ms, seen_round=request.round)
     await save_once(station, act, lambda: _require_alarms(station, act.alarms))
     return await _list(station, None, 0, LISTED)
 

@@ -1,19 +1,21 @@
 """Planned works."""
 
 import asyncio
+from collections.abc import Callable
 from datetime import datetime
-from typing import Annotated, Final, Self
+from typing import Annotated, Final
 
 from fastapi import APIRouter, HTTPException, Response
-from pydantic import BaseModel, ConfigDict, Field, FiniteFloat, model_validator
+from pydantic import BaseModel, ConfigDict, Field, FiniteFloat
 
 from oddspan.alarms import notes
+from oddspan.alarms.episodes import Planned
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.works import sensors_in
 from oddspan.api.models import Region, Works
 from oddspan.api.times import unix_ms
 from oddspan.log.decision import ranges
-from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
+from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.routes_alarms import LISTED, Limit, Number
 from oddspan.web.service import Station, answer
 
@@ -41,15 +43,14 @@ class Planning(Signed):
     end: datetime | None = None
     seconds: float | None = Field(None, gt=0, le=_MOST_S, description="In place of `end`")
 
-    @model_validator(mode="after")
-    def _whole(self) -> Self:
+    def lack(self) -> str | None:
         if self.region == Box():
-            raise ValueError("a region needs limits for x, y or z")
+            return "a region needs limits for x, y or z"
         if not (self.sensors or self.region):
-            raise ValueError("name some sensors, or a region")
-        if (self.end is None) == (self.seconds is None):
-            raise ValueError("give either an end or a length")
-        return self
+            return "you must name some sensors, or a region"
+        return (
+            "works need either an end or a length" if (self.end is None) == (self.seconds is None) else None
+        )
 
 
 class Ending(Signed):
@@ -59,12 +60,14 @@ class Ending(Signed):
 @router.get("", response_model=list[Works])
 async def works(station: Station, offset: Number = 0, limit: Limit = LISTED) -> Response:
     """The works that are active or planned, and then those that are over; each the newest first."""
-    return answer(await station.ask(lambda index: station.views.works(index, index.works(offset, limit))))
+    return answer(await _shown(station, lambda index: index.works(offset, limit)))
 
 
 @router.post("", response_model=Works, responses=UNKNOWN)
 async def plan_works(station: Station, request: Planning, idempotency_key: Key = None) -> Response:
     """Puts sensors out of service for a set time, and answers once that is saved."""
+    if lack := request.lack():
+        raise HTTPException(422, f"nothing was saved, because {lack}")
     station.require_serving()
 
     def as_note() -> notes.Works:
@@ -75,14 +78,14 @@ async def plan_works(station: Station, request: Planning, idempotency_key: Key =
             start_ms=unix_ms(request.start) if request.start else None,
             end_ms=unix_ms(request.end) if request.end else None,
             lasts_ms=round(1000 * (request.seconds or 0)),
-            first_round_ms=unix_ms(datetime.fromisoformat(station.views.time(0))),
+            first_round_ms=station.views.time_ms(0),
             operator=request.operator,
             comment=request.comment,
         )
 
     def fault() -> str | None:
-        now = station.views.time(station.watch.rounds)
-        now_ms = unix_ms(datetime.fromisoformat(now))
+        next_ms = station.views.time_ms(station.watch.rounds)
+        now = station.views.moment(now_ms := max(next_ms, station.now_ms() or next_ms))
         start_ms, end_ms = note.period(now_ms)
         if note.region and not sensors_in(note.region, station.backend.site):
             return "no sensor is in that region"
@@ -103,7 +106,7 @@ async def plan_works(station: Station, request: Planning, idempotency_key: Key =
     return await _one(station, await station.ask(lambda index: index.works_id(note.nonce)))
 
 
-@router.post("/end", response_model=Works, responses=UNKNOWN)
+@router.post("/end", response_model=Works, responses=OUTDATED)
 async def end_works(station: Station, request: Ending, idempotency_key: Key = None) -> Response:
     """Ends works early, or calls them off, and answers once that is saved."""
 
@@ -122,5 +125,10 @@ async def end_works(station: Station, request: Ending, idempotency_key: Key = No
 
 
 async def _one(station: Station, works_id: int) -> Response:
-    (found,) = await station.ask(lambda index: station.views.works(index, index.works_with(works_id)))
+    (found,) = await _shown(station, lambda index: index.works_with(works_id))
     return answer(found)
+
+
+async def _shown(station: Station, which: Callable[[AlarmIndex], list[Planned]]) -> list[Works]:
+    now_ms = station.now_ms()
+    return await station.ask(lambda index: station.views.works(index, which(index), now_ms))

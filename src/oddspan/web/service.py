@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from time import time as wall_s
 from typing import Annotated, Final, TypeVar
 
 import msgspec
@@ -72,6 +73,11 @@ class Service:
         parts += [self.sensor_values.run()]
         await together(*parts, self._tell_wanted(), *([self.webhook.run()] if self.webhook else []))
 
+    def now_ms(self) -> int | None:
+        """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
+        true = self.options.real_time and self.backend.site.time_of(0) is None
+        return 1000 * int(wall_s()) if true else None
+
     def require_serving(self) -> None:
         self.watch.refresh()
         if not self.watch.serving:
@@ -106,8 +112,13 @@ class Service:
         return history
 
     async def revision_views(self, saved: Sequence[Revision]) -> list[models.Revision]:
+        ended: Sequence[list[str] | None] = [None] * len(saved)
+        with suppress(Unavailable):  # Revisions are served even while alarms are not.
+            ended = await self.ask(lambda index: [index.ended_by(each.number) for each in saved])
         show, rounds = self.revisions.revision, self.watch.rounds
-        return await asyncio.to_thread(lambda: [show(each, rounds) for each in saved])
+        return await asyncio.to_thread(
+            lambda: [show(each, rounds, its) for each, its in zip(saved, ended, strict=True)]
+        )
 
     async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
         self.require_serving()
@@ -120,15 +131,17 @@ class Service:
 
     async def _tell_wanted(self) -> None:
         """Every station keeps its desk told, so that a new leader watches the same sensors."""
-        told = None
+        known, wanted = None, None
         while True:
-            if told == (saved := (self.watch.rounds, self.watch.status.notes)):
+            if known != (saved := (self.watch.rounds, self.watch.status.notes)):
+                # A station that has not caught up may conduct rounds too.
+                with suppress(Unavailable, StoreError):
+                    wanted, known = await self.indexer.ask(AlarmIndex.wanted), saved
+            if wanted:
+                self.backend.set_wanted(wanted)
+            if known == (self.watch.rounds, self.watch.status.notes):
                 await self.watch.changed.wait()
-                continue
-            with suppress(Unavailable, StoreError):
-                self.backend.set_wanted(await self.ask(AlarmIndex.wanted))
-                told = saved
-            if told != saved:
+            elif known != saved:
                 await self.watch.next_round_or_tick()
 
     async def _sample_shares(self) -> None:

@@ -1,0 +1,36 @@
+"""The rules of earlier versions, which the rounds that those saved keep.
+
+Stored actions name alarms by the round in which they rose, and receivers hold events by number. Newer rules
+would move both.
+"""
+
+import math
+from typing import Final
+
+from oddspan.alarms.severity import Course
+from oddspan.log.decision import Decision, Outlier
+
+_LEAST_GROWTH: Final = 4
+"""In thresholds."""
+
+
+def has_first_rules(decision: Decision) -> bool:
+    """One absence restarted the delay, nothing escalated, and an alarm replaced the one before."""
+    return decision.version == 1
+
+
+def has_former_rules(decision: Decision) -> bool:
+    """The verdict alone cleared an alarm, and its course went as in `former_course`."""
+    return decision.version < 3
+
+
+def former_course(
+    course: Course, outlier: Outlier, decision: Decision, threshold: int, delay: int
+) -> tuple[Course, bool]:
+    least = _LEAST_GROWTH * threshold
+    baseline = outlier.value if course.revised == "value" else course.baseline
+    if course.revised and abs(outlier.value - baseline) < least:
+        course = course._replace(size=max(course.size, outlier.distance), baseline=baseline)
+    return course.after(
+        outlier, decision.round, threshold, delay, None, math.inf if has_first_rules(decision) else least
+    )

@@ -1,0 +1,151 @@
+"""When an action is dated, how long it lasts, and whether it may take effect."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+
+from harness.web.fake import START, decide, served
+from harness.web.helpers import answered, eventually, get, http, small_site, without
+from oddspan.site.load import load_site
+from oddspan.web import service
+from tests.alarms.test_index import ALARM, post, states
+
+NEXT_NOON_S = START.timestamp() + 27.5 * 3600
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(small_site(tmp_path, alarms={"watched_sensors": 2}), tmp_path, stations=2) as cluster:
+        cluster.save(outliers=[4], times=3)
+        yield cluster
+
+
+@pytest.fixture
+def standstill(tmp_path, monkeypatch):
+    """In real time, the last round was yesterday."""
+    monkeypatch.setattr(service, "wall_s", lambda: NEXT_NOON_S)
+    with served(small_site(tmp_path), tmp_path, real_time=True) as cluster:
+        cluster.save(outliers=[4], times=3)
+        yield cluster
+
+
+def save_at(cluster, unix_s, **made_up):
+    cluster.save(
+        replace(decide(cluster.site, cluster.tip.rounds, [4], **made_up), time_ms=int(1000 * unix_s))
+    )
+
+
+def test_an_action_in_a_standstill_has_the_true_time_and_is_found_by_it(standstill):
+    url = standstill.urls[0]
+    (alarm,) = post(url, "acknowledge").json()["alarms"]
+    assert alarm["acknowledged"]["time"] == "2027-03-03T12:00:00Z"
+    for query, change in ({"since": "2027-03-03"}, "acknowledged"), ({"until": "2027-03-03"}, "raised"):
+        assert [each["change"] for each in get(f"{url}/api/events", **query)] == [change]
+
+
+def test_works_that_are_planned_in_a_standstill_begin_then(standstill):
+    url = standstill.urls[0]
+    works = http.post(f"{url}/api/works", json={"sensors": ["S5"], "seconds": 3600}).json()
+    assert (works["state"], works["start"], works["end"]) == (
+        "active",
+        "2027-03-03T12:00:00Z",
+        "2027-03-03T13:00:00Z",
+    )
+    assert (
+        http.post(f"{url}/api/works", json={"sensors": ["S5"], "end": "2027-03-03T11:00"}).status_code == 422
+    )
+    for number in range(20):
+        save_at(standstill, NEXT_NOON_S + 600 + 30 * number, unreached=[(5, 6)])
+    assert states(url) == {ALARM: "new"}
+
+
+def test_a_shelf_ends_at_its_stated_time_however_few_rounds_there_were(standstill):
+    url = standstill.urls[0]
+    assert post(url, "shelve", seconds=3600).json()["alarms"][0]["shelved"]["until"] == "2027-03-03T13:00:00Z"
+    save_at(standstill, NEXT_NOON_S + 3599)
+    assert states(url) == {ALARM: "shelved"}
+    save_at(standstill, NEXT_NOON_S + 3600)
+    assert states(url) == {ALARM: "new"}
+
+
+def test_on_hourly_readings_a_shelf_of_eight_hours_lasts_eight_rounds(tmp_path):
+    folder = small_site(tmp_path).folder
+    for old in folder.glob("readings.*"):
+        old.unlink()
+    names = ",".join(f"S{sensor}" for sensor in range(40))
+    rows = (f"2027-03-01T{hour:02}:00:00Z" + ",0" * 40 for hour in range(24))
+    (folder / "readings.csv").write_text("\n".join([f"time,{names}", *rows, ""]))
+    site = load_site(folder)
+    with served(site, tmp_path, real_time=True) as cluster:
+        for round in range(11):
+            save_at(cluster, site.time_of(round).timestamp())
+            if round == 2:
+                shelf = post(cluster.urls[0], "shelve", seconds=8 * 3600).json()["alarms"][0]["shelved"]
+            if round >= 2:
+                assert states(cluster.urls[0]) == {ALARM: "shelved" if round < 10 else "new"}
+    assert (shelf["until"], shelf["until_round"]) == ("2027-03-01T10:00:00Z", 10)
+
+
+@pytest.mark.parametrize(("action", "more"), [("acknowledge", {}), ("shelve", {"seconds": 600})])
+def test_an_alarm_that_was_raised_again_after_it_was_seen_is_not_silenced(cluster, action, more):
+    url = cluster.urls[0]
+    seen = answered(f"{url}/api/alarms")["round"]
+    cluster.save(outliers={4: (12026, 9632)}, times=3)
+    for station in cluster.urls:
+        refusal = post(station, action, key="one press", round=seen, **more)
+        assert (refusal.status_code, states(url)) == (409, {ALARM: "new"})
+    assert "was raised again" in refusal.json()["detail"]
+    assert [each["change"] for each in get(f"{url}/api/events")] == ["raised", "raised"]
+    assert post(url, action, round=seen + 3, **more).json()["alarms"][0]["state"] != "new"
+
+
+def pin(url, name):
+    return http.post(f"{url}/api/sensor/pin", json={"name": name})
+
+
+def test_of_six_pins_at_once_only_as_many_as_are_watched_are_confirmed(cluster):
+    waiting, names = [], [f"S{sensor}" for sensor in range(10, 16)]
+
+    async def together(note):
+        waiting.append(note)
+        await asyncio.to_thread(eventually, lambda: len(waiting) == len(names))
+        cluster.save_note(note)
+
+    for backend in cluster.backends:
+        backend.submit = together
+    with ThreadPoolExecutor(len(names)) as pool:
+        codes = [each.status_code for each in pool.map(pin, cluster.urls * 3, names)]
+    assert sorted(codes) == [200] * 2 + [422] * 4
+    watched = {each["place"]["name"] for each in get(f"{cluster.urls[0]}/api/watched")}
+    assert watched == {name for name, code in zip(names, codes, strict=True) if code == 200}
+
+
+def test_a_retired_sensor_cannot_be_pinned(cluster):
+    cluster.edit(**without("S9"))
+    cluster.save()
+    assert pin(cluster.urls[0], "S9").status_code == 422
+
+
+def test_a_station_that_restarts_and_cannot_catch_up_still_wants_the_pinned_sensors(cluster):
+    pin(cluster.urls[0], "S9").raise_for_status()
+    cluster.stop(0)
+    backend, cluster.pending, cluster.saving = cluster.backends[0], [decide(cluster.site, 3)], False
+    backend.serving, backend.wanted = False, None
+    cluster.start(0)
+    assert eventually(lambda: backend.wanted).pinned == {9}
+
+
+def test_a_group_alarm_names_only_the_sensors_that_are_still_missing(cluster):
+    def group():
+        return next(
+            each for each in answered(f"{cluster.urls[0]}/api/alarms")["alarms"] if not each["reading"]
+        )
+
+    cluster.save(unreached=[(10, 13)], times=10)
+    cluster.save(unreached=[(12, 13)])
+    assert (group()["sensors"]["names"], group()["reason"]) == (["S12"], None)
+    cluster.save()
+    assert (group()["state"], group()["sensors"]["count"]) == ("new", 0)
+    assert "are back" in group()["reason"]
