@@ -6,19 +6,21 @@ import sys
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import dataclass
 from datetime import UTC, date, datetime, time
 from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
-from oddspan.api.models import Alarm, Event, Overview, Revision, Round, RoundValues, SensorValue
+from oddspan.api.models import Alarm, Event, Overview, Revision, Round, RoundValues, SensorValue, Status
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
 from oddspan.log import store
+from oddspan.log.revisions import revision_id
 from oddspan.net.config import load_cluster
 from oddspan.site.load import load_site
 from oddspan.web import export
-from oddspan.web.sources import RUN_FILES, RunSource, Source
+from oddspan.web.sources import RUN_FILES, Source, run_source
 from oddspan.web.stored import StoreSource
 
 if TYPE_CHECKING:
@@ -28,8 +30,10 @@ Where = str | os.PathLike[str]
 When = str | date
 
 
+@dataclass(init=False, unsafe_hash=True)
 class Results:
-    """`source` is the folder of a run, a station's URL, a station's folder or a backup.
+    """`source` is the folder of a run, a station's URL, a station's folder or a backup. It may be
+    named `folder`.
 
     If version 0.1.0 wrote the last two, they need the `site`'s folder, or a cluster file beside them.
     Where a method takes `rounds`, that is a range of round numbers, such as `select` gives.
@@ -37,7 +41,17 @@ class Results:
 
     folder: Path
 
-    def __init__(self, source: Where, *, token: str | None = None, site: Where | None = None) -> None:
+    def __init__(
+        self,
+        source: Where | None = None,
+        *,
+        folder: Where | None = None,
+        token: str | None = None,
+        site: Where | None = None,
+    ) -> None:
+        source = folder if source is None else source
+        if source is None:
+            raise TypeError("Results needs a source")
         self.folder = Path(source)
         self._source = _open(source, token, site)
 
@@ -69,6 +83,12 @@ class Results:
 
     def values(self, sensor: str, rounds: range | None = None) -> Iterator[SensorValue]:
         """One sensor's saved values. A name that no round holds has none."""
+        if isinstance(self._source, StationSource):
+            wanted = self._within(rounds)
+            found = takewhile(
+                lambda each: each.round < wanted.stop, self._source.values_of(sensor, wanted.start)
+            )
+            return (each for each in found if each.round in wanted)
         return filter(None, (each.of(sensor) for each in self.round_values(rounds)))
 
     def events(self, rounds: range | None = None) -> Iterator[Event]:
@@ -94,6 +114,10 @@ class Results:
     def overview(self) -> Overview:
         """The site's name and channels, and its batteries."""
         return decode(self._source.overview(), Overview)
+
+    def status(self) -> Status | None:
+        """What a station says of itself now. None for any other source."""
+        return self._source.status() if isinstance(self._source, StationSource) else None
 
     def frame(self, table: export.Table = "flags", rounds: range | None = None) -> "pl.DataFrame":
         """One of the tables of `oddspan export`."""
@@ -147,14 +171,22 @@ def _open(source: Where, token: str | None, site: Where | None) -> Source:
         return StationSource(source, token)
     folder = Path(source)
     if (folder / RUN_FILES["rounds"]).exists():
-        return RunSource(folder)
+        return run_source(folder)
     if not (folder / store.FILE).exists():
         raise UserError(
             f"{folder} has neither a run's {RUN_FILES['rounds']} nor a station's or backup's {store.FILE}"
         )
-    if site is None and (cluster_file := folder.absolute().parent / "cluster.toml").exists():
+    cluster_file = folder.absolute().parent / "cluster.toml"
+    if site is None and cluster_file.exists() and not _names_its_sensors(folder):
         site = load_cluster(cluster_file).site
     return StoreSource(folder, None if site is None else load_site(site, need_readings=False, lenient=True))
+
+
+def _names_its_sensors(folder: Path) -> bool:
+    """Then it opens whatever has become of the site's folder."""
+    with suppress(store.StoreError):
+        return store.Reader(folder).has_note(revision_id(0))
+    return False
 
 
 def moment(when: When, time_of_day: time) -> datetime:

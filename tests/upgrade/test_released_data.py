@@ -22,6 +22,7 @@ from oddspan.errors import UserError
 from oddspan.log.tools import backup
 from oddspan.report.page import report
 from oddspan.site.load import load_site
+from tests.upgrade.compare import holds
 from tests.web.receiver import changes, handled, receiving
 
 
@@ -29,15 +30,6 @@ from tests.web.receiver import changes, handled, receiving
 def served(tmp_path):
     shutil.unpack_archive(Path(__file__).with_name("06183f1.tar.xz"), tmp_path, filter="data")
     return json.loads((tmp_path / "served.json").read_text())
-
-
-def holds(new, old):
-    """Fields may have been added."""
-    if isinstance(old, dict):
-        return all(holds(new[key], value) for key, value in old.items())
-    if isinstance(old, list):
-        return len(new) == len(old) and all(map(holds, new, old))
-    return new == old
 
 
 @pytest.mark.parametrize("copy", ["the store", "a backup"])

@@ -1,6 +1,6 @@
 """A program that follows the manual of the released version goes on working.
 
-`06183f1.names.txt` is what `names.py` lists for that version. The product may add to it; never edit it.
+Each `.names.txt` is what `names.py` first listed for that version. Never edit one.
 """
 
 from pathlib import Path
@@ -42,7 +42,9 @@ stations = [
 
 
 def test_every_released_command_option_route_field_metric_and_python_name_is_still_there(tmp_path):
-    released = set(Path(__file__).with_name("06183f1.names.txt").read_text().splitlines())
+    released = {
+        line for path in Path(__file__).parent.glob("*.names.txt") for line in path.read_text().splitlines()
+    }
     with served(small_site(tmp_path), tmp_path, webhook="http://127.0.0.1:1/") as cluster:
         cluster.leader = "b"
         cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(0, 1, 10, np.ones(2), np.ones(2)))

@@ -5,6 +5,9 @@ from itertools import islice
 from pathlib import Path
 from typing import Final, Protocol
 
+import msgspec
+
+from oddspan.api.models import ChannelValues, Round, RoundValues, Verdict
 from oddspan.errors import UserError
 from oddspan.site.write import written_whole
 from oddspan.web.export import write_lines
@@ -69,6 +72,43 @@ class RunSource:
                 yield from filter(None, map(bytes.strip, lines))
         except OSError as error:
             raise UserError(f"cannot read {path}: {error.strerror}") from None
+
+
+class RoundsOnlySource(RunSource):
+    """The folder of a `run` from before there were revisions, which wrote only its rounds."""
+
+    def rounds(self, wanted: range) -> Iterator[bytes]:
+        # A later key overrules this one.
+        return (line.replace(b"{", b'{"revision":0,', 1) for line in super().rounds(wanted))
+
+    def values(self, wanted: range) -> Iterator[bytes]:
+        for line in islice(self.rounds(wanted), 0, None, wanted.step):
+            try:
+                round = msgspec.json.decode(line, type=Round)
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise UserError(f"not a valid round: {error}") from None
+            channels = {name: _listed_values(verdict) for name, verdict in round.channels.items()}
+            yield msgspec.json.encode(RoundValues(round.round, round.time, channels))
+
+    def _lines(self, what: str) -> Iterator[bytes]:
+        if what != "rounds":
+            raise UserError(
+                f"{self._folder} has no {RUN_FILES[what]}: the version that wrote it kept only rounds, "
+                "which `export` reads. For the rest, run the site again"
+            )
+        return super()._lines(what)
+
+
+def _listed_values(verdict: Verdict) -> ChannelValues:
+    listed = {each.sensor: each for each in (*verdict.threshold, *verdict.top)}
+    return ChannelValues(
+        list(listed), [each.value for each in listed.values()], [each.distance for each in listed.values()]
+    )
+
+
+def run_source(folder: Path) -> RunSource:
+    later = (folder / name for what, name in RUN_FILES.items() if what != "rounds")
+    return RunSource(folder) if any(map(Path.exists, later)) else RoundsOnlySource(folder)
 
 
 def write_run(source: Source, folder: Path) -> None:

@@ -1,0 +1,7 @@
+def holds(new, old):
+    """Fields may have been added."""
+    if isinstance(old, dict):
+        return all(holds(new[key], value) for key, value in old.items())
+    if isinstance(old, list):
+        return len(new) == len(old) and all(map(holds, new, old))
+    return new == old
