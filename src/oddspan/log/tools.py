@@ -16,6 +16,7 @@ from oddspan.log.record import Chain, Identity, Note, Tip
 from oddspan.log.replica import Role, State
 from oddspan.log.store import (
     FILE,
+    BrokenStoreError,
     DamagedRecordError,
     Reader,
     Store,
@@ -62,8 +63,12 @@ def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findi
             faults += (
                 line for (line,) in db.execute(f"PRAGMA integrity_check({MAX_FAULTS})") if line != "ok"
             )
-    except StoreError as error:
+    except BrokenStoreError as error:
         faults.append(str(error))
+    except StoreError as error:
+        if not faults:
+            raise UserError(f"cannot read {reader.path}, so it was not checked: {error}") from None
+        faults.append(f"the check stopped: {error}")
     return Findings(saved, faults)
 
 
