@@ -2,6 +2,7 @@
 
 import csv
 import os
+import re
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple
@@ -37,6 +38,15 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "revisions": {"revision": int, "round": int, "time": str, "changes": str, "comment": str, "channel": str}
     | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int},
 }
+_MONTH: Final = (
+    "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?"
+    "|(nov|dec)(ember)?"
+)
+_CONVERTED: Final = re.compile(
+    rf"(?!(0|[1-9][0-9]{{0,10}})$)(?=.*\d)([\d\s.,:/%$€£()-]|(?<=\d)e[+-]?(?=\d)|{_MONTH}|[ap]m$)+|true|false",
+    re.IGNORECASE,
+)
+"""Such as 0012, 1.10, 3E5, 1-2 or MAR1. A plain whole number is shown as it is written, up to 11 digits."""
 _PART_ROWS: Final = 200_000
 
 
@@ -131,9 +141,6 @@ def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) ->
 
 
 def _inert(text: str) -> str:
-    """A spreadsheet runs a cell that begins like a formula, even a quoted one."""
-    return (
-        f"'{text}"
-        if text.lstrip().startswith(tuple("=+-@＝＋－＠")) or text.startswith(("\t", "\r"))
-        else text
-    )
+    """Even in quotes, a spreadsheet runs what begins like a formula, and converts numbers and dates."""
+    runs = text.lstrip().startswith(tuple("=+-@＝＋－＠")) or text.startswith(("\t", "\r"))
+    return f"'{text}" if runs or _CONVERTED.fullmatch(text) else text
