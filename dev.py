@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Set up .venv from the lock file, then run a task in it. Needs only Python 3.11 or later.
 
+For a read-only checkout it is set up in ~/.cache/oddspan.
+
 python3 dev.py demo [OPTIONS]    the built-in bridge, with its dashboard
 python3 dev.py test [OPTIONS]    the tests; options go to pytest
 python3 dev.py oldest            the main job, on the lowest versions that pyproject.toml allows
@@ -18,7 +20,9 @@ import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
-VENV = ROOT / ".venv"
+WRITABLE = os.access(ROOT, os.W_OK)
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "oddspan")
+VENV = ROOT / ".venv" if WRITABLE else CACHE / f"venv-{hashlib.sha256(bytes(ROOT)).hexdigest()[:12]}"
 PYTHON = VENV / "bin" / "python"
 LOCK = "requirements-dev.txt"
 TEST_TOOLS = ("pytest", "pytest-timeout", "pytest-xdist")
@@ -38,6 +42,8 @@ def install(target):
     """
     wanted = hashlib.sha256((ROOT / LOCK).read_bytes() + (ROOT / "pyproject.toml").read_bytes()).hexdigest()
     wanted += runpy.run_path(str(ROOT / "src/oddspan/sim/compiled.py"))["folder"]().name
+    if not WRITABLE:  # then the install is a copy
+        wanted += str(max(path.stat().st_mtime for path in (ROOT / "src").rglob("*")))
     done = f"{ROOT} {wanted} {target}\n"
     record = VENV / "installed.txt"
     if PYTHON.exists() and record.exists() and record.read_text() in (done, f"{ROOT} {wanted} .[dev]\n"):
@@ -47,7 +53,18 @@ def install(target):
         if importlib.util.find_spec("ensurepip") is None:
             sys.exit("This Python cannot make virtual environments. On Debian: apt install python3-venv")
         call(sys.executable, "-m", "venv", VENV)
-    call(PYTHON, "-m", "pip", "install", "-q", "--disable-pip-version-check", "-c", LOCK, "-e", target)
+    call(
+        PYTHON,
+        "-m",
+        "pip",
+        "install",
+        "-q",
+        "--disable-pip-version-check",
+        "-c",
+        LOCK,
+        *["-e"] * WRITABLE,
+        target,
+    )
     record.write_text(done)
 
 

@@ -19,15 +19,20 @@ class Compile(BuildHookInterface):
         root = Path(self.root, "src").resolve()
         compiled = runpy.run_path(str(root / "oddspan/sim/compiled.py"))
         folder = compiled["folder"]()
-        if not folder.exists():
-            try:
-                build(root, compiled["sources"](), folder)
-            except (CCompilerError, ExecError, PlatformError) as error:
-                self.app.display_warning(f"The simulator will run as plain Python, more slowly: {error}")
-                return
+        built = folder
+        try:
+            if version != "editable" and not folder.exists():
+                # Only an editable install writes to the checkout, which may be read-only.
+                self.scratch = tempfile.TemporaryDirectory()
+                built = Path(self.scratch.name, "compiled", folder.name)
+            if not built.exists():
+                build(root, compiled["sources"](), built)
+        except (CCompilerError, ExecError, PlatformError, OSError) as error:
+            self.app.display_warning(f"The simulator will run as plain Python, more slowly: {error}")
+            return
         if version != "editable":
             build_data.update(pure_python=False, infer_tag=True)
-            build_data["force_include"][str(folder)] = str(folder.relative_to(root))
+            build_data["force_include"][str(built)] = str(folder.relative_to(root))
 
 
 def build(root, sources, folder):
@@ -46,4 +51,4 @@ def build(root, sources, folder):
         command.ensure_finalized()
         command.run()
         folder.parent.mkdir()
-        shutil.move(Path(scratch, folder.parent.parent.relative_to(root)), folder)
+        shutil.move(Path(scratch, sources[0].parent.relative_to(root)), folder)
