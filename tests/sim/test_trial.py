@@ -6,9 +6,15 @@ import pytest
 from harness.scenes import played
 from harness.sites import random_site, write_site
 from oddspan.cli.sites import check
-from oddspan.net.life import projected_uc
-from oddspan.sim.trial import trial_of
+from oddspan.net.life import life_words, projected_uc
+from oddspan.sim import trial as trials
+from oddspan.sim.trial import trials_of
 from oddspan.site.load import load_site
+
+
+def trial_of(site):
+    (trial,) = trials_of(site)
+    return trial
 
 
 def without_readings(site):
@@ -48,15 +54,31 @@ def test_check_warns_of_a_shallow_mesh_and_of_dear_sampling_before_there_are_rea
     assert "over 20% of raw" in said
 
 
-def test_the_trial_takes_the_gateway_whose_neighbours_have_most_to_carry(tmp_path):
+def test_the_trial_takes_the_gateway_whose_neighbours_have_most_to_carry(tmp_path, monkeypatch):
     """G0 hears its five sensors itself. One sensor carries G1's three, and S8 has no path."""
+    monkeypatch.setattr(trials, "_MOST_READINGS", 1)
     links = [*((sensor, 9) for sensor in range(5)), (5, 10), (6, 5), (7, 5), (4, 7, 0.9)]
     mesh = trial_of(write_site(tmp_path, np.zeros((2, 9)), links, gateways=2)).mesh
     assert mesh.names == ["S5", "S6", "S7", "G1"]
 
 
+@pytest.mark.parametrize("most_readings", [1, trials._MOST_READINGS])
+def test_a_neck_behind_a_well_linked_gateway_is_tried(tmp_path, monkeypatch, capsys, most_readings):
+    """G0 has 20 sensors behind 2 neighbours. G1 has 12 neighbours, and 60 sensors behind one of them."""
+    monkeypatch.setattr(trials, "_MOST_READINGS", most_readings)
+    links = [(0, 94), (1, 94), *((sensor, relay) for sensor in range(2, 22) for relay in (0, 1))]
+    links += [*((sensor, 95) for sensor in range(22, 34)), *((sensor, 22) for sensor in range(34, 94))]
+    site = write_site(tmp_path, np.zeros((2, 94)), links, gateways=2)
+    tried = trials_of(site)
+    assert {each.mesh.names[-1] for each in tried} == ({"G1"} if most_readings == 1 else {"G0", "G1"})
+    check(site.folder)
+    worst, said = max(tried, key=lambda each: each.worst_uc), capsys.readouterr().out
+    assert f"about {life_words(worst.worst_uc, site)}, among {worst.mesh.names[-1]}'s" in said
+    assert f"first: {len(tried)} of 2" in said
+
+
 def test_a_site_in_which_no_sensor_has_a_path_has_no_trial(tmp_path):
-    assert trial_of(write_site(tmp_path, np.zeros((2, 2)), [(0, 1)])) is None
+    assert trials_of(write_site(tmp_path, np.zeros((2, 2)), [(0, 1)])) == []
 
 
 def test_a_battery_that_runs_out_within_the_trial_is_warned_of(tmp_path):

@@ -1,4 +1,4 @@
-"""What `oddspan check` predicts: a short run of the real firmware, on the mesh that has the most to carry.
+"""What `oddspan check` predicts: a short run of the real firmware, on each gateway's mesh.
 
 A formula would be quicker, but it could not see a query's second pass, a deep mesh's late rounds or the
 planner's choices, and it would go stale with each change of the protocol.
@@ -14,6 +14,7 @@ from oddspan.net.life import life_words, projected_uc, years_of
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
+from oddspan.site.reach import most_loaded
 
 LEAST_YEARS: Final = 3
 MOST_SHARE: Final = 0.2
@@ -24,6 +25,8 @@ _ROUNDS_BY_ROOT: Final = 1900
 """Over the root of the sensors: 24 rounds of 6,000. A small mesh is quicker, and needs more to even out."""
 _SETTLING_PART: Final = 3
 """One part in so many of the trial is its warm-up."""
+_MOST_READINGS: Final = 600_000
+"""Sensors times rounds, in all trials: four meshes of 6,000, or twenty of 300. The most loaded go first."""
 _LONG_LIST: Final = 200
 """Naming so many readings costs the relays more than all else that they carry."""
 
@@ -36,6 +39,8 @@ class Trial:
     rest_uc: float
     """The most that a sensor spends on sampling and sleep."""
     share: float
+    raw_bytes: float
+    """In a round. `share` is of these."""
     coverage: float
     """The part of the sensors that exact verdicts account for."""
     listed: float
@@ -59,12 +64,21 @@ class Trial:
             yield f"exact verdicts covered only {self.coverage:.1%} of the sensors, with no fault; {cure}"
 
 
-def trial_of(site: Site) -> Trial | None:
-    """None if no sensor has a path to a gateway."""
-    if (row := _hardest(site)) is None:
-        return None
-    rounds = int(np.clip(_ROUNDS_BY_ROOT / len(site.members(row)) ** 0.5, _FEWEST_ROUNDS, _MOST_ROUNDS))
-    mesh, warmup = Excerpt(site, row, rounds), rounds // _SETTLING_PART
+def trials_of(site: Site) -> list[Trial]:
+    """The worst battery first. There is none if no sensor has a path to a gateway."""
+    trials, readings = list[Trial](), 0
+    for row in most_loaded(site):
+        sensors = len(site.members(row))
+        rounds = int(np.clip(_ROUNDS_BY_ROOT / sensors**0.5, _FEWEST_ROUNDS, _MOST_ROUNDS))
+        if trials and readings + sensors * rounds > _MOST_READINGS:
+            break
+        trials.append(_trial(Excerpt(site, row, rounds)))
+        readings += sensors * rounds
+    return sorted(trials, key=lambda trial: -trial.worst_uc)
+
+
+def _trial(mesh: Site) -> Trial:
+    warmup = mesh.rounds // _SETTLING_PART
     result = play(mesh, warmup=warmup)
     decisions, loads = result.decisions[warmup:], result.meters.loads
     exact = [each for each in decisions if each.status in ("complete", "partial")]
@@ -74,22 +88,13 @@ def trial_of(site: Site) -> Trial | None:
     # Raw collection is of the covered sensors, if there are any.
     raw_bytes = np.mean([each.raw_bytes for each in radio]) or mesh.raw_bytes(np.arange(mesh.sensors)).sum()
     # A battery that ran out in the trial leaves no load behind.
-    emptied_uc = site.battery.capacity_uc / rounds if result.meters.empty else 0
+    emptied_uc = mesh.battery.capacity_uc / mesh.rounds if result.meters.empty else 0
     return Trial(
         mesh,
         float(projected_uc(loads, result.meters.basis).max(initial=emptied_uc)),
         float(loads.rest_uc.max(initial=0)),
         float(np.mean([each.air_bytes for each in radio]) / raw_bytes),
+        float(raw_bytes),
         heard / len(decisions) / mesh.sensors,
         listed / len(decisions),
     )
-
-
-def _hardest(site: Site) -> int | None:
-    """The gateway with the most sensors for each of its neighbours, who take turns to carry them all."""
-    nodes = site.typical_nodes()
-    homes = site.home_of(nodes[nodes < site.sensors])
-    rows, sensors = np.unique(homes[homes >= 0], return_counts=True)
-    links = site.links(site.sensors + rows)
-    ends = links.where(links.loss < 1).b - site.sensors
-    return int(rows[np.argmax(sensors / np.bincount(ends[ends >= 0])[rows])]) if len(rows) else None

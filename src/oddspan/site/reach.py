@@ -1,4 +1,4 @@
-"""How well a site's links join its sensors to the gateways: the hops, and who hangs by one thread."""
+"""How well a site's links join its sensors to the gateways: the hops, the single paths, and the necks."""
 
 from dataclasses import dataclass
 from typing import Final
@@ -9,7 +9,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import depth_first_order, dijkstra
 
 from oddspan.site.bridge.site import BridgeSite
-from oddspan.site.model import Site
+from oddspan.site.model import Site, hop_bytes
 
 SPANS: Final = 10
 """A generated bridge's spans are alike, so a few stand for all."""
@@ -40,6 +40,30 @@ def reach_of(site: Site) -> Reach:
     graph = csr_array((np.ones(len(a)), (a, b)), (root + 1, root + 1))
     order, parent = depth_first_order(graph, root)
     return Reach(dijkstra(graph, indices=[root])[0, :sensors] - 1, _one_path(a, b, order, parent, sensors))
+
+
+def most_loaded(site: Site) -> list[int]:
+    """The rows of the gateways that have sensors, by what their busiest relay would send in raw collection.
+
+    Each sensor shares its load equally among the neighbours that are about as good a way home as its best.
+    So a neck shows wherever in the mesh it is.
+    """
+    nodes = site.typical_nodes()
+    links = site.links(nodes)
+    a, b, loss = links.where((links.loss < 1) & np.isin(links.a, nodes) & np.isin(links.b, nodes))
+    child, parent = np.searchsorted(nodes, [np.append(a, b), np.append(b, a)])
+    home, cost, hop = site.home_of(nodes), site.raw_bytes(nodes), hop_bytes(np.tile(loss, 2))
+    good = (cost[parent] < cost[child]) & (cost[parent] + hop <= cost[child] + hop_bytes(np.array(0.0)) / 2)
+    good &= home[child] == home[parent]
+    child, parent, hop = child[good], parent[good], hop[good]
+    part = 1 / np.bincount(child, minlength=len(nodes))[child]
+    upward = csr_array((part, (parent, child)), (len(nodes), len(nodes)))
+    carried, passing = np.zeros(len(nodes)), np.ones(len(nodes))
+    while passing.any():
+        carried, passing = carried + passing, upward @ passing
+    sent, busiest = carried * np.bincount(child, part * hop, len(nodes)), np.zeros(site.gateways)
+    np.maximum.at(busiest, home[home >= 0], sent[home >= 0])
+    return [row for row in np.argsort(-busiest, kind="stable").tolist() if busiest[row]]
 
 
 def _one_path(
