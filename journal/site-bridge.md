@@ -37,3 +37,18 @@ The first converter took each (time, sender, frequency) as one burst. It found t
 at most 10%, against the 43% of directed links that is quoted for the trace. The rows of one burst are stamped
 up to several seconds apart, so bursts were counted several times and every link looked worse. Grouping rows
 within a minute gives 42% of 243 two-way links; 35% lose half or more, and 9 work one way only.
+
+## A channel for each kind of member
+
+With all strain in one channel, a hanger that lost 60 to 88% read like the deck and was not flagged, and a trend's
+neighbours could be tower gauges. Trials of 24 rounds on 6,000 sensors:
+
+| channels | bytes, of raw | worst battery |
+|---|---|---|
+| strain, vibration | 11.1% | 7.4 years |
+| four of strain, one of vibration | 11.3% | 7.1 years |
+| four of each, with `top = 2` | 11.5% | 6.9 years |
+
+Eight were chosen: vibration has the same fault, and the cost is small. With k fitted to each channel's size, a bridge of
+200 sensors lists 6 outliers a round for its 5 cracks, where it listed 32. The two-channel form stays: sites in use have
+it, and the mesh's tests and benchmarks play it.

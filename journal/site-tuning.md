@@ -50,3 +50,23 @@ On 30 fresh seeds, with the cracks left out for the healthy days:
 | mean suggestion, strain and vibration | 57 µε, 9.9 mg | 60 µε, 12.7 mg |
 
 The price is the higher thresholds, and time: a day of 6,000 sensors takes about 15 s, where the sample took 5.
+
+## Spikes, and damage among them
+
+A height was the third greatest distance, wherever in the readings the three lay. Three lone spikes raise no alarm, and
+set it all the same, so more healthy data gave a higher suggestion. On 40 hangers that each spiked now and then, the
+edge became the spikes' size: one that lost 100 of 600 for good was a false alarm, and 150 was suggested.
+
+| height | |
+|---|---|
+| the least of three rounds running | misses a gauge that is out in two rounds of three, which does raise an alarm |
+| a search over thresholds with the stations' `Tracker` | exact, at a dozen plays for each sensor |
+| the timer's recurrence, for all thresholds at once | chosen; a test holds it to the `Tracker` |
+
+Spells of noise that are long enough to raise alarms still lift the edge. So a sensor is also odd if it began among the
+others and ends far out, and those are left out of the edge however many they are. On 96 plays of the built-in bridge
+(8 seeds, 1,500 and 6,000 sensors, 60 to 2,880 rounds, two and eight channels) no crack was missed with or without that
+rule, and it raised the healthy gauges named from 17 to 19. Twelve of those were in the small channels of 1,500 sensors.
+
+With the spikes gone the edge fell to two steps, and the two gauges that had read just what the broken one did were
+named too: they had lost a twin. Where most values are shared, the gap between them is now the least edge.

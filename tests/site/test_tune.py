@@ -6,8 +6,11 @@ import pytest
 from harness.sites import random_site
 from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.cli import sites
+from oddspan.errors import UserError
 from oddspan.site.load import load_site
-from oddspan.site.tune import least_rise, sample_rounds, tune
+from oddspan.site.settings import Bridge
+from oddspan.site.tune import heights, least_rise, sample_rounds, tune
+from oddspan.site.write import write_generated
 
 
 def tuned(folder, readings, **query):
@@ -71,6 +74,52 @@ def test_alarms_follow_the_stations_rules(tmp_path):
     assert result.suggestion.threshold_steps < 300
 
 
+def test_a_height_is_the_highest_threshold_that_raises_an_alarm(tmp_path):
+    rng, site = np.random.default_rng(0), random_site(tmp_path, "star", 60)
+    distance = np.where(rng.random((40, 60)) < 0.1, np.nan, rng.integers(1, 30, (40, 60))).astype(np.float32)
+    height = heights(distance, site.alarms.on_rounds)
+    for threshold in range(15, 31):
+        alarmed = set(alarmed_sensors(site, np.arange(60), distance, threshold))
+        assert alarmed == set(np.flatnonzero(height >= threshold))
+
+
+def test_lone_spikes_do_not_raise_the_suggestion(tmp_path):
+    readings = healthy(0, rounds=200)
+    calm = tuned(tmp_path / "calm", readings).suggestion
+    for sensor in range(30):
+        readings[[10 + sensor, 80 + sensor, 150 + sensor], sensor] += 2000
+    result = tuned(tmp_path / "spiky", readings)
+    assert (result.suggestion.threshold_steps, result.odd) == (calm.threshold_steps, [])
+
+
+@pytest.mark.parametrize("broken", [[20], list(range(20, 31))], ids=["one", "over a fifth"])
+def test_a_lasting_loss_is_named_though_every_gauge_has_spells_of_noise(tmp_path, broken):
+    readings = np.tile(6000.0 + 10 * (np.arange(40) % 11), (300, 1))
+    for sensor in range(40):
+        readings[40 + 4 * sensor : 44 + 4 * sensor, sensor] += 400
+    readings[220:, broken] -= 1000 * np.arange(1, len(broken) + 1)
+    result = tuned(tmp_path, readings, k=2, threshold=600)
+    assert sorted(result.odd) == sorted(result.suggestion.caught) == broken
+    assert [trial.false_alarms for trial in result.trials if trial.threshold_steps == 600] == [0]
+
+
+def test_the_twins_that_a_broken_hanger_leaves_behind_are_not_odd(tmp_path):
+    readings = np.tile(6000.0 + 10 * (np.arange(40) % 11), (300, 1))
+    readings[np.arange(0, 300, 2), np.arange(150) % 40] += 400
+    readings[150:, 20] -= 1000
+    result = tuned(tmp_path, readings, k=2, threshold=200)
+    assert result.odd == result.suggestion.caught == [20] and result.suggestion.threshold_steps < 200
+
+
+def test_check_refuses_a_k_at_which_one_fault_flags_every_sensor(tmp_path):
+    channels = {"hangers": {"k": 10, "threshold": 20}}
+    site = random_site(tmp_path / "11", "star", 11, channels=channels)
+    with pytest.raises(UserError, match=r"k = 10 for 11 sensors, so one fault would .* set k = 1"):
+        sites.check(site.folder, quick=True)
+    assert "one fault would" in site.check()[0]
+    assert "3 faults would" in random_site(tmp_path / "13", "star", 13, channels=channels).check()[0]
+
+
 @pytest.mark.parametrize("k", [1, 3])
 def test_the_change_that_is_caught_is_what_brute_force_finds(k):
     others = np.sort(np.random.default_rng(k).integers(0, 150, 30)).astype(float)
@@ -110,7 +159,7 @@ def test_degenerate_channels_get_a_suggestion_if_they_have_two_readings(tmp_path
 
 
 def test_the_command_names_the_cracked_hangers_and_a_threshold_to_paste(tmp_path, capsys):
-    sites.new(tmp_path, generated=True)
+    write_generated(tmp_path, Bridge())
     sites.tune(tmp_path, rounds=8)
     site, said = load_site(tmp_path), capsys.readouterr().out
     assert all(site.names[crack.sensor] in said for crack in site.cracks)

@@ -42,10 +42,10 @@ def new(
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise UserError(f"{folder} exists already; name a new or empty folder")
     if generated:
-        write_generated(folder, Bridge(spans, sensors, rounds, seed))
+        write_generated(folder, Bridge(spans, sensors, rounds, seed), by_member=True)
     else:
         with Console(stderr=True).status("Writing the tables"):
-            write_tables(folder, Bridge(spans, sensors, rounds or 120, seed))
+            write_tables(folder, Bridge(spans, sensors, rounds or 120, seed), by_member=True)
     files = ", ".join(sorted(path.name for path in folder.iterdir()))
     print(f"Wrote {spans * sensors:,} sensors to {folder}: {files}")
 
@@ -68,7 +68,9 @@ def check(
     with Console(stderr=True).status("Reading the site"):
         site = load_site(folder, need_readings=False)
         notices, reach = site.check(), reach_of(site)
-        scripted = History.played(site).revisions[1:]
+        history = History.played(site)
+    for each in history.sites:
+        _require_sound_k(each)
     rounds = "endless" if site.endless else f"{site.rounds:,}" if site.rounds else "no readings yet"
     print(site.name)
     print(f"  sensors: {site.sensors:,}; gateways: {site.gateways:,}; events: {len(site.events):,}")
@@ -76,7 +78,7 @@ def check(
     if site.start is not None:
         last = site.time_of(site.rounds - 1)
         print(f"  times: {site.start:%F %T} to {last:%F %T} UTC, a round every {site.interval_s:,.10g} s")
-    for revision in scripted:
+    for revision in history.revisions[1:]:
         print(f"  from round {revision.scripted:,}: {'; '.join(revision.changes) or 'no change'}")
     among = f" (of the first {len(reach.hops):,} sensors)" * (len(reach.hops) < site.sensors)
     if len(hops := reach.hops[np.isfinite(reach.hops)]):
@@ -97,24 +99,42 @@ def check(
         _predict(site)
 
 
+def _require_sound_k(site: "Site") -> None:
+    """`run` only notes this, as the verdicts are still exact."""
+    import numpy as np
+
+    used = site.channel_of[site.in_use(np.arange(site.sensors))]
+    for channel, count in zip(site.channels, np.bincount(used, minlength=len(site.channels)), strict=True):
+        if count == channel.k + 1 and (crowding := channel.crowding(int(count))):
+            raise UserError(f"{site.folder}: {crowding}")
+
+
 def _predict(site: "Site") -> None:
     from rich.console import Console
 
     from oddspan.net.life import life_words
-    from oddspan.sim.trial import trial_of
+    from oddspan.sim.trial import trials_of
 
     with Console(stderr=True).status("Playing a trial"):
-        trial = trial_of(site)
-    if trial is None:
+        trials = trials_of(site)
+    if not trials:
         return
-    mesh = trial.mesh
-    where = f" of {mesh.names[-1]}'s {mesh.sensors:,} sensors alone" * (site.gateways > 1)
+    worst, several = trials[0], site.gateways > 1
     readings = "the first readings" if site.rounds else "made-up readings that seldom pass a threshold"
-    print(f"Predicted from {mesh.rounds} rounds{where}, with the surveyed links, no events and {readings}:")
-    print(f"  worst battery: about {life_words(trial.worst_uc, site)}")
-    print(f"  radio bytes: {trial.share:.1%} of raw collection")
-    for warning in trial.warnings():
-        print(f"Note: {warning}")
+    print(f"Predicted from {worst.mesh.rounds} rounds, with the surveyed links, no events and {readings}:")
+    if several:
+        print(f"  meshes tried, each alone, the most loaded first: {len(trials):,} of {site.gateways:,}")
+    where = f", among {worst.mesh.names[-1]}'s {worst.mesh.sensors:,} sensors" * several
+    print(f"  worst battery: about {life_words(worst.worst_uc, site)}{where}")
+    share = sum(each.share * each.raw_bytes for each in trials) / sum(each.raw_bytes for each in trials)
+    print(f"  radio bytes: {share:.1%} of raw collection")
+    gateways: dict[str, list[int]] = {}
+    for place, trial in enumerate(trials):
+        for warning in trial.warnings():
+            gateways.setdefault(warning, []).append(place)
+    for warning, places in gateways.items():
+        at = f"at {_listed(places, [each.mesh.names[-1] for each in trials])}, " * several
+        print(f"Note: {at}{warning}")
 
 
 def tune(

@@ -36,3 +36,5 @@ MAX_NEIGHBOURS: Final = 6
 """Of one sensor. A plot with more is unreadable."""
 MAX_HEAD_ROWS: Final = 10_000
 """Above the first record of a readings file."""
+MAX_KEY_PARTS: Final = 32
+"""In site.toml. The time and memory to read a key grow with the square of its parts."""

@@ -25,9 +25,14 @@ DATE_ORDERS: Final = ("dmy", "mdy", "ymd")
 TIME_UNITS_US: Final = {"ns": 1e-3, "us": 1, "ms": 1e3, "s": 1e6, "min": 60e6, "h": 3600e6, "d": 86_400e6}
 CALENDARS: Final = {"unix": ("s", 0), "unix_ms": ("ms", 0), "excel": ("d", 25_569), "matlab": ("d", 719_529)}
 """Dates as numbers: each one's unit, and its number for the start of 1970."""
+USUAL_K: Final = 10
+READINGS_PER_K: Final = 20
 NO_TIMES: Final = "none"
 STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""
+_LONG_KEY: Final = re.compile(
+    rf"""(?:\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+){{{limits.MAX_KEY_PARTS}}}"""
+)
 
 
 @dataclass(frozen=True)
@@ -39,6 +44,16 @@ class Channel:
     threshold_steps: int | None
     top: int | None
     sample_uc: float
+
+    def crowding(self, sensors: int) -> str | None:
+        """Why k is too great for so many sensors: a healthy one's k-th nearest would be a faulty one."""
+        if self.threshold_steps is None or not 1 < self.k < sensors <= 2 * self.k:
+            return None
+        faults = "one fault" if sensors == self.k + 1 else f"{sensors - self.k} faults"
+        return (
+            f"channel {self.name} has k = {self.k} for {sensors} sensors, so {faults} would raise an alarm "
+            f"on every one; set k = {usual_k(sensors)}"
+        )
 
     def in_units(self, steps: int) -> str:
         """Exactly, so that it can be pasted into site.toml."""
@@ -109,6 +124,11 @@ class SiteSettings:
     bridge: Bridge | None
     battery: Battery
     readings: ReadingsSettings
+
+
+def usual_k(readings: int) -> int:
+    """It leaves enough readings for each unit of k that a small population is not flagged whole."""
+    return min(max(readings // READINGS_PER_K, 1), USUAL_K)
 
 
 def suggest(word: str, known: Iterable[str], cutoff: float = 0.6) -> str:
@@ -189,6 +209,10 @@ def read_settings(path: Path, name: str | None = None) -> SiteSettings:
 
 
 def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettings:
+    if _LONG_KEY.search(text):
+        raise UserError(
+            f"{path} has a key of over {limits.MAX_KEY_PARTS} dotted parts, and no setting has over 3"
+        )
     try:
         table = tomllib.loads(text, parse_float=Decimal)
     except (ValueError, ArithmeticError, RecursionError) as error:

@@ -225,6 +225,8 @@ class TableSite(Site):
         for channel, count in zip(self.channels, counts, strict=True):
             if count <= channel.k:
                 notices.append(f"channel {channel.name} has too few sensors for k = {channel.k}: {count}")
+            if crowding := channel.crowding(int(count)):
+                notices.append(crowding)
             if channel.threshold_steps is None and channel.top is None:
                 notices.append(f"channel {channel.name} sets neither threshold nor top, so it lists nothing")
         return notices

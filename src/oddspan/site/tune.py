@@ -1,9 +1,9 @@
 """What each threshold would raise on a site's own readings, and a query to start from.
 
-A sensor's *height* is the distance that it reached in as many rounds as raise an alarm, so no threshold above
-that can alarm it. The height one percent of the way down is the scale of healthy sensors at the edge of a
-population. Those that stay at several times that stand apart, and any alarm of another is taken as false.
-The suggested threshold is a round figure just above the heights of all the others.
+A sensor's *height* is the highest threshold at which it raises an alarm, so lone spikes play no part.
+The height one percent of the way down is the scale of healthy sensors at the edge of a population. Those that
+stay at several times that stand apart. So do those that began among the others and have left them for good.
+Any alarm of another is taken as false. The suggested threshold is a round figure just above their heights.
 """
 
 import math
@@ -16,19 +16,19 @@ from numpy.typing import NDArray
 
 from oddspan.detect.exact import distances
 from oddspan.site.model import Channel, Site
+from oddspan.site.settings import usual_k
 
 KS: Final = (1, 2, 3, 5, 10, 20, 50)
-USUAL_K: Final = 10
-READINGS_PER_K: Final = 20
-"""A suggested k leaves at least this many readings for each, so that small populations are not flagged."""
 FENCE: Final = 3.5
 """A sensor stands apart if it stays at this multiple of the healthy edge, in most rounds once it is out."""
 FAR_FENCE: Final = 10
 """So does one whose height is this multiple, even if it comes and goes."""
+LEFT_FENCE: Final = 1.5
+"""And one that ends at this multiple of the edge, if that is `FENCE` times its own distance at the start."""
 HEADROOM: Final = 1.25
 """How far the threshold stays above the other sensors' heights, where there is room."""
 ODD_SHARE: Final = 0.01
-"""At most this share of the sensors can stand apart, or ten if that is more, but never over a fifth."""
+"""The edge lies this far down the ranking, or ten places if that is more, but never over a fifth."""
 SAMPLE_READINGS: Final = 40_000_000
 """A large site is played in fewer rounds."""
 STRETCH_ROUNDS: Final = 60
@@ -40,6 +40,8 @@ PROBES: Final = 200
 """The readings that are moved to find the change that is caught."""
 FLOOD: Final = 200
 """With more outliers a round than this, alarms are not counted."""
+LONGEST_DELAY_ROUNDS: Final = 30
+"""Heights take time in proportion to `on_rounds`. Beyond this they are a shorter delay's, so higher."""
 DAY_S: Final = 86_400
 
 Distances = NDArray[np.float32]
@@ -105,9 +107,9 @@ class _Tuner:
         if self._most < 2:
             return None
         channel = self._channel
-        k = max(each for each in KS if each == 1 or each <= min(USUAL_K, self._most // READINGS_PER_K))
+        k = max(each for each in KS if each <= usual_k(self._most))
         distance = self._distances(self._rounds, k)
-        odd, middle = _suggest(distance, self._site.alarms.on_rounds, channel.resolution)
+        odd, middle = _suggest(distance, self._site.alarms.on_rounds, channel.resolution, self._grain())
         scales = (0.25, 0.5, 0.7, 2)
         choices = {
             middle,
@@ -127,6 +129,14 @@ class _Tuner:
                 distance = self._distances(sorted(self._glance), each)
                 outliers[each] = [_mean_outliers(distance, limit) for limit in thresholds]
         return Tuning(channel, thresholds, outliers, trials, suggestion, self._sensors[odd].tolist())
+
+    def _grain(self) -> float:
+        """Multiples of a step or two say nothing. Nor do those of the gaps between values that many share."""
+        steps = self._read(self._rounds[0])
+        values, counts = np.unique(steps[~np.isnan(steps)], return_counts=True)
+        gaps = np.diff(values[counts > 1])
+        coarse = len(gaps) > max(2, len(values) / 2)
+        return max(float(np.quantile(gaps, 0.5, method="lower")), 2) if coarse else 2
 
     def _distances(self, rounds: list[int], k: int) -> Distances:
         table = np.full((len(rounds), len(self._sensors)), np.nan, np.float32)
@@ -172,22 +182,56 @@ def _mean_outliers(distance: Distances, limit: int) -> float:
     return int(np.count_nonzero(distance >= limit)) / int(np.count_nonzero(~np.isnan(distance).all(axis=1)))
 
 
-def _suggest(distance: Distances, on_rounds: int, resolution: float) -> tuple[NDArray[np.int64], int]:
+def heights(distance: Distances, on_rounds: int) -> NDArray[np.float64]:
+    """By column; 0 where no threshold raises an alarm.
+
+    An alarm's timer gains two for a round over the threshold, and loses one for a round under it. Row c of
+    `reached` is the highest threshold at which the timer now stands at c or more.
+    """
+    full = 2 * min(on_rounds, LONGEST_DELAY_ROUNDS, len(distance))
+    reached, height = np.zeros((full + 2, distance.shape[1]), np.float32), np.zeros(distance.shape[1])
+    reached[0] = np.inf
+    two_less = np.maximum(np.arange(full) - 1, 0)
+    for row in distance:
+        stepped = np.maximum(np.minimum(reached[two_less], row), reached[2:])
+        np.copyto(reached[1:-1], stepped, where=~np.isnan(row))
+        np.maximum(height, reached[full], out=height)
+    return height
+
+
+def _quartiles_at_ends(
+    distance: Distances, on_rounds: int
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Each column's upper quartile in its first rounds with a reading, and lower quartile in its last."""
+    stretch = max(min(STRETCH_ROUNDS, len(distance) // 20), on_rounds)
+    ends = np.zeros((2, distance.shape[1]))
+    for column, own in enumerate(distance.T):
+        if len(own := own[~np.isnan(own)]) >= 2 * stretch:
+            ends[:, column] = np.sort(own[:stretch])[-1 - stretch // 4], np.sort(own[-stretch:])[stretch // 4]
+    return ends[0], ends[1]
+
+
+def _suggest(
+    distance: Distances, on_rounds: int, resolution: float, grain: float
+) -> tuple[NDArray[np.int64], int]:
     """The columns that stand apart, the furthest first, and a threshold."""
-    nth = min(on_rounds, len(distance))
-    blocks = np.array_split(distance, max(min(distance.size // 10**6, distance.shape[1]), 1), axis=1)
-    height = -np.concatenate([np.partition(-block, nth - 1, axis=0)[nth - 1] for block in blocks])
-    order = np.argsort(-height, kind="stable")[: max(np.count_nonzero(~np.isnan(height)), 1)]
-    height = np.nan_to_num(height.astype(np.float64))
-    depth = min(max(10, int(ODD_SHARE * len(order))), max(len(order) // 5, 1), len(order) - 1)
-    edge = max(height[order[depth]], 2)  # multiples of a step or two say nothing
+    height = heights(distance, on_rounds)
+    order = np.argsort(-height, kind="stable")[: max(np.count_nonzero(~np.isnan(distance).all(axis=0)), 1)]
+    first, last = _quartiles_at_ends(distance, on_rounds)
+    moved = last >= FENCE * np.maximum(first, grain)
+    # However many have moved, they are not the healthy edge, unless they are most of the channel.
+    steady = order[~moved[order]] if 2 * np.count_nonzero(moved) < len(order) else order
+    depth = min(max(10, int(ODD_SHARE * len(steady))), max(len(steady) // 5, 1), len(steady) - 1)
+    edge = max(height[steady[depth]], grain)
 
     def stands_apart(column: int) -> bool:
         since_out = distance[(distance[:, column] >= height[column] / 2).argmax() :, column]
         return bool(height[column] >= FAR_FENCE * edge or np.nanquantile(since_out, 0.25) >= FENCE * edge)
 
-    odd = np.array([c for c in order[:depth] if height[c] >= FENCE * edge and stands_apart(c)], np.int64)
-    others = max(np.delete(height, odd).max(), 2)
+    is_odd = moved & (last >= LEFT_FENCE * edge)
+    is_odd[[c for c in order if height[c] >= FENCE * edge and stands_apart(c)]] = True
+    odd = order[is_odd[order]]
+    others = max(np.delete(height, odd).max(initial=0), grain)
     low = HEADROOM * others
     high = 1.6 * low
     if len(above := height[odd][height[odd] > others + 1]):

@@ -13,45 +13,53 @@ import numpy as np
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.site import BridgeSite
-from oddspan.site.settings import Bridge, parse_settings
+from oddspan.site.bridge.span import KINDS, Span
+from oddspan.site.settings import USUAL_K, Bridge, parse_settings, usual_k
 
 SPREADSHEET_COLUMNS: Final = 16_384
 CSV_READINGS: Final = 2_000_000
 """More readings than this are written as Parquet."""
 PARQUET_ROWS: Final = 2**20
 
-SETTINGS: Final = """\
+_HEAD: Final = """\
 name = "Tessaly Strait Crossing"
 round_seconds = 30        # also the deadline
 
-[channels.strain]         # readings are compared with all others of their channel, wherever they are
-unit = "microstrain"
-resolution = 0.1          # one step of the sensor's converter
-k = 10                    # a reading's distance is the gap to its k-th nearest other reading
-threshold = 20.0          # list the readings at this distance or more; `oddspan tune` suggests a value
-top = 10                  # list this many readings of greatest distance
-
-[channels.vibration]
-unit = "mg"
-resolution = 0.01
-k = 10
-threshold = 2.0
-top = 5
-sample_uc = 230           # charge for one reading; default 40
+# A reading is compared with all others of its channel, wherever they are. Its distance is the gap to its k-th
+# nearest. `threshold` lists the readings at that distance or more, and `top` that many of greatest distance.
+# `resolution` is one step of the sensor's converter. `oddspan tune` suggests k and threshold.
 """
+_CHANNELS: Final = {
+    "strain": 'unit = "microstrain"\nresolution = 0.1\nk = {k}\nthreshold = 20.0\ntop = {top}\n',
+    "vibration": 'unit = "mg"\nresolution = 0.01\nk = {k}\nthreshold = 2.0\ntop = {top}\nsample_uc = 230\n',
+}
 
 
-def generated_settings(bridge: Bridge) -> str:
+def _settings(bridge: Bridge, by_member: bool) -> str:
+    """Without `by_member` there is one channel of strain, in which a slack hanger can pass for the deck."""
+    queries = {"strain": (USUAL_K, 10), "vibration": (USUAL_K, 5)}
+    if by_member:
+        counts = np.bincount(Span(bridge.sensors_per_span).kind, minlength=len(KINDS)) * bridge.spans
+        queries = {kind: (usual_k(count), 2) for kind, count in zip(KINDS, counts.tolist(), strict=True)}
+        queries = {"hanger-strain": queries.pop("hanger-strain"), **queries}  # the cracks come first
+    return _HEAD + "".join(
+        f"\n[channels.{name}]\n" + _CHANNELS[name.rpartition("-")[2]].format(k=k, top=top)
+        for name, (k, top) in queries.items()
+    )
+
+
+def generated_settings(bridge: Bridge, by_member: bool = False) -> str:
     rounds = f"rounds = {bridge.rounds}" if bridge.rounds is not None else "# rounds = 120"
     return (
-        f"{SETTINGS}\n[bridge]                  # sensors, links and readings are generated\n"
+        f"{_settings(bridge, by_member)}\n"
+        "[bridge]                  # sensors, links and readings are generated\n"
         f"spans = {bridge.spans}\nsensors_per_span = {bridge.sensors_per_span}\nseed = {bridge.seed}\n"
         f"{rounds:25} # without this, the readings never end\n"
     )
 
 
-def write_generated(folder: Path, bridge: Bridge) -> None:
-    text = generated_settings(bridge)
+def write_generated(folder: Path, bridge: Bridge, by_member: bool = False) -> None:
+    text = generated_settings(bridge, by_member)
     parse_settings(text, folder / "site.toml")
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "site.toml").write_text(text, encoding="utf-8")
@@ -77,9 +85,9 @@ def write_csv(
         writer.writerows(rows)
 
 
-def write_tables(folder: Path, bridge: Bridge) -> None:
+def write_tables(folder: Path, bridge: Bridge, by_member: bool = False) -> None:
     """site.toml is written last, so an interrupted folder is never taken for a site."""
-    site = BridgeSite(folder, parse_settings(generated_settings(bridge), folder / "site.toml"), {})
+    site = BridgeSite(folder, parse_settings(generated_settings(bridge, by_member), folder / "site.toml"), {})
     if site.sensors > limits.MAX_SENSORS or site.sensors * site.rounds > limits.MAX_READINGS:
         raise UserError(
             f"tables hold at most {limits.MAX_SENSORS:,} sensors and {limits.MAX_READINGS:,} readings; "
@@ -100,7 +108,7 @@ def write_tables(folder: Path, bridge: Bridge) -> None:
         write_csv(folder / "readings.csv", ["round", *names[: site.sensors]], rows)
     else:
         _write_parquet(folder / "readings.parquet", site)
-    (folder / "site.toml").write_text(SETTINGS, encoding="utf-8")
+    (folder / "site.toml").write_text(_settings(bridge, by_member), encoding="utf-8")
 
 
 def _write_parquet(path: Path, site: BridgeSite) -> None:

@@ -68,6 +68,24 @@ def test_written_tables_equal_the_generated_bridge(tmp_path, monkeypatch, spans,
             assert_array_equal(value, getattr(tables.survey(row), field))
 
 
+def test_a_new_bridge_flags_a_hanger_whatever_it_loses_and_compares_it_with_hangers(tmp_path):
+    new(tmp_path, generated=True)
+    site = load_site(tmp_path)
+    for number, channel in enumerate(site.channels):
+        kinds = {
+            tuple(site.names[each].split("-")[1:-1]) for each in np.flatnonzero(site.channel_of == number)
+        }
+        assert kinds == {tuple(channel.name.replace("vibration", "vib").removesuffix("-strain").split("-"))}
+    hanger = site.number("S1-hanger-0400")
+    channel = site.channels[site.channel_of[hanger]]
+    peers = np.flatnonzero(site.channel_of == site.channel_of[hanger])
+    for share in np.arange(0.2, 1.01, 0.04):
+        steps = site.readings(peers)(0)
+        steps[peers == hanger] = np.rint(steps[peers == hanger] * (1 - share))
+        found = verdict(steps, ChannelQuery(channel.k, channel.threshold_steps), peers).threshold
+        assert hanger in {outlier.sensor for outlier in found}, share
+
+
 def test_another_seed_is_another_bridge(tmp_path):
     one, other = (generated(tmp_path / str(seed), sensors_per_span=200, seed=seed) for seed in (1, 2))
     assert one.fingerprint != other.fingerprint

@@ -23,6 +23,12 @@ EDITS = [
         "[chanels.vibration]",
         "no setting 'chanels'; did you mean 'channels'?",
     ),
+    *[
+        pytest.param(
+            "site.toml", "name", f"{part}." * 60_000 + "name", "over 32 dotted parts", id=f"key {part}"
+        )
+        for part in ("a", ' "a\\".b" ', "'a'")
+    ],
     ("site.toml", "k = 1", "k = 0", "[channels.strain] k is 0; it must be from 1 to 1,000"),
     ("site.toml", "k = 1", "k = 1.5", "k is 1.5; it must be a whole number"),
     ("site.toml", "k = 1", "k = true", "k must be a number"),

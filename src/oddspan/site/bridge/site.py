@@ -16,13 +16,12 @@ from numpy.typing import ArrayLike, NDArray
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.loads import SpanLoads, draw_cracks
-from oddspan.site.bridge.span import LENGTH_M, LOSS, Span
+from oddspan.site.bridge.span import KINDS, LENGTH_M, LOSS, Span
 from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.graph import slice_ranks
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.settings import SiteSettings
 
-CHANNELS: Final = ("strain", "vibration")
 SPANS_KEPT: Final = 4
 """Spans whose links stay in memory: enough for one gateway's survey."""
 
@@ -65,9 +64,11 @@ class BridgeSite(Site):
         super().__init__(folder, settings, files)
         assert settings.bridge is not None
         where, listed = folder / "site.toml", [channel.name for channel in self.channels]
-        if sorted(listed) != sorted(CHANNELS):
+        names = [kind if kind in listed else kind.partition("-")[2] for kind in KINDS]
+        if set(names) != set(listed):
             raise UserError(
-                f"{where}: [bridge] needs [channels.strain] and [channels.vibration], and no other"
+                f"{where}: [bridge] needs the channels {', '.join(KINDS)}, and no other; "
+                "strain or vibration stands for any that are left out"
             )
         if settings.radio.range_m is not None:
             raise UserError(f"{where}: [bridge] makes its own links, so [radio] cannot set range_m")
@@ -77,8 +78,8 @@ class BridgeSite(Site):
             raise UserError(f"{where}: with [bridge], [radio] loss must be below 1")
         self._layout = Span(self._bridge.sensors_per_span)
         self._size = self._layout.sensors
-        self._channel: NDArray[np.int32] = np.array([listed.index(name) for name in CHANNELS], np.int32)[
-            self._layout.vibration * 1
+        self._channel: NDArray[np.int32] = np.array(list(map(listed.index, names)), np.int32)[
+            self._layout.kind
         ]
         self._span_links = lru_cache(SPANS_KEPT)(self._draw_links)
         self.gateways = self._bridge.spans

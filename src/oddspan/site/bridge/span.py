@@ -25,6 +25,9 @@ GATEWAY_POSITION: Final = (LENGTH_M / 2, 0.0, DECK_Z_M)
 MEMBERS: Final = ("deck", "hanger", "cable", "tower")
 DECK, HANGER, CABLE, TOWER = range(4)
 MEMBER_SHARES: Final = (0.36, 0.36, 0.18, 0.10)
+QUANTITIES: Final = ("strain", "vibration")
+KINDS: Final = tuple(f"{member}-{quantity}" for quantity in QUANTITIES for member in MEMBERS)
+"""Sensors of one kind should read alike."""
 VIBRATION_SHARE: Final = 0.25
 
 RINGS: Final = 12
@@ -63,6 +66,7 @@ class Span:
         self.member = member[order]
         self.positions = np.vstack([places[order], GATEWAY_POSITION])
         self.vibration = rng.random(sensors) < VIBRATION_SHARE
+        self.kind = self.member + len(MEMBERS) * self.vibration
         self._rings = self._draw_rings()
         self.hops = np.zeros(sensors + 1, np.int64)
         for side in self._rings:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
+from oddspan.site.settings import usual_k
 from oddspan.site.write import write_csv
 
 USUAL_EXPONENT: Final = -3
@@ -35,7 +36,7 @@ def write_outline(folder: Path, name: str, units: dict[str, str], values: NDArra
     for channel, unit in {channel: unit for unit, channel in names.items()}.items():
         own = [names[each] == channel for each in units.values()]
         lines += ["", f"[channels.{_quoted(channel)}]", f"unit = {_quoted(unit)}"]
-        lines += [f"resolution = {_resolution(values[:, own]):g}", f"k = {min(max(sum(own) // 20, 1), 10)}"]
+        lines += [f"resolution = {_resolution(values[:, own]):g}", f"k = {usual_k(sum(own))}"]
         lines += ["top = 3"]
     roster = ((sensor, names[unit], row, 0, 0) for row, (sensor, unit) in enumerate(units.items()))
     write_csv(
