@@ -71,6 +71,23 @@ def test_an_action_keeps_its_key_across_tries_and_stations_and_the_next_has_anot
     assert [keys.index(key) for key in keys] == [0, 0, 0, 3, 4]
 
 
+@pytest.mark.parametrize("status", [422, 503])
+def test_after_a_try_that_got_no_answer_the_page_never_says_that_nothing_was_saved(cluster, visit, status):
+    page = visit(cluster.urls[0])
+    held, error = hold(page, ACTIONS), page.locator("#note-error")
+    send_note(page, "Shelve S3", "Painting")
+    next_held(page, held).abort()
+    expect(error).to_contain_text("Not confirmed as saved")
+    page.click("#note-send")
+    next_held(page, held).fulfill(status=status, json={"detail": "nothing was saved, because of a cause"})
+    expect(error).to_contain_text("a cause")
+    page.click("#note-cancel")
+    expect(page.locator("#left-notes")).to_contain_text(
+        re.compile("Not confirmed as saved|may still be saved")
+    )
+    expect(page.locator("#left-notes")).not_to_contain_text("Nothing was")
+
+
 def test_a_blank_name_is_not_sent(cluster, visit):
     page = visit(cluster.urls[0])
     send_note(page, "Acknowledge S3", "Seen", operator="  ")

@@ -44,6 +44,30 @@ def test_a_part_of_several_names_offers_them_all_and_keeps_what_was_typed(cluste
     expect(page.locator("#find")).to_have_value("S77")
 
 
+def test_search_and_the_logs_filter_forgive_case_and_spaces_and_say_when_nothing_matches(tmp_path, visit):
+    with served(dashboard.bridge(tmp_path), tmp_path) as cluster:
+        cluster.save(outliers=[cluster.site.number("S1-hanger-0403")], times=ALARM_ROUNDS)
+        page = visit(f"{cluster.urls[0]}/#tab=log&sensor=S1-deck-0001")
+        expect_round(page, 2)
+        page.fill("#find", "hangar")
+        expect(page.locator("#find-matches")).to_have_text("No sensor matches.")
+        page.fill("#find", " s1 Hanger  0403")
+        page.press("#find", "Enter")
+        expect_sensor(page, "S1-hanger-0403")
+
+        for typed, shown in [
+            ("s1 DECK 0001", "No events match the filter."),
+            ("s1 hanger 0403", "S1-hanger-0403Raised"),
+            ("hangar", "No sensor is called hangar."),
+            ("hanger 040", "Several sensors match"),
+        ]:
+            page.fill("#log-about", typed)
+            page.press("#log-about", "Enter")
+            expect(page.locator("#list")).to_contain_text(shown)
+        page.locator("#list").get_by_role("link", name="S1-hanger-0403").click()
+        expect(page.locator("#list")).to_contain_text("S1-hanger-0403Raised")
+
+
 def test_a_held_rounds_link_shows_a_colleague_the_same_sensor_and_tab(cluster, visit):
     cluster.save(outliers={9: (400, 50)}, times=ALARM_ROUNDS - 1)
     cluster.save(outliers={9: (400, 50), 3: (900, 500)})
@@ -66,7 +90,50 @@ def test_absent_sensors_are_listed_with_their_place_the_longest_absent_first(clu
     rows = page.locator("#list tbody tr")
     expect(rows).to_have_text(["S30strain300 m10 m8 min", "S4strain40 m16 m3 min", "S2strain20 m18 m30 s"])
     page.keyboard.press("[")
-    expect(rows.locator("td:last-child")).to_have_text(["7 min", "2 min", "since ended"])
+    expect(rows.locator("td:last-child")).to_have_text(["7 min", "2 min", "2 min"])
+
+
+def test_a_past_rounds_absences_have_the_length_that_they_had_then(cluster, visit):
+    cluster.save(no_reading=[(7, 8)], times=2)
+    for _ in range(6):
+        cluster.save(unreached=[(7, 8)])
+        cluster.save(no_reading=[(7, 8)])
+    cluster.save(unreached=[(30, 31)], no_reading=[(7, 8)], times=4)
+    cluster.save(unreached=[(4, 5), (30, 31)], no_reading=[(7, 8)], times=3)
+    cluster.save(times=5)
+    cluster.save(unreached=[(4, 5)])
+    rows = visit(f"{cluster.urls[0]}/#round=19&tab=absent").locator("#list tbody tr")
+    expect(rows.locator("td:first-child, td:last-child")).to_have_text(
+        ["S30", "3 min", "S4", "60 s", "S7", "10 min"]
+    )
+    assert http.get(f"{cluster.urls[0]}/api/absences?round=99").status_code == 404
+
+
+@pytest.mark.parametrize("width", [390, 1100, 1400])
+def test_a_name_among_the_lowest_batteries_stays_on_one_line(tmp_path, visit, width):
+    with served(dashboard.bridge(tmp_path), tmp_path) as cluster:
+        cluster.save(charges=[(cluster.site.number("S1-hanger-0403"), 9)])
+        dashboard.report_health(cluster)
+        page = visit(cluster.urls[0], width=width)
+        name = page.locator("#batteries .name")
+        expect(name).to_be_visible()
+        assert name.bounding_box()["height"] < 25
+        assert page.locator("#batteries").evaluate("(box) => box.scrollWidth <= box.clientWidth")
+
+
+@pytest.mark.parametrize(
+    ("link", "panel"), [("sensor=S4", "#sensor"), ("tab=log", "[aria-label=Lists].panel")]
+)
+def test_on_a_phone_a_shared_link_opens_at_its_panel(cluster, visit, link, panel):
+    cluster.save(outliers=[4, 9, 12], times=ALARM_ROUNDS)
+    page = visit(f"{cluster.urls[0]}/#{link}", width=390, height=700)
+    expect(page.locator("#history")).to_be_visible()
+    expect(figure(page, "New alarms")).to_contain_text("3")
+    assert abs(page.locator(panel).bounding_box()["y"]) < 50
+    page.mouse.wheel(0, -5000)
+    cluster.save()
+    expect_round(page, 3)
+    expect(page.locator("#summary")).to_be_in_viewport()
 
 
 def test_a_long_list_of_absent_sensors_is_paged_to_its_end(tmp_path, visit):

@@ -5,7 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from harness.web.helpers import eventually
+from harness.web.helpers import eventually, http
 from oddspan.log.values import Value
 from tests.web import dashboard
 from tests.web.dashboard import expect_round, send_note
@@ -93,3 +93,19 @@ def test_a_sensor_is_pinned_and_unpinned_for_every_operator(cluster, visit):
     send_note(colleague, "Unpin S5", "")
     expect(page.locator("#trend")).to_contain_text("Not watched")
     expect(colleague.locator("#list")).to_contain_text("No sensor is watched")
+
+
+def test_a_pinned_twin_is_drawn_on_the_flagged_sensors_trend(cluster, visit):
+    for number in range(5):
+        cluster.save(
+            outliers={10: (6000 - number, 90)}, values=[Value(20, 6001, None), Value(35, 6002, None)]
+        )
+    for name in "S35", "S20":
+        http.post(f"{cluster.urls[0]}/api/sensor/pin", json={"name": name}).raise_for_status()
+    page = visit(f"{cluster.urls[0]}/#sensor=S10")
+    expect(page.locator("#trend li").last).to_have_text("S20 600.1 → 600.1")
+    page.select_option("#trend-beside", "S35")
+    for each in page, visit(page.url):
+        expect(each.locator("#trend li").last).to_have_text("S35 600.2 → 600.2")
+    page.select_option("#trend-beside", "none")
+    expect(page.locator("#trend li .name")).to_have_text(["S10", "S9", "S11", "S8"])

@@ -15,7 +15,7 @@ router = APIRouter(prefix="/api")
 MAX_PAGE: Final = 1000
 After = Annotated[int, Query(ge=-1, description="The last round that the client has; -1 for none")]
 Limit = Annotated[int, Query(ge=0, description="At most 1,000 are given, and fewer if they pass 8 MiB")]
-_NOT_SAVED: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "Not saved"}}
+NOT_SAVED: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "Not saved"}}
 
 
 class EventStream(StreamingResponse):
@@ -35,13 +35,13 @@ async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Res
     return array(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
 
 
-@router.get("/rounds/{number}", response_model=Round, responses=_NOT_SAVED)
+@router.get("/rounds/{number}", response_model=Round, responses=NOT_SAVED)
 async def one_round(station: Station, number: int) -> Response:
     """One saved round."""
     return await _one(station, station.rounds, number)
 
 
-@router.get("/rounds/{number}/view", response_model=RoundView, responses=_NOT_SAVED)
+@router.get("/rounds/{number}/view", response_model=RoundView, responses=NOT_SAVED)
 async def round_view(station: Station, number: int) -> Response:
     """One saved round, with positions and histograms."""
     return await _one(station, station.round_views, number)
@@ -92,12 +92,15 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
     return array(await asyncio.to_thread(render))
 
 
-async def _one(station: Service, feed: Feed, number: int) -> Response:
+async def require_saved(station: Service, number: int) -> None:
     await station.catch_up(number + 1)
-    page = await feed.page(number, 1) if number >= 0 else []
-    if not page:
+    if not 0 <= number < station.watch.rounds:
         raise HTTPException(404, f"round {number} is not saved")
-    return answer(page[0])
+
+
+async def _one(station: Service, feed: Feed, number: int) -> Response:
+    await require_saved(station, number)
+    return answer((await feed.page(number, 1))[0])
 
 
 def array(bodies: list[bytes]) -> Response:

@@ -12,7 +12,9 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Absences, Layout, MeshHealth, SiteInfo
 from oddspan.log.store import StoreError
+from oddspan.web.absences import absences_in
 from oddspan.web.metrics import CONTENT_TYPE, exposition
+from oddspan.web.routes_rounds import NOT_SAVED, require_saved
 from oddspan.web.service import Service, Station, answer
 
 router = APIRouter()
@@ -34,9 +36,17 @@ async def layout(station: Station, revision: Revision = None) -> Response:
     return answer(await asyncio.to_thread(lambda: views.layout))
 
 
-@router.get("/api/absences", response_model=Absences)
-async def absences(station: Station) -> Response:
-    """Since when each sensor that is absent now has been so."""
+@router.get("/api/absences", response_model=Absences, responses=NOT_SAVED)
+async def absences(
+    station: Station,
+    round: Annotated[
+        int | None, Query(ge=0, description="A past one gives 1,000 sensors of each kind")
+    ] = None,
+) -> Response:
+    """Since when each sensor that is absent now, or was in that round, has been so."""
+    if round is not None:
+        await require_saved(station, round)
+        return answer(await absences_in(station, round))
     return answer(await station.ask(lambda index: station.views.absences(index.progress.tracker)))
 
 

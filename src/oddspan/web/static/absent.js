@@ -11,7 +11,7 @@ const KINDS = [
   ["no_reading", "silent", "heard, but they had none"],
 ];
 
-/** Each place with the absence that it was in by round `round`, if that still lasts. Both lists rise. */
+/** Each place with the absence that it was in by round `round`, if that is known. Both lists rise. */
 function matched(places, absences, round) {
   let at = 0;
   return places.map((place) => {
@@ -25,10 +25,7 @@ export function absentList({ site, scene: { view, marks }, absences, works, sele
   if (view.status === "refused")
     return note(`Round ${view.round} was refused, so it has no sensor’s reading.`);
   const { value: known } = absences();
-  const lasted = (absence) => {
-    if (absence) return duration(secondsBetween(absence.first, view.time) + site.round_seconds);
-    return known?.whole && known.round >= view.round ? "since ended" : "";
-  };
+  const lasted = (absence) => absence && duration(secondsBetween(absence.first, view.time) + site.round_seconds);
   const named = (place) => [
     sensorLink(place.name),
     worksOn(works, place, view) && h("span", { class: "note" }, " out of service"),

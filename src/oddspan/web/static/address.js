@@ -1,6 +1,6 @@
 // The page's address holds what it shows, so that every view has a link: #round=41&sensor=NAME&tab=absent.
-// Without `round` the page follows the newest one. `from`, `to` and `about` filter the log, and `span`
-// and `plot` set the trend.
+// Without `round` the page follows the newest one. `from`, `to` and `about` filter the log, and `span`,
+// `plot` and `beside` set the trend.
 
 import { h } from "./dom.js";
 
@@ -10,9 +10,9 @@ export function address() {
   const given = parameters();
   const round = /^\d{1,15}$/.test(given.get("round")) ? Number(given.get("round")) : null;
   const date = (name) => (/^\d{4}-\d\d-\d\d$/.test(given.get(name)) ? given.get(name) : null);
-  const words = ["sensor", "span", "plot", "tab", "about"];
-  const [sensor, span, plot, tab, about] = words.map((name) => given.get(name) || null);
-  return { round, sensor, span, plot, tab, from: date("from"), to: date("to"), about };
+  const words = ["sensor", "span", "plot", "beside", "tab", "about"];
+  const [sensor, span, plot, beside, tab, about] = words.map((name) => given.get(name) || null);
+  return { round, sensor, span, plot, beside, tab, from: date("from"), to: date("to"), about };
 }
 
 /** The present address with these changes. Null takes a part away. */

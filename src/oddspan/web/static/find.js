@@ -1,6 +1,6 @@
 // Finding a sensor by a part of its name, and bringing a chosen sensor's panel to the operator.
 
-import { go, sensorLink } from "./address.js";
+import { address, go, sensorLink } from "./address.js";
 import { byId, fill, h, note, refocus } from "./dom.js";
 import { count } from "./format.js";
 
@@ -9,23 +9,41 @@ const MOST_MATCHES = 24;
 /** Where Escape goes back to: a part of the page, and the `data-key` of a link in it. */
 let origin = null;
 
+/** The panel that the link which opened the page is about, until the page has loaded or the operator acts. */
+let linked = address().tab ? "lists" : address().sensor && "sensor";
+for (const act of ["pointerdown", "wheel", "keydown"]) addEventListener(act, () => (linked = null));
+
+const stacked = () => byId("sensor").offsetLeft <= byId("list").offsetLeft;
+
+const toTop = (id) => scrollBy(0, byId(id).getBoundingClientRect().top - byId("notices").offsetHeight);
+
 /** On a phone the panel is far from what chooses a sensor, and by keyboard it is hundreds of stops away. */
 export function revealSensor() {
   const { top } = byId("sensor").getBoundingClientRect();
-  const stacked = byId("sensor").offsetLeft <= byId("list").offsetLeft;
-  if (stacked || top < 0 || top > innerHeight - 100) scrollBy(0, top - byId("notices").offsetHeight);
+  if (stacked() || top < 0 || top > innerHeight - 100) toTop("sensor");
   byId("sensor-title").focus({ preventScroll: true });
 }
 
-/** `search(letters)` gives the names that hold them. */
-export function watchFind(search) {
+/** Called at each rendering, as what loads above the panel pushes it down. */
+export function openAtLink(loaded) {
+  if (linked && stacked()) toTop(linked);
+  if (loaded) linked = null;
+}
+
+/** The first of these names, each as `toLink` makes it. */
+export const matchList = (names, toLink) => [
+  h("div", { class: "names" }, names.slice(0, MOST_MATCHES).map((name) => toLink(name))),
+  names.length > MOST_MATCHES && note(`and ${count(names.length - MOST_MATCHES)} more`),
+];
+
+/** `roster()` is that of the round shown. */
+export function watchFind(roster) {
   const [find, list] = [byId("find"), byId("find-matches")];
-  const matches = () => (find.value.trim() ? search(find.value.trim()) : []);
+  const matches = () => (find.value.trim() ? roster().search(find.value.trim()) : []);
   const offer = () => {
     const names = matches();
-    const links = names.slice(0, MOST_MATCHES).map((name) => sensorLink(name));
-    const more = names.length > links.length && note(`and ${count(names.length - links.length)} more`);
-    fill(list, names.length > 0 && h("div", { class: "names" }, links), more);
+    const none = roster().sampled ? "No sensor of the sample matches. Enter a whole name." : "No sensor matches.";
+    fill(list, names.length > 0 ? matchList(names, sensorLink) : find.value.trim() !== "" && note(none));
   };
   const clear = () => {
     find.value = "";
@@ -36,7 +54,7 @@ export function watchFind(search) {
   byId("find-form").addEventListener("submit", (event) => {
     event.preventDefault();
     const [typed, names] = [find.value.trim(), matches()];
-    const name = names.length === 1 ? names[0] : names.find((each) => each === typed);
+    const name = roster().meant(typed);
     if (name === undefined && names.length > 1) return list.querySelector("a").focus();
     // A very large site has sensors that only the station knows.
     go({ sensor: name ?? typed });

@@ -3,7 +3,7 @@
 import { sensorLink } from "./address.js";
 import { axis, chart, colour, line, scale, text, ticks } from "./canvas.js";
 import { bar, byId, figure, fill, h, note, row, table } from "./dom.js";
-import { count, duration, moment, percent, plural } from "./format.js";
+import { count, day, duration, moment, percent, plural } from "./format.js";
 
 const MOST_SHARE = 0.2;
 const LEAST_LIFE_YEARS = 3;
@@ -70,7 +70,7 @@ function leastCharge({ lowest: [least], low }) {
 function showBatteries(batteries, site) {
   if (!batteries) return fill(byId("batteries"));
   const battery = ({ place, left_share, time }) =>
-    row([sensorLink(place.name), bar(left_share), percent(left_share), moment(time)]);
+    row([sensorLink(place.name), bar(left_share), percent(left_share), h("time", { title: moment(time) }, day(time))]);
   const headings = [["Sensor"], ["Charge", "grow"], ["Left", "right"], ["Reported", "right"]];
   fill(
     byId("batteries"),

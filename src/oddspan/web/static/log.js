@@ -1,7 +1,8 @@
 // The log: every change of every alarm, with who, when and why, the newest first. The address holds its filter.
 
-import { amend, roundLink, sensorLink } from "./address.js";
+import { amend, link, roundLink, sensorLink } from "./address.js";
 import { byId, h, note, row, section, table } from "./dom.js";
+import { matchList } from "./find.js";
 import { clock, day } from "./format.js";
 import { actionWords, alarmTitle, outlierWords, severityTag } from "./wording.js";
 
@@ -11,6 +12,8 @@ const FIELDS = ["from", "to", "about"];
 
 /** For the filter in force, where each page that the operator has turned to ends. */
 let turned = { filter: null, ends: [] };
+/** The last filter that the station knew no sensor by. */
+let inexact = null;
 
 function logPath({ from, to, about }) {
   const filter = JSON.stringify([from, to, about]);
@@ -36,9 +39,23 @@ function happened(event) {
   ];
 }
 
-export function logList({ chosen, events, changed }) {
-  const { value, missing } = events(logPath(chosen));
-  if (missing) return note(`No sensor is called ${chosen.about}.`);
+/** Nothing is called exactly this, among present and retired sensors. */
+function unknown(typed, roster) {
+  const names = roster.search(typed);
+  if (names.length === 0) return note(`No sensor is called ${typed}.`);
+  const choice = (name) => h("a", { href: link({ about: name }), "data-key": `about ${name}` }, name);
+  return [note(`Several sensors match ${typed}. Choose one:`), matchList(names, choice)];
+}
+
+export function logList({ chosen, roster, events, changed }) {
+  // As typed first: it may be the whole name of a sensor that the roster lacks.
+  const typed = chosen.about;
+  const about = typed && typed === inexact ? (roster.meant(typed) ?? typed) : typed;
+  const { value, missing } = events(logPath({ ...chosen, about }));
+  if (missing && inexact !== typed) {
+    inexact = typed;
+    changed();
+  } else if (missing) return unknown(typed, roster);
   if (!value) return note("Loading.");
   const shown = value.toReversed().slice(0, PAGE_EVENTS);
   const turn = (words, ends) => {
@@ -61,7 +78,7 @@ export function logList({ chosen, events, changed }) {
     ["What happened", "words"],
   ];
   return [
-    shown.length === 0 && note("No events."),
+    shown.length === 0 && note(chosen.from || chosen.to || about ? "No events match the filter." : "No events."),
     [...Map.groupBy(shown, ({ time }) => day(time))].map(([date, its]) =>
       section(date, "", table(headings, its.map(line))),
     ),

@@ -9,7 +9,7 @@ import { showBanners } from "./banners.js";
 import { showControls, watchControls } from "./controls.js";
 import { byId, fill, legend } from "./dom.js";
 import { Elevation } from "./elevation.js";
-import { revealSensor, watchFind } from "./find.js";
+import { openAtLink, revealSensor, watchFind } from "./find.js";
 import { measure, where } from "./format.js";
 import { staleness } from "./freshness.js";
 import { showHealth } from "./health.js";
@@ -24,7 +24,7 @@ import { Stations } from "./stations.js";
 import { Stream } from "./stream.js";
 import { showStations, showSummary } from "./summary.js";
 import { showTimeline, timelinePath } from "./timeline.js";
-import { showTrend, trendPath, watchTrendControls } from "./trend.js";
+import { showTrend, trendPath, twins, watchTrendControls } from "./trend.js";
 import { showWhy } from "./why.js";
 
 const MOST_ALARMS = 1000;
@@ -39,7 +39,7 @@ const stream = new Stream(stations, changed);
 const resources = new Map();
 const failures = new Map();
 const notes = new Notes(stations, changed);
-const act = (verb, about) => notes.open(verb, about);
+const act = (...what) => notes.open(...what);
 const { promise: ready, resolve: becomeReady } = Promise.withResolvers();
 
 /** The status tells of a round before the stream brings it. */
@@ -172,9 +172,10 @@ function renderSite(site, chosen, stale) {
   if (!sensor && selected && scene.view.round === round) amend({ sensor: selected });
   const place = renderSensor(site, selected, version);
   const watched = want("the watch list", "/api/watched", version).value;
-  const trend = place && want("the trend", trendPath(place.name, chosen, site), saved).value;
+  const pinned = place && twins(place, watched, chosen);
+  const trend = place && want("the trend", trendPath(place.name, pinned.drawn, chosen, site), saved).value;
   elevation.show(scene?.marks, place);
-  showTrend(place, { trend, watched, chosen, act });
+  showTrend(place, { trend, watched, pinned, chosen, act });
   byId("elevation-note").textContent = [
     ...(scene?.omissions ?? []),
     unsaved.length > 0 && "unsaved alarms are not marked",
@@ -188,13 +189,16 @@ function renderSite(site, chosen, stale) {
     ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
     ...{ chosen, selected, held, watched, works, act, changed },
     // These are asked for only while their tab is open.
-    absences: () => want("the absences", "/api/absences", saved),
+    absences: () =>
+      held && round < saved
+        ? want("the absences", `/api/absences?round=${round}`)
+        : want("the absences", "/api/absences", saved),
     events: (path) => want("the log", path, version),
     revisions: () => want("the revisions", "/api/revisions", `${status?.notes} ${stream.newest?.revision}`),
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
   showHealth(want("mesh health", "/api/health", saved).value, site);
-  return { scene, missing, pending };
+  return { scene, missing, pending, loaded: Boolean((scene || missing) && alarms) };
 }
 
 function render() {
@@ -210,10 +214,11 @@ function render() {
   showControls(chosen.round, newestRound());
   showStations(stations);
   showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, round: chosen.round, newest: stream.newest });
+  if (roster) openAtLink(shown.loaded);
 }
 
 watchControls(newestRound, ready);
-watchFind((letters) => roster.search(letters));
+watchFind(() => roster);
 watchTabs();
 watchLogFilter();
 watchTrendControls();

@@ -5,16 +5,16 @@
 
 import { banner, byId, fill, h, refocus } from "./dom.js";
 import { plural, sentence } from "./format.js";
-import { Refusal } from "./stations.js";
+import { isFinal, Refusal } from "./stations.js";
 import { alarmTitle } from "./wording.js";
 import { planning } from "./works.js";
 
 const OPERATOR_KEY = "oddspan operator";
 
 // Each gives what an action is about: in words, and as fields of its request.
-const ofAlarms = (alarms) => [
+const ofAlarms = (alarms, round) => [
   alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm"),
-  { alarms: alarms.map(({ id }) => id) },
+  { alarms: alarms.map(({ id }) => id), round },
 ];
 const ofSensor = (pinned) => (name) => [name, { name, pinned }];
 
@@ -67,6 +67,16 @@ const VERBS = {
 /** Not `randomUUID`, which a page served over plain HTTP lacks. */
 const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
+const FAILURES = { refused: "Refused", unconfirmed: "Not confirmed as saved" };
+
+/** A station can speak only of the try that it got, so what became of the note is for the page to say. */
+function causeOf(failure, { inDoubt }) {
+  const said = failure instanceof Refusal ? failure.message : "no station answers";
+  const cause = sentence(said.replace(/^nothing was \w+, because /, ""));
+  if (!isFinal(failure)) return cause;
+  return `${cause} ${inDoubt ? "An earlier try may still be saved." : "Nothing was changed."}`;
+}
+
 export class Notes {
   /** How many notes this page has had saved. */
   saved = 0;
@@ -88,10 +98,10 @@ export class Notes {
     });
   }
 
-  /** `about` is a list of alarms, a sensor's name, or the id of works. */
-  open(verb, about) {
+  /** `about` is a sensor's name, the id of works, or some alarms and the round as of which they were seen. */
+  open(verb, ...about) {
     const { word, effect, of = ofAlarms } = VERBS[verb];
-    const [words, fields] = of(about);
+    const [words, fields] = of(...about);
     const title = `${word} ${words}`;
     const { activeElement } = document;
     const opener = [activeElement.closest("#trend-pin") ?? byId("list"), activeElement.dataset.key];
@@ -115,7 +125,7 @@ export class Notes {
     localStorage.setItem(OPERATOR_KEY, operator);
     const body = JSON.stringify({ ...fields, ...typed?.(), operator, comment });
     // The same words are the same action. Under the old key, new ones could be taken for a repeat and lost.
-    if (sent?.body !== body) this.#subject.sent = { path, title, body, key: newKey() };
+    if (sent?.body !== body) this.#subject.sent = { path, title, body, key: newKey(), inDoubt: sent?.inDoubt };
     this.#send(this.#subject.sent);
   }
 
@@ -128,8 +138,8 @@ export class Notes {
       this.saved++;
       if (this.#subject?.sent === note) byId("note-dialog").close();
     } catch (failure) {
-      note.state = "unconfirmed";
-      note.cause = sentence(failure instanceof Refusal ? failure.message : "no station answers");
+      note.state = isFinal(failure) ? "refused" : "unconfirmed";
+      note.cause = causeOf(failure, note);
     }
     this.#show();
     this.#changed();
@@ -138,7 +148,7 @@ export class Notes {
   #closed() {
     const { sent, opener } = this.#subject;
     this.#subject = undefined;
-    if (sent && sent.state !== "saved") this.#left.add(sent);
+    if (sent && sent.state !== "saved" && (sent.state !== "refused" || sent.inDoubt)) this.#left.add(sent);
     this.#show();
     // The list may have been built anew meanwhile, without the button that the browser would go back to.
     refocus(...opener);
@@ -150,8 +160,7 @@ export class Notes {
     byId("note-cancel").textContent = sent ? "Close" : "Cancel";
     byId("note-progress").textContent =
       sent?.state === "saving" ? "Saving. Closing this does not stop it." : "";
-    byId("note-error").textContent =
-      sent?.state === "unconfirmed" ? `Not confirmed as saved. ${sent.cause}` : "";
+    byId("note-error").textContent = FAILURES[sent?.state] ? `${FAILURES[sent.state]}. ${sent.cause}` : "";
     fill(
       byId("left-notes"),
       [...this.#left].map((note) => this.#banner(note)),
@@ -170,7 +179,7 @@ export class Notes {
     if (note.state === "saving") return banner("warning", "Still saving:", `${note.title}.`);
     if (note.state === "saved")
       return banner("plain", "Saved after the dialog was closed:", `${note.title}.`, dismiss);
-    const again = button("Send again", () => this.#send(note));
-    return banner("warning", "Not confirmed as saved:", `${note.title}. ${note.cause}`, again, dismiss);
+    const again = note.state === "unconfirmed" && button("Send again", () => this.#send(note));
+    return banner("warning", `${FAILURES[note.state]}:`, `${note.title}. ${note.cause}`, again, dismiss);
   }
 }

@@ -1,8 +1,12 @@
 // The sensors that the page can draw, under one revision: all of them, or an even sample of a very large site.
 
+/** Case counts for nothing, and nor do spaces or the dashes that stand for them. */
+const loosely = (name) => name.normalize("NFKC").toLowerCase().replace(/[\s_\p{Pd}]/gu, "");
+
 export class Roster {
   /** Places (name, number, position), by rising number, each with its channel. */
   places;
+  #loose;
 
   constructor(site, { numbers, names, channel, x, y, z }) {
     this.site = site;
@@ -30,10 +34,19 @@ export class Roster {
     return this.places.find(({ name }) => name === wanted);
   }
 
-  /** The names that hold these letters, in any case. */
+  /** The names that hold these letters. */
   search(letters) {
-    const wanted = letters.toLowerCase();
-    return this.places.filter(({ name }) => name.toLowerCase().includes(wanted)).map(({ name }) => name);
+    const wanted = loosely(letters);
+    this.#loose ??= this.places.map(({ name }) => loosely(name));
+    const holds = ({ name }, at) => (wanted ? this.#loose[at].includes(wanted) : name.includes(letters));
+    return this.places.filter(holds).map(({ name }) => name);
+  }
+
+  /** The one name that these letters can mean, if there is one. */
+  meant(letters) {
+    const names = this.search(letters);
+    const narrowing = [names, names.filter((name) => loosely(name) === loosely(letters))];
+    return names.includes(letters) ? letters : narrowing.find(({ length }) => length === 1)?.[0];
   }
 
   #firstFrom(number) {

@@ -23,6 +23,9 @@ export class Refusal extends Error {
   }
 }
 
+/** Whether asking again would only get the same refusal. */
+export const isFinal = (error) => error instanceof Refusal && error.status < 500;
+
 async function open(url, signal, post) {
   const posting = post && { "Content-Type": "application/json", "Idempotency-Key": post.key };
   const response = await fetch(url, {
@@ -75,14 +78,18 @@ export class Stations {
     return open(this.current.url + path, AbortSignal.any([signal, this.#leaving.signal]), post);
   }
 
-  /** The JSON answer to a GET, or to a `post` of a `body`, which its `key` makes safe to repeat. */
+  /**
+   * The JSON answer to a GET, or to a `post` of a `body`, which its `key` makes safe to repeat. A post
+   * is marked `inDoubt` once a try has ended without a verdict, since any station may yet save that one.
+   */
   async ask(path, post) {
     for (let attempt = 1; ; attempt++) {
       const station = this.current;
       try {
         return await (await this.open(path, AbortSignal.timeout(REQUEST_PATIENCE_MS), post)).json();
       } catch (error) {
-        if (error instanceof Refusal && error.status < 500) throw error;
+        if (isFinal(error)) throw error;
+        if (post) post.inDoubt = true;
         if (station === this.current) await this.#check(station);
         if (station === this.current || attempt > this.all.length) throw error;
       }

@@ -10,12 +10,24 @@ const VALUE_SHARE = 0.6;
 const HOURS = { "2h": 2, day: 24, week: 168, month: 720, all: Infinity };
 const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440];
 // The same as `.stroke` in theme.css.
-const DASHES = [[], [], [6, 3], [2, 2], [8, 3, 2, 3], [12, 4], [1, 4]];
+const DASHES = [[], [], [6, 3], [2, 2], [8, 3, 2, 3], [12, 4], [1, 4], [4, 6]];
+const NO_TWIN = "none";
+
+/** The names of the other pinned sensors of its channel, the nearest first, and the one that is drawn. */
+export function twins({ name, position, channel }, watched = [], { beside }) {
+  const away = ({ place }) => Math.hypot(...place.position.map((metres, axis) => metres - position[axis]));
+  const names = watched
+    .filter((each) => each.pin && each.channel === channel.name && each.place.name !== name)
+    .sort((a, b) => away(a) - away(b))
+    .map(({ place }) => place.name);
+  return { names, drawn: names.includes(beside) ? beside : beside === NO_TWIN ? undefined : names[0] };
+}
 
 /** `last` is the round that is held, if any. */
-export function trendPath(name, { span, round: last }, { round_seconds }) {
+export function trendPath(name, beside, { span, round: last }, { round_seconds }) {
   const rounds = Math.min(Number.MAX_SAFE_INTEGER, Math.ceil(((HOURS[span] ?? 2) * 3600) / round_seconds));
-  return `/api/sensor/trend?${new URLSearchParams({ name, rounds, ...(last !== null && { last }) })}`;
+  const query = { name, rounds, ...(last !== null && { last }), ...(beside && { beside }) };
+  return `/api/sensor/trend?${new URLSearchParams(query)}`;
 }
 
 function timeAxis(pen, [first, last], toX, left, right, y) {
@@ -112,12 +124,15 @@ export function pinButton(name, pinned, act, key = "") {
 }
 
 /** `trend` and `watched` are undefined until they have loaded. */
-export function showTrend(place, { trend, watched, chosen: { span, plot }, act }) {
+export function showTrend(place, { trend, watched, pinned, chosen: { span, plot }, act }) {
   byId("trend").hidden = !place;
   if (!place) return;
   const own = watched?.find((each) => each.place.name === place.name);
   byId("trend-span").value = Object.hasOwn(HOURS, span) ? span : "2h";
   byId("trend-change").checked = plot === "change";
+  byId("trend-twins").hidden = pinned.names.length === 0;
+  fill(byId("trend-beside"), [...pinned.names, NO_TWIN].map((name) => h("option", { value: name }, name)));
+  byId("trend-beside").value = pinned.drawn ?? NO_TWIN;
   fill(byId("trend-pin"), watched && pinButton(place.name, own?.why === "pinned", act));
   const unwatched = "Not watched, so it has values only from rounds in which they came anyway.";
   const drawn = trend?.series.some(({ values }) => values.some((value) => value !== null));
@@ -138,6 +153,7 @@ export function showTrend(place, { trend, watched, chosen: { span, plot }, act }
 }
 
 export function watchTrendControls() {
+  byId("trend-beside").addEventListener("change", ({ target }) => amend({ beside: target.value }));
   byId("trend-change").addEventListener("change", ({ target }) =>
     amend({ plot: target.checked ? "change" : null }),
   );
