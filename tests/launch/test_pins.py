@@ -5,6 +5,7 @@ import numpy as np
 from harness.processes import kill, until
 from harness.sites import random_site
 from oddspan.site.nearest import nearest
+from oddspan.station.watcher import PATIENCE_ROUNDS
 
 PINNED = 100
 
@@ -39,3 +40,31 @@ def test_a_pinned_sensor_and_its_neighbours_are_fetched_under_one_leader_and_the
     fetched_from_now_on()
     kill(leader)
     fetched_from_now_on()
+
+
+def test_a_pinned_sensor_loses_no_value_while_one_station_is_late_after_all_were_killed(tmp_path, processes):
+    # The crowd moves, so the plan is made anew again and again.
+    readings = np.random.default_rng(0).integers(1000, 1030, (2000, 200)) + 15 * np.arange(2000)[:, None]
+    channels = {"strain": {"k": 3, "threshold": 40}}
+    site = random_site(tmp_path / "site", sensors=200, readings=readings, channels=channels)
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    url = cluster["a"]["url"]
+
+    def valued():
+        answer = processes.http.get(f"{url}/api/sensor/values", params={"name": f"S{PINNED}"})
+        return {each["round"] for each in answer.json()} if answer.is_success else set()
+
+    until(lambda: processes.http.post(f"{url}/api/sensor/pin", json={"name": f"S{PINNED}"}).is_success)
+    first = len(processes.rounds(url, at_least=5)) + 5
+    processes.rounds(url, at_least=first)
+    for name in "abc":
+        kill(cluster[name])
+    for name in "ab":
+        processes.spawn(cluster[name]["argv"])
+    late = 2 * PATIENCE_ROUNDS
+    until(lambda: any(processes.status(cluster[name]["url"]).get("pending", 0) > late for name in "ab"))
+    processes.spawn(cluster["c"]["argv"])
+    rounds = processes.rounds(url, at_least=first + late)[first:]
+    covered = {each["round"] for each in rounds if f"S{PINNED}" not in each["unreached"]}
+    assert covered
+    assert covered - until(valued) == set()

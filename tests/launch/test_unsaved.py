@@ -1,20 +1,26 @@
 """Real stations that cannot save still tell the webhook, and lose it no saved alarm."""
 
+import resource
+
 import numpy as np
 import pytest
 
-from harness.processes import kill, until
+from harness.processes import assert_exact, kill, until
 from harness.sites import random_site
 from tests.web.receiver import changes, handled, receiving
 
 
-@pytest.mark.parametrize("options", [(), ("--no-spare",)], ids=["three stations", "two"])
-def test_a_crack_is_told_while_one_station_is_dead_and_another_has_restarted(tmp_path, processes, options):
+def opening_crack(tmp_path):
     readings = np.tile(1000.0 + np.arange(12), (2000, 1))
     readings[:, 1] = 0
     # It opens again and again, so that one opening falls into the outage however slow the machine is.
     readings[np.arange(2000) % 30 >= 20, 2] = 2000
-    site = random_site(tmp_path / "site", sensors=12, readings=readings, loss=0)
+    return random_site(tmp_path / "site", sensors=12, readings=readings, loss=0)
+
+
+@pytest.mark.parametrize("options", [(), ("--no-spare",)], ids=["three stations", "two"])
+def test_a_crack_is_told_while_one_station_is_dead_and_another_has_restarted(tmp_path, processes, options):
+    site = opening_crack(tmp_path)
 
     def told(change):
         return [each[1] for each in changes(handled(hook.accepted)) if each[0] == change]
@@ -52,3 +58,31 @@ def test_the_death_of_the_only_host_is_told_once_and_so_is_its_return(tmp_path, 
     (notice,) = told("not_saving")
     assert "has no rounds to save: no running host" in notice["reason"]
     assert again["alarm"] == notice["alarm"]
+
+
+def test_a_crack_is_told_while_all_disks_are_full(tmp_path, processes):
+    site = opening_crack(tmp_path)
+
+    def told(change):
+        return [each for each in changes(list(hook.accepted)) if each[0] == change]
+
+    def limit_files(most_bytes):
+        for name in "abc":
+            resource.prlimit(
+                cluster[name]["pid"], resource.RLIMIT_FSIZE, (most_bytes, resource.RLIM_INFINITY)
+            )
+
+    with receiving() as hook:
+        _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--webhook", hook.url)
+        until(lambda: told("raised"))
+        limit_files(0)
+        until(lambda: len(told("not_saving")) == 3)
+        # Any round that was pending when the disks filled is long past by now.
+        stopped = max(round for _, _, round, _ in told("not_saving"))
+        (_, alarm, _, _), *_ = until(
+            lambda: [each for each in told("unsaved_raised") if each[2] > stopped + 10]
+        )
+        limit_files(resource.RLIM_INFINITY)
+        until(lambda: alarm in (each[1] for each in told("raised")))
+        assert_exact(site, processes.rounds(cluster["a"]["url"]))
+    assert alarm.startswith("outlier-2-")

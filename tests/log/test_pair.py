@@ -304,6 +304,21 @@ def test_a_station_with_a_full_disk_says_so_and_still_lets_another_catch_up():
     assert "disk is full" in stations.status("c").reason
 
 
+def test_with_all_disks_full_one_station_goes_on_judging_and_its_rounds_are_saved_afterwards():
+    stations, rounds = saving()
+    for machine in stations.machines.values():
+        machine.disk.full = True
+    stations.run(10, rounds)
+    first = rounds.due
+    stations.run(20, rounds)
+    (conductor,) = (name for name in stations.names if stations.duty(name))
+    held = [draft.round for draft in stations.machines[conductor].replica_node.drafts(first, 100)]
+    assert held == list(range(first, first + 20))
+    stations.heal()
+    assert settles(stations, rounds)
+    assert {each.status for each in stations.decisions()[first : first + 20]} == {"complete"}
+
+
 def test_a_station_that_starts_on_a_full_disk_lets_another_start_and_rejoins_by_itself():
     stations, rounds = saving()
     stations.kill("b", "c")

@@ -21,6 +21,8 @@ from oddspan.log.store import Reader
 
 MAX_WAITING_NOTES: Final = 256
 NOTES_IN_A_BEAT: Final = 16
+MAX_UNSTORED: Final = 20_000
+"""So many drafts wait in memory for a disk that is full: a week of usual rounds. Older ones are dropped."""
 
 _GRADES: Final = {"refused": 0, "incomplete": 1, "partial": 2, "complete": 2}
 _Bodied = TypeVar("_Bodied", bound=LogRecord | Draft)
@@ -59,6 +61,12 @@ class Intake:
         if held is None or held.round != draft.round or held.merit < draft.merit:
             self._unstored[draft.round] = draft
             self.pending_end = max(self.pending_end, draft.round + 1)
+
+    def keep(self) -> tuple[Draft, ...]:
+        """In place of `drain`, while nothing can be written."""
+        while len(self._unstored) > MAX_UNSTORED:
+            del self._unstored[next(iter(self._unstored))]
+        return tuple(self._unstored.values())
 
     def add_note(self, note_id: str, body: bytes) -> None:
         room = len(self._notes) < MAX_WAITING_NOTES and len(body) <= MAX_NOTE_BYTES

@@ -4,9 +4,10 @@ Inputs only queue, and may come from any thread. `step` takes them in, syncs wha
 only then returns the messages to send and updates `status`. It reads no clock and opens no socket.
 
 If a write fails the station *stalls*: it keeps that write, tries it again, and meanwhile acts as if paused,
-except that it tells its peers why and answers those that recover with its last synced state. It does the
-same while its store cannot be opened, with the state that it can read there, if any. A store whose structure
-is damaged is set aside and the station starts again empty, which is just another start.
+except that it tells its peers why, answers those that recover with its last synced state, and may stand in
+as conductor. It tells and answers too while its store cannot be opened, with the state that it can read
+there, if any. A store whose structure is damaged is set aside and the station starts again empty, which is
+just another start.
 """
 
 import secrets
@@ -24,11 +25,12 @@ from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
 from oddspan.log.election import BEAT_S, Election
 from oddspan.log.intake import Intake, draft_of
-from oddspan.log.messages import Beat, Chunk, Fetch, Mend, Message, Patch
+from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Patch
 from oddspan.log.poll import Polls
 from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Tip
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
+from oddspan.log.standin import StandIn
 from oddspan.log.status import Status, hindrance
 from oddspan.log.store import BrokenStoreError, Span, Store, StoreError, Write
 from oddspan.log.transfer import Transfer
@@ -84,6 +86,9 @@ class ReplicaNode:
         self._wrote_s: float | None = None
         self._retry_s = float("-inf")
         self._stuck: Write | None = None
+        self._stand_in: StandIn | None = None
+        self._held: Sequence[Draft] = ()
+        """The drafts that its disk has not taken."""
         self._open = False
         self._replica = Replica(self._index, len(self._names), State(), 0)
         """Until the store is first open, it only remembers what to echo."""
@@ -105,6 +110,12 @@ class ReplicaNode:
         saved: Future[None] = Future()
         self._submitted.append((note_id, body, saved))
         return saved
+
+    def drafts(self, first: int, limit: int) -> list[Draft]:
+        """The first `limit` pending rounds from `first` on, stored or not. For any thread."""
+        held = [draft for draft in self._held if draft.round >= first]
+        drafts = {draft.round: draft for draft in (*self.reader.drafts(first, limit), *held)}
+        return [drafts[number] for number in sorted(drafts)[:limit]]
 
     def most_saved(self) -> Future[int]:
         """No more rounds than this were saved anywhere before the call. Cancel it if it takes too long."""
@@ -138,7 +149,7 @@ class ReplicaNode:
             raise UserError(f"{self._store.path.parent} {fault}")
         self._identity = identity
         self._synced = Write(identity, state)
-        self._stuck = None
+        self._stuck, self._stand_in, self._held = None, None, ()
         self._replica = Replica(self._index, len(self._names), state, self._new_start())
         self._election = Election(self._replica, now_s)
         self._intake = Intake(self._store, self._refusal, self._calendar)
@@ -167,7 +178,7 @@ class ReplicaNode:
         reason = f"its store cannot be used: {error}"
         self.status = Status(self.status.name, self.status.identity, reason=reason, stalled=True)
         self._open, self._retry_s = False, now_s + RETRY_S
-        self._synced, self._stuck = Write(None, State(lost=True)), None
+        self._synced, self._stuck, self._stand_in = Write(None, State(lost=True)), None, None
         try:
             if isinstance(error, BrokenStoreError):
                 self._damage.report(f"{self._store.path}: {error}", _REPLACING)
@@ -198,6 +209,7 @@ class ReplicaNode:
 
         if not self._write(Write(self._identity, replica.state, replica.drain(), intake.drain()), now_s):
             return []
+        self._stand_in, self._held = None, ()
         self._mend()
         self._look_for_damage(now_s)
         self._publish()
@@ -294,16 +306,18 @@ class ReplicaNode:
         except StoreError as error:
             self._stall.report(failed_write(self._store.path, error), _STALLING)
             self._stuck, self._retry_s = write, now_s + RETRY_S
-            was = self.status
-            self.status = Status(
-                was.name,
-                was.identity,
-                was.term,
-                rounds=was.rounds,
-                notes=was.notes,
-                reason=f"it cannot write to its store: {error}",
-                stalled=True,
-            )
+            if self._stand_in is None:
+                self._stand_in, self._held, was = StandIn(self._index, now_s), write.drafts, self.status
+                self.status = Status(
+                    was.name,
+                    was.identity,
+                    was.term,
+                    rounds=was.rounds,
+                    notes=was.notes,
+                    reason=f"it cannot write to its store: {error}",
+                    stalled=True,
+                    revision=was.revision,
+                )
             return False
         self._synced, self._stuck, self._wrote_s = Write(write.identity, write.state), None, now_s
         return True
@@ -330,6 +344,8 @@ class ReplicaNode:
             peer, message = self._messages.popleft()
             if isinstance(message, Beat):
                 replica.echoes[peer] = message.report.stamp
+                if self._stand_in:
+                    self._stand_in.hear(peer, message, now_s)
             elif (
                 self._open
                 and isinstance(message, Fetch | Mend)
@@ -337,13 +353,29 @@ class ReplicaNode:
             ):
                 sends.append((peer, reply))
 
+        reach, frontier = self._conduct_meanwhile(self._stand_in, now_s) if self._stand_in else (-1, 0)
+
         def beat(peer: int) -> Beat:
             report = ReplicaReport(
                 self._synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer)
             )
-            return Beat(self._synced.identity, report, hears=True, stalled=True)
+            return Beat(
+                self._synced.identity, report, hears=True, reach=reach, frontier=frontier, stalled=True
+            )
 
         return self._beats(beat, now_s) + sends
+
+    def _conduct_meanwhile(self, stand_in: StandIn, now_s: float) -> tuple[int, int]:
+        """Returns its reach and its frontier."""
+        if self._decisions:
+            self._take_decisions()
+            self._held = (*(self._stuck.drafts if self._stuck else ()), *self._intake.keep())
+        frontier = max(self._replica.state.saved.rounds, self._intake.pending_end)
+        duty = stand_in.duty(self.gateways, frontier, now_s)
+        # Only the conductor tells of pending rounds, or each station would send the same alarms.
+        pending = max(0, self._intake.pending_end - self.status.rounds) if duty else 0
+        self.status = structs.replace(self.status, duty=duty, pending=pending)
+        return self.gateways, frontier
 
     def _look_for_damage(self, now_s: float) -> None:
         transfer = self._transfer

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 from collections.abc import Callable, Sequence
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -114,8 +115,8 @@ class StationBackend:
         status = self._replica_node.status
         if not status.pending:
             return []
-        drafts = self._replica_node.reader.drafts(max(first, status.rounds), limit)
-        return await asyncio.to_thread(lambda: [Decision.decode(draft.body) for draft in drafts])
+        drafts = partial(self._replica_node.drafts, max(first, status.rounds), limit)
+        return await asyncio.to_thread(lambda: [Decision.decode(draft.body) for draft in drafts()])
 
     async def submit(self, note: bytes) -> None:
         saved = self._replica_node.submit(hashlib.sha256(note).hexdigest(), note)
