@@ -9,8 +9,6 @@ shelved, and cleared. S6 had no reading for a while, which was acknowledged.
 """
 
 import json
-import shutil
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -22,14 +20,13 @@ from oddspan.errors import UserError
 from oddspan.log.tools import backup
 from oddspan.report.page import report
 from oddspan.site.load import load_site
-from tests.upgrade.compare import holds
+from tests.upgrade.archives import holds, unpack
 from tests.web.receiver import changes, handled, receiving
 
 
 @pytest.fixture
 def served(tmp_path):
-    shutil.unpack_archive(Path(__file__).with_name("06183f1.tar.xz"), tmp_path, filter="data")
-    return json.loads((tmp_path / "served.json").read_text())
+    return json.loads((unpack("06183f1.tar.xz", tmp_path) / "served.json").read_text())
 
 
 @pytest.mark.parametrize("copy", ["the store", "a backup"])

@@ -1,8 +1,6 @@
 """What `run` wrote in each release is read and exported whole. The sites are those of the data folders."""
 
 import json
-import shutil
-from pathlib import Path
 
 import msgspec
 import polars as pl
@@ -11,14 +9,13 @@ import pytest
 import oddspan
 from oddspan.cli.client import TableName, export
 from oddspan.report.page import report
-from tests.upgrade.compare import holds
+from tests.upgrade.archives import holds, unpack
 
 ARCHIVES = {"06183f1": "06183f1.results.tar.xz", "5b05740": "5b05740.tar.xz"}
 
 
 def unpacked(release, folder):
-    shutil.unpack_archive(Path(__file__).with_name(ARCHIVES[release]), folder, filter="data")
-    return folder / "results"
+    return unpack(ARCHIVES[release], folder) / "results"
 
 
 def lines(path):

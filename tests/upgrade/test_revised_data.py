@@ -6,8 +6,6 @@ S1 was acknowledged, S2 shelved, Süd 7 pinned, works were planned on S9, and th
 """
 
 import json
-import shutil
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -18,13 +16,12 @@ from harness.web.helpers import answered
 from oddspan.log.tools import backup
 from oddspan.report.page import report
 from oddspan.site.load import load_site
-from tests.upgrade.compare import holds
+from tests.upgrade.archives import holds, unpack
 
 
 @pytest.fixture
 def served(tmp_path):
-    shutil.unpack_archive(Path(__file__).with_name("5b05740.tar.xz"), tmp_path, filter="data")
-    return json.loads((tmp_path / "served.json").read_text())
+    return json.loads((unpack("5b05740.tar.xz", tmp_path) / "served.json").read_text())
 
 
 @pytest.mark.parametrize("copy", ["data/b", "backup"])

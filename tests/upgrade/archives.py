@@ -1,3 +1,12 @@
+import shutil
+from pathlib import Path
+
+
+def unpack(name, folder):
+    shutil.unpack_archive(Path(__file__).with_name(name), folder, filter="data")
+    return folder
+
+
 def holds(new, old):
     """Fields may have been added."""
     if isinstance(old, dict):
