@@ -1,7 +1,9 @@
 import os
+import re
 import shutil
 import subprocess
 import sys
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -39,3 +41,20 @@ def test_an_edited_source_runs_in_place_of_its_build_and_gives_the_same_run(tmp_
     with (copy / "sim" / "links.py").open("a") as source:
         source.write("# edited\n")
     assert [built[0], play()] == [b".so", [b".py", built[1]]]
+
+
+@pytest.mark.skipif(not compiled.folder().exists(), reason="this machine has no C compiler")
+def test_a_wheel_is_built_without_writing_to_the_checkout(tmp_path):
+    """Of the real build's files, around one small module."""
+    checkout, root = tmp_path / "checkout", Path(__file__).parents[2]
+    (sim := checkout / "src/oddspan/sim").mkdir(parents=True)
+    for name in ("pyproject.toml", "hatch_build.py", "README.md", "LICENSE", "src/oddspan/sim/compiled.py"):
+        shutil.copy(root / name, checkout / name)
+    for path in (sim.parent / "__init__.py", sim / "__init__.py", sim / "small.py", sim / "small.pxd"):
+        path.touch()
+    before = sorted(checkout.rglob("*"))
+    build = [sys.executable, "-B", "-m", "hatchling", "build", "-t", "wheel", "-d", tmp_path / "out"]
+    subprocess.run(build, cwd=checkout, check=True)
+    assert sorted(checkout.rglob("*")) == before
+    with zipfile.ZipFile(next((tmp_path / "out").iterdir())) as wheel:
+        assert any(re.fullmatch(r"oddspan/sim/_compiled/\w+/small\..*so", name) for name in wheel.namelist())
