@@ -174,6 +174,7 @@ def test_a_zone_that_could_mean_two_things_needs_the_setting(load, zone):
             (records(head, 0, 30, 60), {}, "set time_format")
             for head in ("time (10 ms)", "time (1/10 s)", "time (days since 2027-01-01)", "time (yr)")
         ],
+        ("time,007,V4\n10 ms,mg,mg\n0,1,4\n30,2,5\n", {}, "set time_format"),
         (records("time", 800, 830, 900, 930, 1030), {}, "set time_format"),
         ("Time 1,007,Time 2,V4\n0,1,0,4\n", {}, "could each be the time; set time_column"),
         ("Zeit 1,007,Zeit 2,V4\n0,1,0,4\n", {"time_column": 1}, "column 3: 'Zeit 2' may hold other"),

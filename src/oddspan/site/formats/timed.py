@@ -13,17 +13,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.site import limits
+from oddspan.site.formats.clock import read_stamps
+from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.table import shown
 from oddspan.site.formats.timeline import JITTER, Timeline, lay_out, seconds, usual_interval
 from oddspan.site.formats.times import (
-    NOT_A_TIME,
     SECOND_US,
     BadStamp,
     RepeatedHour,
     Stamps,
     Times,
-    read_stamps,
 )
 from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
 

@@ -16,7 +16,9 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site.formats.cells import Cells, Clash
+from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import mixed_units
+from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.logger_file import LoggerFile, read_logger_file
 from oddspan.site.formats.numerals import is_number
 from oddspan.site.formats.outline import write_outline
@@ -24,13 +26,11 @@ from oddspan.site.formats.roster import Index, read_roster
 from oddspan.site.formats.table import shown
 from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, seconds, usual_interval, why_twice
 from oddspan.site.formats.times import (
-    NOT_A_TIME,
     SECOND_US,
     BadStamp,
     RepeatedHour,
     Times,
     as_datetime,
-    read_stamps,
 )
 from oddspan.site.load import find_files
 from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings

@@ -1,0 +1,123 @@
+"""The cells of a time column: dates, numbers that stand for dates, or time elapsed."""
+
+import re
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.site.formats.dates import read_dates
+from oddspan.site.formats.numerals import BadNumber, Numerals, is_number
+from oddspan.site.formats.times import (
+    SECOND_US,
+    BadStamp,
+    Stamps,
+    Times,
+    as_datetime,
+    in_utc,
+    in_zone,
+    require,
+    zone_of,
+)
+from oddspan.site.settings import (
+    CALENDARS,
+    NO_TIMES,
+    TIME_UNITS_US,
+    ReadingsSettings,
+    how_to_set,
+)
+
+_UNIT_WORDS: Final = {
+    "ns": "ns",
+    "us": "[uµμ]s",
+    "ms": "ms|msec|milliseconds",
+    "s": "s|secs?|seconds?",
+    "min": "mins?|minutes?",
+    "h": "h|hrs?|hours?",
+    "d": "d|days?",
+}
+_UNIX_US: Final = (1e15, 2.5e15)
+"""2001 to 2049. No recording lasts so long, and the counts from 1900 and 1904 are beyond it."""
+_FIRST_SERIAL_DAY: Final = 30_000
+"""Spreadsheets count days from 1900, so a number of days from here on may be a date."""
+
+
+def read_stamps(
+    cells: Sequence[str], label: list[str], settings: ReadingsSettings, numerals: Numerals, step_us: int
+) -> Stamps:
+    """`label` is the column's heading and unit, which may name a zone or a unit of time. Raises BadStamp.
+
+    `step_us` is the time from round to round. In a file without times, the cells are the numbers of its rows.
+    """
+    form = settings.time_format or ""
+    if settings.time_column == [NO_TIMES]:
+        following = np.array(cells, np.int64) - int(cells[0]) == np.arange(len(cells))
+        require(following, "the row above is no whole record, so this one's time is not known")
+        return _elapsed(np.arange(len(cells)) * step_us, label, settings)
+    if "%" in form or not (form or is_number(cells[0])):
+        if settings.start_time:
+            raise BadStamp(0, "has its own date, so start_time cannot apply")
+        return in_zone(read_dates(cells, settings), cells, label, settings)
+    try:
+        counts = numerals.parse(cells)
+    except BadNumber as bad:
+        raise BadStamp(bad.index, bad.cause) from None
+    require(np.abs(counts) < 1e19, "is not a time")
+    unit, origin = CALENDARS.get(form) or (form or _unit_of(counts, label, step_us), 0)
+    exact = (counts - origin) * TIME_UNITS_US[unit]
+    require(np.abs(exact) < 1e16, "is not a time")
+    times = np.rint(exact).astype(np.int64)
+    if unit == "d":
+        times = _snapped(times, cells)
+    if origin:
+        return in_zone([as_datetime(time).replace(tzinfo=None) for time in times], cells, label, settings)
+    if form in CALENDARS or (
+        not form and not settings.start_time and _UNIX_US[0] <= np.median(times) < _UNIX_US[1]
+    ):
+        return Stamps(times, times, dated=True, zoned=True)
+    return _elapsed(times, label, settings)
+
+
+def _unit_of(counts: NDArray[np.float64], label: list[str], step_us: int) -> str:
+    """The unit that the label names. A bare number must be Unix time, or count the rounds' own seconds."""
+    ends = (re.fullmatch(r".*[(\[] ?(\w+) ?[)\]]|(?:\D*[\W_])?([^\W_]+)", part.lower()) for part in label)
+    words = [end[1] or end[2] for end in ends if end]
+    units = {unit for unit, names in _UNIT_WORDS.items() for word in words if re.fullmatch(names, word)}
+    typical, steps = np.median(counts), np.diff(np.unique(counts)) * SECOND_US / step_us
+    if not units:
+        # Such as 2027031608, for eight o'clock.
+        spelt = all(re.fullmatch(r"20\d\d(0\d|1[012])[0-3]\d[012]\d", f"{count:.0f}") for count in counts)
+        units = {
+            u for u in ("s", "ms") if _UNIX_US[0] <= typical * TIME_UNITS_US[u] < _UNIX_US[1] and not spelt
+        }
+    if not units and not re.search(r"[(\[](?!-)", "".join(label)) and set(label[1:]) <= {"-"}:
+        in_step = not len(steps) or (round(steps.min()) == 1 and np.abs(steps - steps.round()).max() <= 0.25)
+        units = {"s"} if in_step and typical < _FIRST_SERIAL_DAY else set()
+    if len(units) != 1 or (units == {"d"} and typical >= _FIRST_SERIAL_DAY):
+        choices = ", ".join([*TIME_UNITS_US, *CALENDARS])
+        raise BadStamp(0, f"could be a date or time elapsed; {how_to_set('time_format')} to one of {choices}")
+    return units.pop()
+
+
+def _snapped(times: Times, cells: Sequence[str]) -> Times:
+    """Whole minutes or seconds have no exact decimal in days, so take those that round to what is written."""
+    decimals = max(len(re.split(r"[.,]", cell + ".")[1]) for cell in cells)
+    for grain in (60 * SECOND_US, SECOND_US):
+        whole = (times + grain // 2) // grain * grain
+        if np.abs(whole - times).max() <= TIME_UNITS_US["d"] / 10 ** min(decimals, 9) / 2 + 1000:
+            return whole
+    return times
+
+
+def _elapsed(times: Times, label: list[str], settings: ReadingsSettings) -> Stamps:
+    cure = "if the recording began again there, split the file; if not, sort its rows by time"
+    require(np.diff(times, prepend=times[0]) >= 0, f"steps back: {cure}")
+    if not settings.start_time:
+        return Stamps(times, times, dated=False, zoned=True)
+    start = datetime.fromisoformat(settings.start_time)
+    zone = start.tzinfo or zone_of(label, settings)
+    times = times + in_utc([start], zone or UTC, fold=0)
+    require((times >= -2e15) & (times <= 1e16), "has an unlikely year, counted from start_time")
+    return Stamps(times, times, dated=True, zoned=bool(zone))

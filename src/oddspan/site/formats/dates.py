@@ -1,0 +1,102 @@
+"""Dates and times of day, in any spelling."""
+
+import re
+from collections.abc import Sequence
+from datetime import datetime, timedelta
+from typing import Final
+
+from oddspan.site.formats.times import (
+    EPOCH,
+    BadStamp,
+)
+from oddspan.site.settings import (
+    DATE_ORDERS,
+    ReadingsSettings,
+    how_to_set,
+    time_zone,
+)
+
+_CLOCK: Final = re.compile(
+    r"(?P<date>.*?)(?:[\s,t_]+(?:at )?(?P<hour>\d\d?):(?P<minute>\d\d)(?::(?P<second>\d\d(?:[.,]\d+)?))?"
+    r"\s*(?:(?P<half>[ap])\.?m\.?)?\s*(?P<zone>(?:z|utc|gmt)?\s*(?:[+-]\d\d?(?::?\d\d)?)?))?"
+)
+_ISO: Final = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:?\d\d|\d{8}T|\d{4}-W")
+NOT_A_TIME: Final = "is not a date and time such as 2027-03-31T08:50:30Z"
+
+
+def read_dates(cells: Sequence[str], settings: ReadingsSettings) -> list[datetime]:
+    """ISO 8601 is read at once. The other dates must all be in one order, so they are read together."""
+    parts: list[tuple[str | None, datetime]] = []
+    first_cells: dict[str, int] = {}
+    form = settings.time_format
+    for index, cell in enumerate(cells):
+        for word, half in zip(settings.am_pm or [], ("AM", "PM"), strict=False):
+            if word in cell:
+                cell = cell.replace(word, half)
+                break
+        try:
+            parts.append((None, datetime.strptime(cell, form)) if form else _split(cell))
+        except ValueError:
+            raise BadStamp(index, f"does not fit time_format {form!r}" if form else NOT_A_TIME) from None
+        if (text := parts[-1][0]) is not None:
+            first_cells.setdefault(text, index)
+    days = _days(first_cells, settings.date_order)
+    return [time if text is None else time + days[text] for text, time in parts]
+
+
+def _split(cell: str) -> tuple[str | None, datetime]:
+    """The date's text, and the time on the first day of 1970; or None, and the whole time."""
+    if _ISO.match(cell):
+        try:
+            return None, datetime.fromisoformat(cell)
+        except ValueError:
+            pass
+    parts = _CLOCK.fullmatch(" ".join(cell.lower().split())[:80])
+    assert parts is not None
+    hour, minute = int(parts["hour"] or 0), int(parts["minute"] or 0)
+    second = float((parts["second"] or "0").replace(",", "."))
+    if hour > (12 if parts["half"] else 24) or minute > 59 or second >= 61:
+        raise ValueError(cell)
+    if parts["half"]:
+        hour = hour % 12 + 12 * (parts["half"] == "p")
+    midnight = EPOCH.replace(tzinfo=time_zone(parts["zone"]) if parts["zone"] else None)
+    return parts["date"], midnight + timedelta(hours=hour, minutes=minute, seconds=second)
+
+
+def _days(first_cells: dict[str, int], stated: str | None) -> dict[str, timedelta]:
+    """The time since 1970 of each date, if every order that fits them all gives the same."""
+    fitting: list[dict[str, datetime]] = []
+    furthest = 0
+    for order in [stated] if stated else DATE_ORDERS:
+        dates = {}
+        for text, index in first_cells.items():
+            try:
+                dates[text] = _date(text, order, bool(stated))
+            except (ValueError, OverflowError):
+                furthest = max(furthest, index)
+                break
+        else:
+            fitting.append(dates)
+    if not fitting:
+        raise BadStamp(furthest, f"does not fit date_order {stated!r}" if stated else NOT_A_TIME)
+    for text, index in first_cells.items():
+        if len(meanings := {f"{dates[text]:%Y-%m-%d}" for dates in fitting}) > 1:
+            raise BadStamp(index, f"could be {' or '.join(sorted(meanings))}; {how_to_set('date_order')}")
+    return {text: date - EPOCH.replace(tzinfo=None) for text, date in fitting[0].items()}
+
+
+def _date(text: str, order: str, stated: bool) -> datetime:
+    numbers = re.findall(r"\d+", text)
+    if re.search(r"jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec", text) and len(numbers) == 2:
+        from dateutil import parser
+
+        # Whatever the text leaves out is taken from the default, so two defaults show that nothing is.
+        yearfirst = stated and order == "ymd"
+        (date,) = {parser.parse(text, default=datetime(n, n, n), yearfirst=yearfirst) for n in (1, 3)}
+        return date.replace(tzinfo=None)
+    if not re.fullmatch(r"([a-z]+\.?,? )?\d+[\s./-]+\d+[\s./-]+\d+[,.]?", text):
+        raise ValueError(text)
+    if len(numbers[0]) == 4:
+        order = "ymd"
+    year = "%Y" if len(numbers[order.index("y")]) == 4 else "%y"
+    return datetime.strptime(" ".join(numbers), " ".join(year if c == "y" else f"%{c}" for c in order))
