@@ -33,6 +33,9 @@ def test_all_that_it_saved_is_read_with_no_station_running(served, tmp_path, cop
     read["events"] = [each for each in read["events"] if each["kind"] != "works"]
     for name, old in served.items():
         assert holds(read[name], old), name
+    assert results.frame("alarms").filter(sensor="S2")["latest_value", "uncertain"].rows() == [(500, False)]
+    assert results.frame("events")["latest_value"][0] == served["events"][0]["reading"]["value"]
+    assert results.frame("revisions")["operator", "ended_alarms"].rows() == [("", "")] * 2
     assert len(list(results.values("Süd 7"))) > 20
     assert "Loose gauge" in report(results)
 

@@ -22,6 +22,7 @@ Row = tuple[str | int | float | None, ...]
 _ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
 _SUBJECT: Final[dict[str, type]] = {"kind": str, "severity": int, "sensors": int, "sensor": str}
 _SUBJECT.update(channel=str, value=float, distance=float, unit=str, threshold=float, reason=str)
+_LATEST: Final[dict[str, type]] = {"latest_value": float, "uncertain": bool}
 COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "flags": _ROUND
     | {"channel": str, "query": str, "rank": int, "sensor": str}
@@ -33,10 +34,14 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "values": {"round": int, "time": str, "channel": str, "sensor": str, "value": float, "distance": float},
     "events": {"number": int, "round": int, "time": str, "change": str, "alarm": str}
     | _SUBJECT
-    | {"escalated": bool, "shelved": bool, "operator": str, "comment": str},
-    "alarms": {"alarm": str, "round": int, "time": str, "state": str, "cleared_round": int} | _SUBJECT,
+    | {"escalated": bool, "shelved": bool, "operator": str, "comment": str}
+    | _LATEST,
+    "alarms": {"alarm": str, "round": int, "time": str, "state": str, "cleared_round": int}
+    | _SUBJECT
+    | _LATEST,
     "revisions": {"revision": int, "round": int, "time": str, "changes": str, "comment": str, "channel": str}
-    | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int},
+    | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int}
+    | {"operator": str, "ended_alarms": str},
 }
 _MONTH: Final = (
     "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?"
@@ -77,17 +82,20 @@ def value_rows(rounds: Iterable[RoundValues]) -> Iterator[Row]:
 
 def event_row(event: Event) -> Row:
     head = event.number, event.round, event.time, event.change, event.alarm
-    return *head, *_subject(event), event.escalated, event.shelved, event.operator, event.comment
+    action = event.escalated, event.shelved, event.operator, event.comment
+    return *head, *_subject(event), *action, event.value, event.uncertain
 
 
 def alarm_row(alarm: Alarm) -> Row:
-    return alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round, *_subject(alarm)
+    head = alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round
+    return *head, *_subject(alarm), alarm.value, alarm.uncertain
 
 
 def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
     for each in revisions:
         head = each.revision, each.round, each.time, "; ".join(each.changes), each.comment
-        yield from ((*head, *astuple(channel)) for channel in each.channels)
+        ended = None if each.ended_alarms is None else " ".join(each.ended_alarms)
+        yield from ((*head, *astuple(channel), each.operator, ended) for channel in each.channels)
 
 
 def _subject(of: Alarm | Change) -> Row:
