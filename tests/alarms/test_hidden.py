@@ -140,6 +140,12 @@ def hide(cluster, times=10):
     cluster.save(values=[Value(4, 5000, 1), Value(6, 5001, 1)], times=times)
 
 
+def test_a_sensor_that_leaps_on_into_a_crowd_is_raised_again(cluster):
+    cluster.save(outliers={4: (4000, 100)}, times=3)
+    hide(cluster, 3)
+    assert (alarm(cluster)["severity"], alarm(cluster)["escalated"]["reading"]["value"]) == (5, 500)
+
+
 def test_an_alarm_awaits_its_value_while_other_sensors_values_come(cluster):
     cluster.save(outliers={4: (4000, 1000)}, times=3)
     cluster.save(values=[Value(20, 3000, 1)], times=30)

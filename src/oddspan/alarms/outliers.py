@@ -123,17 +123,14 @@ class Outliers(Struct, omit_defaults=True):
         """For an active alarm. If that is raised in this round, or raised again: its reading and severity."""
         before, outlier = self.courses.get(sensor), round.listed.get(sensor)
         if outlier is None:
-            return None if before else self._raise_hider(sensor, round)
+            return self._follow_hidden(sensor, round) if before else self._raise_hider(sensor, round)
         threshold, delay = round.threshold(sensor), round.site.alarms.on_rounds
         if before is None:
             course, raised = Course.starting(outlier.distance, outlier, round.decision.round), True
         elif has_former_rules(round.decision):
             course, raised = former_course(before, outlier, round.decision, threshold, delay)
         else:
-            drift = self.homes[sensor].take_drift() if sensor in self.homes else None
-            course, raised = before.rebased(outlier).after(
-                outlier, round.decision.round, threshold, delay, drift
-            )
+            course, raised = self._grown(outlier, round)
         self.courses[sensor] = course
         was = self.remarks.get(sensor, Remarks(0, 0, True))
         if was.hiding:
@@ -174,6 +171,21 @@ class Outliers(Struct, omit_defaults=True):
             each.pop(sensor, None)
         return self.remarks.pop(sensor)._replace(hiding=None, hiders=())
 
+    def _grown(self, reading: Outlier, round: Judged) -> tuple[Course, bool]:
+        sensor, delay = reading.sensor, round.site.alarms.on_rounds
+        drift = self.homes[sensor].take_drift() if sensor in self.homes else None
+        course = self.courses[sensor].rebased(reading)
+        return course.after(reading, round.decision.round, round.threshold(sensor), delay, drift)
+
+    def _follow_hidden(self, sensor: int, round: Judged) -> tuple[Outlier, int] | None:
+        """Damage may grow on the way into a crowd, and within it."""
+        home, threshold = self.homes.get(sensor), round.threshold(sensor)
+        if home is None or not home.away or sensor not in round.values:
+            return None
+        reading = _as_reading(round.values[sensor], threshold, self.remarks[sensor])
+        self.courses[sensor], raised = self._grown(reading, round)
+        return (reading, outlier_severity(self.courses[sensor].size, threshold)) if raised else None
+
     def _note_origins(self, round: Judged, timed: Container[int]) -> None:
         self.origins = {sensor: value for sensor, value in self.origins.items() if sensor in timed}
         if self.previous and (new := [sensor for sensor in round.listed if sensor not in timed]):
@@ -203,7 +215,12 @@ class Outliers(Struct, omit_defaults=True):
         self.remarks[sensor] = Remarks(
             known.value, round.site.revision, uncertain, "hides", tuple(home.hiders)
         )
-        reading = Outlier(
-            sensor, known.value, threshold if known.distance is None else known.distance, not uncertain
+        return _as_reading(known, threshold, self.remarks[sensor]), outlier_severity(
+            home.listed.distance, threshold
         )
-        return reading, outlier_severity(home.listed.distance, threshold)
+
+
+def _as_reading(known: Value, threshold: int, remarks: Remarks) -> Outlier:
+    """Of a sensor that is no outlier, so the threshold bounds a distance that the round does not give."""
+    distance = threshold if known.distance is None else known.distance
+    return Outlier(known.sensor, known.value, distance, not remarks.uncertain)
