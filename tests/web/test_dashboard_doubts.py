@@ -122,5 +122,6 @@ def test_an_alarm_for_absent_sensors_says_how_many_still_are(cluster, visit):
     expect(title).to_have_text("15 sensors unreached")
     cluster.save(unreached=[(0, 6), (22, 24), (29, 33)])
     expect(title).to_have_text("4 of 15 sensors unreached")
+    expect(alarms(page, "new").locator(".name")).to_have_text(["S5", "S22", "S23"])
     cluster.save()
     expect(title).to_have_text("15 sensors back after being unreached")

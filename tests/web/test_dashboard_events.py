@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 
 from harness.web.fake import decide
 from harness.web.helpers import get, http
+from oddspan.log.values import Value
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, figure, send_note, served
 
@@ -82,6 +83,41 @@ def test_a_standing_alarm_that_gets_much_worse_is_new_again_with_its_severity(cl
     expect(page.locator("#history")).to_contain_text("again in round 5")
     cluster.save(outliers=BAD | {9: (1000, 50)}, times=ALARM_ROUNDS)
     expect(alarms(page, "new").locator(".name")).to_have_text(["S3", "S9"])
+
+
+def test_an_alarm_that_is_raised_again_while_its_dialog_is_open_is_not_acknowledged(cluster, visit):
+    cluster.save(outliers=MILD, times=ALARM_ROUNDS)
+    page = visit(cluster.urls[0])
+    page.get_by_role("button", name="Acknowledge S3").click()
+    cluster.save(outliers=BAD, times=ALARM_ROUNDS)
+    expect(alarms(page, "new")).to_contain_text("Raised again")
+    page.fill("#note-operator", "day shift")
+    page.click("#note-send")
+    expect(page.locator("#note-error")).to_contain_text(re.compile("Refused.*raised again"))
+    page.click("#note-cancel")
+    assert get(f"{cluster.urls[0]}/api/alarms")["counts"]["new"] == 1
+    send_note(page, "Acknowledge S3", "Seen as it is now")
+    expect(alarms(page, "standing")).to_contain_text("Seen as it is now")
+
+
+def test_an_uncertain_outlier_is_marked_in_the_list_and_the_log_until_it_is_confirmed(cluster, visit):
+    cluster.save(outliers=MILD, certain=False, unreached=[(4, 9)], times=ALARM_ROUNDS)
+    page, log = visit(cluster.urls[0]), visit(f"{cluster.urls[0]}/#tab=log")
+    for part in alarms(page, "new"), page.locator("#history"), log_column(log, "words"):
+        expect(part).to_contain_text("Uncertain")
+    cluster.save(outliers=MILD, times=ALARM_ROUNDS)
+    expect(log_column(log, "words")).to_contain_text(["Confirmed", "Uncertain"])
+    expect(alarms(page, "new")).not_to_contain_text("Uncertain")
+
+
+def test_an_alarm_that_stands_though_it_is_no_outlier_says_why(cluster, visit):
+    cluster.save(outliers={4: (4000, 100)}, times=ALARM_ROUNDS)
+    cluster.save(values=[Value(4, 5000, 1), Value(6, 5001, 1)], times=CLEAR_ROUNDS)
+    page, log = visit(cluster.urls[0]), visit(f"{cluster.urls[0]}/#tab=log")
+    for part in alarms(page, "new"), page.locator("#history"), log_column(log, "words").first:
+        expect(part).to_contain_text("Hidden: no longer an outlier, because it now reads like S6")
+    expect(alarms(page, "new")).to_contain_text("Latest 500.0 microstrain")
+    expect(alarms(page, "new")).not_to_contain_text("revision")
 
 
 def test_alarms_of_unsaved_rounds_are_counted_and_shown_apart_until_they_are_saved(cluster, visit):

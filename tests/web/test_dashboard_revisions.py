@@ -3,7 +3,10 @@
 import pytest
 from playwright.sync_api import expect
 
+from harness.sites import edit_site, with_cells
 from harness.web.helpers import with_sensor, without
+from oddspan.remote import Remote
+from oddspan.site.load import load_site
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, figure
 
@@ -42,6 +45,17 @@ def test_an_alarm_that_a_revision_ended_says_so_in_the_list_and_the_log(cluster,
     expect(page.locator("#why")).to_contain_text("is retired now")
     page.get_by_role("tab", name="Log").click()
     expect(page.locator("#list td.words").first).to_have_text("Cleared: retired by revision 1")
+
+
+def test_a_revision_names_its_author_and_the_alarms_that_it_ended(cluster, visit, tmp_path):
+    cluster.save(outliers=[3], times=ALARM_ROUNDS)
+    edited = edit_site(cluster.site.folder, tmp_path / "edited", sensors=with_cells("zero", S3="400"))
+    Remote(cluster.urls[0]).revise(load_site(edited, need_readings=False).files, 0, "", "Ana")
+    cluster.save()
+    newest = visit(f"{cluster.urls[0]}/#tab=revisions").locator("#list .group").first
+    expect(newest).to_contain_text("Saved by Ana")
+    cluster.save(times=10)
+    expect(newest).to_contain_text("It ended 1 alarm: S3")
 
 
 def test_the_revisions_are_listed_as_they_are_saved_and_take_effect(cluster, visit):

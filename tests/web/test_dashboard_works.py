@@ -35,3 +35,23 @@ def test_works_are_planned_shown_with_the_absent_and_ended(cluster, visit):
     cluster.save(unreached=[(1, 3)])
     expect_round(page, 11)
     expect(figure(page, "Coverage")).not_to_contain_text("out of service")
+    page.get_by_role("tab", name="Log").click()
+    events = page.locator("#list tr", has_text="Works 1: 3 sensors")
+    expect(events).to_contain_text(["Ended by day shift: Done early", "Planned by crewOut of service from"])
+
+
+def test_a_refused_plan_says_why_in_plain_words_and_leaves_no_banner(cluster, visit):
+    cluster.save()
+    page = visit(f"{cluster.urls[0]}/#tab=works")
+    page.get_by_role("button", name="Plan works").click()
+    page.fill("#works-end", "2027-03-01T12:00")
+    page.fill("#note-operator", "crew")
+    page.click("#note-send")
+    error = page.locator("#note-error")
+    expect(error).to_have_text("Refused. You must name some sensors, or a region. Nothing was changed.")
+    page.fill("#works-sensors", "S30")
+    page.click("#note-send")
+    expect(error).to_contain_text("Refused. The end has passed")
+    page.click("#note-cancel")
+    expect(page.get_by_role("button", name="Plan works")).to_be_focused()
+    expect(page.locator("#left-notes")).to_be_empty()

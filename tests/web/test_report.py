@@ -5,18 +5,23 @@ import subprocess
 import sys
 from datetime import timedelta
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import oddspan
-from harness.web.fake import START, decide
-from harness.web.helpers import http
+from harness.sites import edit_site, with_cells, write_site
+from harness.web.fake import START, decide, served
+from harness.web.helpers import http, small_site
+from oddspan.client import StationSource
 from oddspan.log.values import Value
 from oddspan.mesh.battery import PARTS
+from oddspan.remote import Remote
 from oddspan.report import page as report_page
 from oddspan.report.page import report
 from oddspan.site.load import load_site
+from oddspan.web import service
 from tests.web import dashboard
 
 cluster = pytest.fixture(dashboard.one_station)
@@ -25,9 +30,9 @@ MARKUP = "<img src=x onerror=alert(1)>"
 
 @pytest.fixture
 def read(cluster, visit, tmp_path):
-    def read(start=None, end=None):
+    def read(start=None, end=None, source=None):
         path = tmp_path / "report.html"
-        path.write_text(report(oddspan.Results(cluster.urls[0]), start, end), "utf-8")
+        path.write_text(report(oddspan.Results(source or cluster.urls[0]), start, end), "utf-8")
         return visit(path.as_uri(), width=390)
 
     return read
@@ -41,9 +46,9 @@ def save_from(cluster, minute, rounds, **made_up):
         cluster.save(replace(decision, time_ms=int(time.timestamp() * 1000)))
 
 
-def act(cluster, alarm, comment):
-    body = {"alarms": [alarm], "operator": "day shift", "comment": comment}
-    http.post(f"{cluster.urls[0]}/api/alarms/acknowledge", json=body).raise_for_status()
+def act(cluster, alarm, comment, verb="acknowledge", **more):
+    body = {"alarms": [alarm], "operator": "day shift", "comment": comment, **more}
+    http.post(f"{cluster.urls[0]}/api/alarms/{verb}", json=body).raise_for_status()
 
 
 def rows(page, table):
@@ -54,7 +59,7 @@ def figures(page):
     return page.locator(".figures b").all_inner_texts()
 
 
-def test_refusals_doubts_and_standstills_are_gaps_and_coverage_is_that_of_the_exact_rounds(cluster, read):
+def test_refusals_doubts_and_standstills_are_gaps_and_count_against_coverage_too(cluster, read):
     save_from(cluster, 0, 40)
     save_from(cluster, 20, 4, status="refused")
     save_from(cluster, 52, 2, status="refused")
@@ -74,7 +79,7 @@ def test_refusals_doubts_and_standstills_are_gaps_and_coverage_is_that_of_the_ex
             "Some outliers may be missing: the deadline came first",
         ],
     ]
-    assert figures(page)[1:3] == ["41.66%", "98.70%"]
+    assert figures(page)[1:3] == ["41.66%", "41.12%"]
     assert rows(page, "#absences") == [["S4", "10", "80.00%"], ["S5", "8", "84.00%"], ["S9", "8", "84.00%"]]
 
 
@@ -87,6 +92,115 @@ def test_a_standstill_over_a_periods_ends_counts_and_the_records_own_ends_are_to
     expect(read("2027-03-01", "2027-03-31").locator("p.warning")).to_contain_text(
         ["begins later", "ends earlier"]
     )
+
+
+def test_rounds_in_which_nothing_could_be_judged_are_not_monitored(tmp_path, read):
+    readings = np.tile(np.arange(11.0), (40, 1))
+    readings[10:30] = np.nan
+    site = write_site(tmp_path / "blind", readings, [(sensor, 11) for sensor in range(11)])
+    page = read(source=oddspan.run(site.folder, tmp_path / "out", hosts=1).folder)
+    assert figures(page)[1:3] == ["50.00%", "50.00%"]
+    assert [row[2:] for row in rows(page, "#gaps")] == [
+        ["10 min", "10–29", "Too few readings to judge: strain"]
+    ]
+    expect(page.locator("#opening")).to_contain_text("monitored for 50.00% of the time")
+
+
+def test_one_blind_channel_is_a_gap_but_one_that_never_had_enough_sensors_is_only_named(tmp_path, read):
+    with served(small_site(tmp_path / "two"), tmp_path / "two") as two:
+        two.save(too_few=[1], times=6)
+        two.save(too_few=[1], unreached=[(1, 2)], times=2)
+        page = read(source=two.urls[0])
+        assert figures(page)[1] == "100%"
+        expect(page.locator("#opening")).to_contain_text("Too few sensors read vibration")
+        two.edit(toml={"top = 5": "top = 6"})
+        two.save(too_few=[0], unreached=[(0, 36)], times=2)
+        assert figures(read(source=two.urls[0]))[1] == "80.00%"
+
+
+def test_an_outage_that_has_not_ended_counts_up_to_the_true_time_and_no_further(tmp_path, read, monkeypatch):
+    monkeypatch.setattr(service, "wall_s", lambda: START.timestamp() + 3600)
+    with served(small_site(tmp_path / "live"), tmp_path / "live", real_time=True) as live:
+        save_from(live, 0, 30)
+        for end, share in (None, "25.00%"), ("2030-01-01", "25.00%"), ("2027-03-02T09:00", "50.00%"):
+            page = read(end=end, source=live.urls[0])
+            assert figures(page)[1:3] == [share, share]
+            expect(page.locator("#opening")).to_contain_text("had not resumed by the end, having stopped on")
+
+
+def test_at_any_speed_a_cluster_that_is_not_saving_is_in_an_outage(cluster, read):
+    cluster.save(times=6)
+    cluster.saving, cluster.pending = False, [decide(cluster.site, number) for number in (6, 7)]
+    page = read()
+    assert figures(page)[1] == "75.00%"
+    expect(page.locator("#opening")).to_contain_text("stopped on 2027-03-02 08:33:00: waiting to hear from b")
+
+
+def test_the_future_is_no_outage_though_rounds_are_saved_while_the_report_is_made(cluster, read, monkeypatch):
+    cluster.save(times=5)
+    saved = StationSource.saved
+    monkeypatch.setattr(StationSource, "saved", lambda source: (saved(source), cluster.save())[0])
+    page = read(end="2030-01-01")
+    assert figures(page)[1:3] == ["100%", "100%"]
+    expect(page.locator("p.warning")).to_contain_text("ends earlier")
+
+
+def test_it_opens_in_plain_words_and_says_where_each_alarm_is(cluster, read):
+    cluster.save(times=2)
+    expect(read().locator("#opening p")).to_have_text(
+        ["There was no alarm in this period.", "The structure was monitored all the time."]
+    )
+    cluster.save(outliers=[10], unreached=[(30, 33)], times=10)
+    page = read()
+    expect(page.locator("#opening p").first).to_have_text(
+        "At the end of this period, 2 alarms were active. 2 had not been acknowledged. "
+        "Look first at S10, at x 100, y 0, z 10 m, in alarm since 2027-03-02 08:32:00."
+    )
+    expect(page.locator("#opening")).to_contain_text("3 sensors went missing at times, and 93.75% of all")
+    expect(page.locator(".case h3")).to_contain_text("at x 100, y 0, z 10 m")
+    expect(page.locator("td", has_text="3 sensors unreached")).to_contain_text(
+        "at x 300 to 320, y 0, z 10 to 12 m"
+    )
+
+
+def test_a_shelved_alarm_is_called_shelved_for_as_long_as_it_is(cluster, read):
+    cluster.save(outliers=[10], times=3)
+    act(cluster, "outlier-10-2", "Painting", "shelve", seconds=300)
+    page = read()
+    expect(page.locator(".case p").first).to_have_text("Still active, shelved")
+    expect(page.locator(".figures div").first).to_contain_text("0 not acknowledged; 1 shelved")
+    cluster.save(outliers=[10], times=12)
+    expect(read().locator(".case p").first).to_have_text("Still active, not acknowledged")
+
+
+def test_an_uncertain_outlier_and_a_hidden_one_say_so(cluster, read):
+    cluster.save(outliers={4: (4000, 100)}, times=3)
+    cluster.save(values=[Value(4, 5000, 1), Value(6, 5001, 1)], times=10)
+    cluster.save(outliers=[10], certain=False, unreached=[(11, 15)], times=3)
+    page = read()
+    expect(page.locator(".case p:first-of-type")).to_contain_text(["now reads like S6", "Uncertain"])
+    expect(page.locator("#opening")).to_contain_text(
+        "1 may be due only to missing readings. Look first at S4"
+    )
+
+
+def test_works_and_a_revisions_author_and_ended_alarms_are_on_record(cluster, read):
+    cluster.save(outliers=[3], times=3)
+    url, signed = f"{cluster.urls[0]}/api/works", {"operator": "crew", "comment": "New bearings"}
+    http.post(url, json={"sensors": ["S1", "S2"], "seconds": 3600, **signed}).raise_for_status()
+    edited = edit_site(
+        cluster.site.folder, cluster.site.folder / "edited", sensors=with_cells("zero", S3="400")
+    )
+    Remote(cluster.urls[0]).revise(load_site(edited, need_readings=False).files, 0, "", "Ana")
+    cluster.save(times=12)
+    http.post(f"{url}/end", json={"id": 1, "operator": "crew", "comment": "Done"}).raise_for_status()
+    cluster.save(times=5)
+    page = read()
+    ((what, _, until, who),) = rows(page, "#works")
+    assert ("Works 1: 2 sensors" in what, "S1, S2" in what, until[:15]) == (True, True, "2027-03-02 08:3")
+    assert re.search("Planned by crew: .?New bearings.*Ended by crew: .?Done", who, re.S)
+    expect(page.locator("#revisions tr").last).to_contain_text(re.compile("by Ana.*ended 1 alarm: S3", re.S))
+    assert rows(read("2027-03-02T08:39"), "#works") == []
 
 
 def test_hourly_records_have_no_standstill_between_them(cluster, read):

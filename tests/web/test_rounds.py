@@ -74,7 +74,7 @@ def test_pages_are_in_order_and_end_at_the_last_saved_round(cluster):
 def test_a_wrong_parameter_is_named(cluster):
     response = http.get(f"{cluster.urls[0]}/api/rounds?after=soon")
     assert response.status_code == 422
-    assert response.json()["detail"].startswith("query.after: ")
+    assert response.json()["detail"] == "after must be a whole number"
 
 
 def test_a_station_that_has_not_caught_up_answers_503_for_rounds_and_alarms(cluster):

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from oddspan.api.models import Event
+from oddspan.report.service import seconds
 
 
 @dataclass
@@ -41,19 +42,54 @@ class Case:
         )
 
     @cached_property
+    def latest(self) -> Event:
+        """Of its newest alarm."""
+        return [each for each in self.events if each.alarm == self.rises[-1].alarm][-1]
+
+    @property
+    def shelved(self) -> bool:
+        return self.latest.shelved
+
+    @property
+    def unheeded(self) -> bool:
+        return not (self.acknowledged or self.shelved)
+
+    @cached_property
+    def uncertain(self) -> bool:
+        """No round proved any of its alarms against what the unreached sensors might have read."""
+        return all(each.uncertain for each in {each.alarm: each for each in self.events}.values())
+
+    @cached_property
     def actions(self) -> list[Event]:
         """One request that named several of its alarms shows once."""
         return list({each.action: each for each in self.events if each.action}.values())
 
 
 def cases(events: Iterable[Event], rounds: range) -> list[Case]:
-    """The gravest first. `events` must begin at the log's start, and end with the period."""
+    """The gravest first, the uncertain last. `events` must run from the log's start to the period's end."""
     by_alarm: dict[str, list[Event]] = defaultdict(list)
     for each in events:
-        by_alarm[each.alarm].append(each)
+        if each.kind != "works":
+            by_alarm[each.alarm].append(each)
     by_subject: dict[tuple[str, str], list[Event]] = defaultdict(list)
     for alarm, own in by_alarm.items():
         if own[-1].round >= rounds.start or not any(each.change == "cleared" for each in own):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
     found = [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]
-    return sorted(found, key=lambda case: (-case.worst.severity, bool(case.cleared), case.events[0].number))
+    return sorted(
+        found,
+        key=lambda case: (case.uncertain, -case.worst.severity, bool(case.cleared), case.events[0].number),
+    )
+
+
+def works_in(events: Iterable[Event], rounds: range, start_s: float) -> list[list[Event]]:
+    """The events of each of the works that changed in the period, or lasted beyond its start."""
+    by_works: dict[str, list[Event]] = defaultdict(list)
+    for each in events:
+        if each.kind == "works":
+            by_works[each.alarm].append(each)
+    return [
+        own
+        for own in by_works.values()
+        if own[-1].round >= rounds.start or (own[-1].works and seconds(own[-1].works.end) > start_s)
+    ]

@@ -8,12 +8,12 @@ from typing import Final, NamedTuple
 
 import jinja2
 
-from oddspan.api.models import Revision, RoundValues
+from oddspan.api.models import Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
-from oddspan.report.cases import Case, cases
+from oddspan.report.cases import Case, cases, works_in
 from oddspan.report.plot import Plot, Tick, plot, time_ticks
-from oddspan.report.service import Service, seconds
+from oddspan.report.service import Period, Service, seconds
 from oddspan.results import Results, When, moment
 
 MOST_TRENDS: Final = 20
@@ -36,19 +36,24 @@ class Trend(NamedTuple):
 
 
 def report(results: Results, start: When | None = None, end: When | None = None) -> str:
-    rounds, whole = results.select(start=start, end=end), results.select()
+    # In this order and only once, as a live station saves rounds meanwhile.
+    status, whole = results.status(), results.select()
+    rounds = results.select(last=whole.stop - 1, start=start, end=end)
     if not rounds:
         raise UserError("no saved round lies in that period" if whole else "no round has been saved")
     overview = results.overview()
     since_s = moment(start, time.min).timestamp() if start else None
     until_s = round(moment(end, time.max).timestamp()) if end else None
-    service = Service.of(
-        results.rounds(rounds),
-        overview.round_seconds,
+    present = status if rounds.stop == whole.stop else None
+    period = Period(
         since_s if rounds.start > 0 else None,
-        until_s if rounds.stop < whole.stop else None,
+        until_s if present or rounds.stop < whole.stop else None,
+        present,
     )
-    found = cases(results.events(range(rounds.stop)), rounds)
+    service = Service.of(results.rounds(rounds), overview.round_seconds, period)
+    # An action in a standstill follows the last round, and may yet lie after the period.
+    events = [e for e in results.events(range(rounds.stop)) if until_s is None or seconds(e.time) <= until_s]
+    found = cases(events, rounds)
     outliers = [case for case in found if case.worst.reading]
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
     revisions = results.revisions(rounds)
@@ -69,6 +74,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         lesser=_listed(outliers[MOST_TRENDS:]),
         others=_listed([case for case in found if not case.worst.reading]),
         revisions=revisions,
+        subjects={each.alarm: each for each in events if each.change == "raised"},
+        works=works_in(events, rounds, service.start_s),
+        outage=present.reason if present else None,
     )
 
 
@@ -122,7 +130,12 @@ def _template() -> jinja2.Template:
         lstrip_blocks=True,
     )
     environment.filters.update(
-        moment=_moment, duration=_duration, percent=_percent, figure="{:,.12g}".format, plural=_plural
+        moment=_moment,
+        duration=_duration,
+        percent=_percent,
+        figure="{:,.12g}".format,
+        plural=_plural,
+        where=_where,
     )
     return environment.get_template("page.html")
 
@@ -143,6 +156,13 @@ def _duration(span_s: float) -> str:
 def _percent(share: float) -> str:
     """Rounded down, so that one lost round in a million never reads as 100%."""
     return "100%" if share >= 1 else f"{min(floor(share * 10_000 + 1e-6), 9999) / 100:.2f}%"
+
+
+def _where(places: list[Place]) -> str:
+    """The box that holds them."""
+    axes = zip("xyz", zip(*(place.position for place in places), strict=True), strict=True)
+    ends = ((axis, dict.fromkeys(round(end(own), 1) + 0 for end in (min, max))) for axis, own in axes)
+    return ", ".join(f"{axis} {' to '.join(f'{each:.10g}' for each in own)}" for axis, own in ends) + " m"
 
 
 def _plural(number: int, noun: str) -> str:

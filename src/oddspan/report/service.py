@@ -1,35 +1,52 @@
-"""How well a period was monitored: the rounds that had an exact verdict, the gaps, and whom they covered."""
+"""How well a period was monitored: the time that had a whole verdict, the gaps, and whose readings it held.
+
+Each round stands for the time up to the next one or, before a standstill, for the usual interval. Both
+availability and coverage are means over the period's time, in which a standstill counts as nothing.
+"""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import groupby
-from typing import Final, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from oddspan.api.models import Round
+from oddspan.api.models import Round, Status
 
 _STANDSTILL: Final = 1.5
 """Two rounds that lie so many usual intervals apart have a standstill between them."""
 
+Lack = Literal["standstill", "refused", "incomplete", "blind"]
+
 
 class Gap(NamedTuple):
-    """A time without an exact verdict. `rounds` is empty for a standstill."""
+    """A time without an exact verdict on every channel. `rounds` is empty for a standstill."""
 
     start_s: float
     end_s: float
     rounds: range
-    what: str
+    what: Lack
     reasons: list[str]
+    """For `blind` rounds, the channels that had too few readings."""
 
 
 class Slice(NamedTuple):
     start_s: float
     end_s: float
     available: float
-    coverage: float | None
+    coverage: float
+
+
+class Period(NamedTuple):
+    """How far the period reaches beyond its rounds, where the time there is known to have had none."""
+
+    since_s: float | None = None
+    until_s: float | None = None
+    present: Status | None = None
+    """The station's, if the last round is its newest."""
 
 
 class _Tally(NamedTuple):
@@ -39,6 +56,9 @@ class _Tally(NamedTuple):
     reason: str | None
     covered: int
     missing: int
+    revision: int
+    too_few: tuple[str, ...]
+    channels: int
 
     @property
     def exact(self) -> bool:
@@ -51,95 +71,140 @@ def seconds(time: str) -> float:
 
 @dataclass
 class Service:
-    """Each round stands for the usual interval after its time."""
-
     start_s: float
     end_s: float
     statuses: Counter[str]
     gaps: list[Gap]
     absences: Counter[str]
     """By sensor, the exact rounds that did not cover it."""
-    _exact: list[_Tally]
+    thinnest: _Tally | None
+    small_channels: list[str]
+    """Those with too few sensors to be judged even when none is missing. That is no gap."""
+    _edges_s: NDArray[np.float64]
+    _totals_s: NDArray[np.float64]
+    """The time that was available, and that was covered, up to each edge."""
 
     @classmethod
-    def of(
-        cls, rounds: Iterable[Round], round_s: float, since_s: float | None, until_s: float | None
-    ) -> "Service":
-        """`since_s` and `until_s` widen the period, where a standstill reaches over its ends."""
+    def of(cls, rounds: Iterable[Round], round_s: float, period: Period) -> "Service":
         tallies, absences = [], Counter[str]()
         for each in rounds:
-            missing = [*each.unreached, *each.no_reading]
-            tallies.append(
-                _Tally(each.round, seconds(each.time), each.status, each.reason, each.covered, len(missing))
-            )
-            absences.update(missing if tallies[-1].exact else ())
+            tallies.append(_tally(each))
+            absences.update([*each.unreached, *each.no_reading] if tallies[-1].exact else ())
+        starts_s = np.maximum.accumulate([each.time_s for each in tallies])
         # Records that were logged by the hour are played one a round.
-        steps = np.diff([each.time_s for each in tallies])
-        interval_s = (
-            max(round_s, float(np.quantile(steps, 0.25, method="lower"))) if len(steps) > 1 else round_s
+        steps = np.diff(starts_s)
+        usual_s = max(round_s, float(np.quantile(steps, 0.25, method="lower")) if len(steps) > 1 else 0)
+        followed = np.append(steps <= _STANDSTILL * usual_s, False)
+        ends_s = np.where(followed, np.roll(starts_s, -1), starts_s + usual_s)
+        start_s, end_s = _reach(period, float(starts_s[0]), float(ends_s[-1]), usual_s)
+
+        small = {(each.revision, name) for each in tallies if not each.missing for name in each.too_few}
+        lacks = [_lack(each, small) for each in tallies]
+        shares = [
+            (not lack, each.exact * each.covered / max(1, each.covered + each.missing))
+            for each, lack in zip(tallies, lacks, strict=True)
+        ]
+        totals_s = np.cumsum([(0, 0), *(np.array(shares) * (ends_s - starts_s)[:, None])], axis=0)
+        gaps = [*_runs(tallies, lacks, starts_s, ends_s), *_standstills(starts_s, ends_s, start_s, end_s)]
+        return cls(
+            start_s,
+            end_s,
+            Counter(each.status for each in tallies),
+            sorted(gaps, key=lambda gap: gap.start_s),
+            absences,
+            max((each for each in tallies if each.exact), key=lambda each: each.missing, default=None),
+            sorted({name for _, name in small}),
+            np.column_stack([starts_s, ends_s]).ravel(),
+            totals_s.repeat(2, axis=0)[1:-1].T,
         )
-        start_s, end_s = tallies[0].time_s, tallies[-1].time_s + interval_s
-        start_s = since_s if since_s is not None and start_s - since_s > interval_s else start_s
-        end_s = until_s if until_s is not None and until_s - end_s > interval_s else end_s
-        gaps = sorted(
-            [*_inexact(tallies, interval_s), *_standstills(tallies, interval_s, start_s, end_s)], key=_start
-        )
-        statuses = Counter(each.status for each in tallies)
-        return cls(start_s, end_s, statuses, gaps, absences, [each for each in tallies if each.exact])
 
     @property
     def exact_rounds(self) -> int:
-        return len(self._exact)
+        return self.statuses["complete"] + self.statuses["partial"]
 
     @property
     def lost_s(self) -> float:
         return sum(gap.end_s - gap.start_s for gap in self.gaps)
 
     @property
-    def available(self) -> float:
-        return 1 - self.lost_s / (self.end_s - self.start_s)
+    def stopped_s(self) -> float:
+        """When the gaps began that lead without a break up to the period's end."""
+        start_s = self.end_s
+        for gap in reversed(self.gaps):
+            start_s = gap.start_s if gap.end_s >= start_s else start_s
+        return start_s
 
     @property
-    def coverage(self) -> float | None:
-        return _coverage(self._exact)
-
-    @property
-    def thinnest(self) -> _Tally | None:
-        return max(self._exact, key=lambda each: each.missing, default=None)
+    def whole(self) -> Slice:
+        return self.slices(1)[0]
 
     def slices(self, most: int) -> list[Slice]:
-        edges = np.linspace(self.start_s, self.end_s, min(most, self.statuses.total()) + 1).tolist()
-        cuts = np.searchsorted([each.time_s for each in self._exact], edges).tolist()
-        slices = []
-        for start_s, end_s, first, stop in zip(edges, edges[1:], cuts, cuts[1:], strict=False):
-            lost_s = sum(max(0, min(end_s, gap.end_s) - max(start_s, gap.start_s)) for gap in self.gaps)
-            slices.append(
-                Slice(start_s, end_s, 1 - lost_s / (end_s - start_s), _coverage(self._exact[first:stop]))
-            )
-        return slices
+        edges_s = np.linspace(self.start_s, self.end_s, min(most, self.statuses.total()) + 1)
+        shares = (
+            np.diff(np.interp(edges_s, self._edges_s, own)) / np.diff(edges_s) for own in self._totals_s
+        )
+        columns = edges_s[:-1], edges_s[1:], *(each.round(9) for each in shares)
+        return list(map(Slice, *(each.tolist() for each in columns)))
 
 
-def _start(gap: Gap) -> float:
-    return gap.start_s
+def _tally(round: Round) -> _Tally:
+    counts = round.covered, len(round.unreached) + len(round.no_reading)
+    too_few = tuple(name for name, verdict in round.channels.items() if verdict.too_few)
+    head = round.round, seconds(round.time), round.status, round.reason
+    return _Tally(*head, *counts, round.revision, too_few, len(round.channels))
 
 
-def _coverage(tallies: list[_Tally]) -> float | None:
-    covered, missing = sum(each.covered for each in tallies), sum(each.missing for each in tallies)
-    return covered / (covered + missing) if covered + missing else None
+def _lack(tally: _Tally, small: set[tuple[int, str]]) -> tuple[Lack, tuple[str, ...]] | None:
+    if not tally.exact:
+        return "refused" if tally.status == "refused" else "incomplete", (
+            tally.reason,
+        ) if tally.reason else ()
+    nothing_judged = len(tally.too_few) == tally.channels
+    blind = tuple(name for name in tally.too_few if nothing_judged or (tally.revision, name) not in small)
+    return ("blind", blind) if blind else None
 
 
-def _inexact(tallies: list[_Tally], interval_s: float) -> Iterator[Gap]:
-    """A standstill cuts a run of such rounds in two, so that no time counts twice."""
-    stretches = np.cumsum(np.diff([each.time_s for each in tallies], prepend=0) > _STANDSTILL * interval_s)
-    for (status, _), group in groupby(zip(tallies, stretches, strict=True), lambda at: (at[0].status, at[1])):
-        if not (run := [each for each, _ in group])[0].exact:
-            reasons = list(dict.fromkeys(each.reason for each in run if each.reason))
-            rounds = range(run[0].round, run[-1].round + 1)
-            yield Gap(run[0].time_s, run[-1].time_s + interval_s, rounds, status, reasons)
+def _reach(period: Period, start_s: float, end_s: float, usual_s: float) -> tuple[float, float]:
+    """Less than a round beyond the rounds is only the way in which they fall."""
+    since_s, until_s, present = period
+    if present:
+        now_s = _site_time_s(present, end_s, usual_s)
+        until_s = now_s if until_s is None else min(until_s, now_s)
+    return (
+        since_s if since_s is not None and start_s - since_s > usual_s else start_s,
+        until_s if until_s is not None and until_s - end_s >= usual_s else end_s,
+    )
 
 
-def _standstills(tallies: list[_Tally], interval_s: float, start_s: float, end_s: float) -> Iterator[Gap]:
-    ends = [start_s, *(each.time_s + interval_s for each in tallies)]
-    for from_s, to_s in zip(ends, [*(each.time_s for each in tallies), end_s], strict=True):
-        if to_s - from_s > (_STANDSTILL - 1) * interval_s:
+def _site_time_s(status: Status, end_s: float, usual_s: float) -> float:
+    """One that is not played in real time has moved on by the rounds that an outage has cost."""
+    stopped = not status.saving or status.reason is not None
+    if status.now:
+        return max(seconds(status.now), end_s + stopped * usual_s)
+    missed = (status.since_saved_s or 0) / status.pace_s - 1 if status.pace_s else 0
+    return end_s + stopped * max(1, status.pending, missed) * usual_s
+
+
+def _runs(
+    tallies: list[_Tally],
+    lacks: list[tuple[Lack, tuple[str, ...]] | None],
+    starts_s: NDArray[np.float64],
+    ends_s: NDArray[np.float64],
+) -> Iterator[Gap]:
+    """A standstill cuts a run of rounds in two, so that no time counts twice."""
+    stretches = np.cumsum(np.append(False, starts_s[1:] > ends_s[:-1])).tolist()
+    kinds = [lack[0] if lack else None for lack in lacks]
+    for (what, _), group in groupby(range(len(tallies)), lambda at: (kinds[at], stretches[at])):
+        if what:
+            run = list(group)
+            reasons = dict.fromkeys(reason for at in run if (lack := lacks[at]) for reason in lack[1])
+            rounds = range(tallies[run[0]].round, tallies[run[-1]].round + 1)
+            yield Gap(float(starts_s[run[0]]), float(ends_s[run[-1]]), rounds, what, list(reasons))
+
+
+def _standstills(
+    starts_s: NDArray[np.float64], ends_s: NDArray[np.float64], start_s: float, end_s: float
+) -> Iterator[Gap]:
+    for from_s, to_s in zip([start_s, *ends_s.tolist()], [*starts_s.tolist(), end_s], strict=True):
+        if to_s > from_s:
             yield Gap(from_s, to_s, range(0), "standstill", [])

@@ -1,6 +1,8 @@
 """Rounds: one at a time, in pages, as a stream, and while they are pending."""
 
 import asyncio
+from dataclasses import replace
+from datetime import UTC, datetime
 from typing import Annotated, Any, Final
 
 from fastapi import APIRouter, Header, HTTPException, Query, Response
@@ -25,7 +27,9 @@ class EventStream(StreamingResponse):
 @router.get("/status", response_model=Status)
 async def status(station: Station) -> Response:
     """This station's view of the cluster. It answers even before it has caught up."""
-    return answer(station.stalls.status())
+    now_ms = station.now_ms()
+    now = None if now_ms is None else f"{datetime.fromtimestamp(now_ms / 1000, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    return answer(replace(station.stalls.status(), now=now))
 
 
 @router.get("/rounds", response_model=list[Round])

@@ -3,9 +3,8 @@
 import asyncio
 from typing import Annotated, Final
 
-from fastapi import APIRouter, HTTPException, Query, Response
+from fastapi import APIRouter, Query, Response
 
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Pin
 from oddspan.api.models import RoundValues, SensorValue, Trend, Watched
 from oddspan.api.trends import POINTS
@@ -72,15 +71,6 @@ async def watched(station: Station) -> Response:
 async def pin(station: Station, request: Pinning, idempotency_key: Key = None) -> Response:
     """Pins a sensor to the watch list, or unpins it, and answers once that is saved."""
     sensor = await asyncio.to_thread(sensor_number, station, request.name)
-    most = station.backend.site.alarms.watched_sensors
-
-    def others(index: AlarmIndex) -> int:
-        return len(index.wanted().pinned - {sensor})
-
-    async def require_room() -> None:
-        if request.pinned and await station.ask(others) >= most:
-            raise HTTPException(422, f"at most {most} sensors are watched, and all of them are pinned")
-
     note = Pin(nonce_for(idempotency_key), sensor, request.pinned, request.operator, request.comment)
-    await save_once(station, note, require_room)
+    await save_once(station, note)
     return await watched(station)

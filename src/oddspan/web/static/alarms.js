@@ -2,9 +2,8 @@
 
 import { roundLink, sensorLink } from "./address.js";
 import { h, note, pages, section, symbol } from "./dom.js";
-import { along, count, duration, moment, plural, secondsBetween } from "./format.js";
-import { shared } from "./roster.js";
-import { ABSENCES, alarmTitle, ending, outlierWords, remarks, severityTag } from "./wording.js";
+import { along, count, duration, measure, moment, plural, secondsBetween } from "./format.js";
+import { ABSENCES, alarmTitle, doubtTag, outlierWords, reasonWords, remarks, severityTag } from "./wording.js";
 
 // For each state: its heading, what that means, and what can be done.
 const GROUPS = {
@@ -16,7 +15,7 @@ const GROUPS = {
 const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve" };
 const MOST_NAMES = 3;
 
-const worstFirst = (alarms) => alarms.toSorted((a, b) => b.severity - a.severity);
+const worstFirst = (alarms) => alarms.toSorted((a, b) => a.uncertain - b.uncertain || b.severity - a.severity);
 
 const sensorTitle = (alarm, place) => [
   sensorLink(alarmTitle(alarm), alarm.id ?? `unsaved ${alarm.alarm}`),
@@ -40,10 +39,11 @@ function latest({ place }, newest) {
 
 function aboutOutlier(alarm, { newest }) {
   const { id, escalated } = alarm;
+  const channel = newest?.channels[alarm.channel]?.settings ?? alarm.settings;
   const now = alarm.cleared === null && latest(alarm, newest);
   return [
     sensorTitle(alarm, alarm.place),
-    now && `Latest ${outlierWords(now)}`,
+    now ? `Latest ${outlierWords(now)}` : alarm.hidden_by.length > 0 && `Latest ${measure(alarm.value, channel)}`,
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
     escalated && [
       h("strong", null, "Raised again"),
@@ -54,23 +54,13 @@ function aboutOutlier(alarm, { newest }) {
   ];
 }
 
-/** An alarm outlasts its cause by some rounds. Null if the newest round cannot tell. */
-function stillAbsent({ kind, sensors, cleared }, newest) {
-  if (cleared !== null) return 0;
-  if (!newest || kind === "low_battery") return null;
-  const absent = kind === "unreached" ? [newest.unreached] : [newest.unreached, newest.no_reading];
-  const sets = absent.filter((set) => set.count > 0);
-  if (!sets.every((set) => set.exact && sensors.exact)) return null;
-  return sets.reduce((sum, set) => sum + shared(sensors, set), 0);
-}
-
 function aboutAbsence(alarm, { newest }) {
-  const { id, kind, sensors } = alarm;
-  const still = stillAbsent(alarm, newest);
-  const some = still > 0 && still < sensors.count ? `${count(still)} of ` : "";
-  const all = plural(sensors.count, "sensor");
+  const { id, kind, sensors, raised_for: raisedFor } = alarm;
+  const still = alarm.cleared === null ? sensors.count : 0;
+  const some = still > 0 && still < raisedFor ? `${count(still)} of ` : "";
+  const all = plural(raisedFor, "sensor");
   const over = kind === "low_battery" ? "with a new battery" : `back after being ${ABSENCES[kind]}`;
-  const title = still === 0 && !alarm.reason ? `${all} ${over}` : `${some}${all} ${ABSENCES[kind]}`;
+  const title = still === 0 && !alarm.ended_by_revision ? `${all} ${over}` : `${some}${all} ${ABSENCES[kind]}`;
   const waiting = still === 0 && alarm.cleared === null && " · clears if they stay";
   const names = sensors.names.slice(0, MOST_NAMES);
   const more = sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`;
@@ -79,7 +69,7 @@ function aboutAbsence(alarm, { newest }) {
     [
       names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]),
       more,
-      " · ",
+      names.length > 0 && " · ",
       ago(alarm.raised_round, alarm.raised, newest, id),
       waiting,
     ],
@@ -87,7 +77,7 @@ function aboutAbsence(alarm, { newest }) {
 }
 
 const lines = (alarm, title, facts) => [
-  h("div", null, title, " ", severityTag(alarm)),
+  h("div", null, title, " ", severityTag(alarm), doubtTag(alarm)),
   facts.map((fact) => fact && h("div", { class: "note" }, fact)),
 ];
 
@@ -99,7 +89,7 @@ function item(alarm, context) {
       {
         "data-key": `${verb} ${alarm.id}`,
         "aria-label": `${VERBS[verb]} ${alarmTitle(alarm)}`,
-        onclick: () => context.act(verb, [alarm]),
+        onclick: () => context.act(verb, [alarm], context.alarms.round),
       },
       VERBS[verb],
     );
@@ -107,7 +97,7 @@ function item(alarm, context) {
     "li",
     { class: alarm.place && alarm.place.name === context.selected && "selected" },
     symbol(alarm.state),
-    h("div", null, lines(alarm, title, [...facts, ending(alarm)]), remarks(alarm)),
+    h("div", null, lines(alarm, title, [...facts, reasonWords(alarm)]), remarks(alarm)),
     h("div", { class: "actions" }, GROUPS[alarm.state][2].map(button)),
   );
 }
@@ -121,7 +111,7 @@ function group(state, context) {
   if (total === 0 && state !== "new") return null;
   const [shown, turner] = pages(`${state} alarms`, worstFirst(listed), context.changed);
   const which = listed.length === total ? "all" : "the newest";
-  const all = { "data-key": `all ${state}`, onclick: () => context.act("acknowledge", listed) };
+  const all = { "data-key": `all ${state}`, onclick: () => context.act("acknowledge", listed, context.alarms.round) };
   return h(
     "section",
     { class: `group ${state}`, "aria-label": `${title} alarms` },

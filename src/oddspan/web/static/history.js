@@ -3,7 +3,7 @@
 import { link, roundLink } from "./address.js";
 import { byId, fill, h, note, row, symbol, table } from "./dom.js";
 import { count, duration, moment, percent, secondsBetween } from "./format.js";
-import { ending, remarks, severityTag } from "./wording.js";
+import { doubtTag, reasonWords, remarks, severityTag } from "./wording.js";
 
 const KINDS = {
   threshold: "Outlier",
@@ -81,7 +81,8 @@ function episode(alarm) {
   const raised = when(alarm.raised_round, alarm.raised);
   const cleared = alarm.cleared !== null && [", cleared in ", when(alarm.cleared_round, alarm.cleared)];
   const again = alarm.escalated && [", again in ", when(alarm.escalated.round, alarm.escalated.time)];
-  const company = alarm.sensors.count > 1 && ` (one of ${count(alarm.sensors.count)} sensors)`;
+  const company = alarm.raised_for > 1 && ` (one of ${count(alarm.raised_for)} sensors)`;
+  const why = reasonWords(alarm);
   return h(
     "li",
     null,
@@ -96,7 +97,8 @@ function episode(alarm) {
       company,
       " ",
       severityTag(alarm),
-      alarm.reason && h("div", { class: "remark" }, ending(alarm)),
+      doubtTag(alarm),
+      why && h("div", { class: "remark" }, why),
       remarks(alarm),
     ),
   );

@@ -1,10 +1,10 @@
-// The log: every change of every alarm, with who, when and why, the newest first. The address holds its filter.
+// The log: every change of alarms and works, with who, when and why, the newest first. The address holds its filter.
 
 import { amend, link, roundLink, sensorLink } from "./address.js";
 import { byId, h, note, row, section, table } from "./dom.js";
 import { matchList } from "./find.js";
-import { clock, day } from "./format.js";
-import { actionWords, alarmTitle, outlierWords, severityTag } from "./wording.js";
+import { clock, day, moment, sentence } from "./format.js";
+import { actionWords, alarmTitle, doubtTag, outlierWords, severityTag } from "./wording.js";
 
 const PAGE_EVENTS = 100;
 const NEWEST = Number.MAX_SAFE_INTEGER;
@@ -26,7 +26,13 @@ function logPath({ from, to, about }) {
   return `/api/events?${query}`;
 }
 
+const worksPeriod = ({ start, end }) =>
+  start === end ? "Called off" : `Out of service from ${moment(start)} until ${moment(end)}`;
+
 function happened(event) {
+  if (event.works) return [actionWords(event.action), note(worksPeriod(event.works))];
+  if (event.change === "confirmed") return "Confirmed: it is an outlier whatever the unreached sensors read";
+  if (event.change === "hidden") return `Hidden: ${event.reason}`;
   if (event.action) return actionWords(event.action);
   if (event.change === "cleared") return event.reason ? `Cleared: ${event.reason}` : "Cleared";
   if (event.change === "unshelved") return "Its shelf ran out";
@@ -36,6 +42,8 @@ function happened(event) {
     event.reading && ` at ${outlierWords(event)}`,
     " ",
     severityTag(event),
+    doubtTag(event),
+    event.reason && note(sentence(event.reason)),
   ];
 }
 

@@ -194,7 +194,7 @@ function renderSite(site, chosen, stale) {
         ? want("the absences", `/api/absences?round=${round}`)
         : want("the absences", "/api/absences", saved),
     events: (path) => want("the log", path, version),
-    revisions: () => want("the revisions", "/api/revisions", `${status?.notes} ${stream.newest?.revision}`),
+    revisions: () => want("the revisions", "/api/revisions", version),
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
   showHealth(want("mesh health", "/api/health", saved).value, site);

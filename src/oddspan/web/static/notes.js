@@ -35,7 +35,7 @@ const VERBS = {
     word: "Unshelve",
     effect: "The alarm comes back now.",
     path: "/api/alarms/shelve",
-    typed: () => ({ seconds: 0 }),
+    typed: () => ({ seconds: 0, round: undefined }),
   },
   pin: {
     word: "Pin",

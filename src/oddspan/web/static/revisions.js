@@ -1,10 +1,26 @@
 // The site's revisions, the newest first.
 
-import { roundLink } from "./address.js";
+import { roundLink, sensorLink } from "./address.js";
 import { h, note, pages, section } from "./dom.js";
 import { moment, plural } from "./format.js";
+import { ABSENCES } from "./wording.js";
 
-export function revisionList({ revisions, scene, changed }) {
+const MOST_ENDED = 20;
+
+/** An id begins with the alarm's kind and, for an outlier, its sensor's number. */
+function ended(ids, roster) {
+  const title = (id) => {
+    const [kind, number] = id.split("-");
+    if (kind !== "outlier") return `sensors ${ABSENCES[kind]}`;
+    const [place] = roster.within({ ranges: [[+number, +number + 1]] });
+    return place ? sensorLink(place.name, id) : `a sensor that is not in this roster (${id})`;
+  };
+  const titles = ids.slice(0, MOST_ENDED).map((id, at) => [at > 0 && ", ", title(id)]);
+  const count = h("strong", null, `It ended ${plural(ids.length, "alarm")}: `);
+  return h("p", { class: "change" }, count, titles, ids.length > MOST_ENDED && " and more");
+}
+
+export function revisionList({ revisions, roster, scene, changed }) {
   const { value: all } = revisions();
   if (!all) return note("Loading.");
   const since = ({ revision, round, time }) => {
@@ -17,8 +33,10 @@ export function revisionList({ revisions, scene, changed }) {
     return section(
       `Revision ${each.revision}`,
       [since(each), each.revision === scene?.view.revision && " · that of the round shown"],
+      each.operator !== "" && note("Saved by ", h("bdi", null, each.operator)),
       each.comment && h("p", { class: "remark" }, h("q", null, each.comment)),
       (each.revision === 0 ? [first] : each.changes).map((change) => h("p", { class: "change" }, change)),
+      each.ended_alarms?.length > 0 && ended(each.ended_alarms, roster),
     );
   };
   const [shown, turner] = pages("revisions", all.toReversed(), changed);

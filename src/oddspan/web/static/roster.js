@@ -60,13 +60,4 @@ export class Roster {
   }
 }
 
-/** How many sensors two sets share. Both must be `exact`. */
-export function shared({ ranges: ours }, { ranges: theirs }) {
-  let both = 0;
-  for (let [a, b] = [0, 0]; a < ours.length && b < theirs.length; ours[a][1] < theirs[b][1] ? a++ : b++) {
-    both += Math.max(0, Math.min(ours[a][1], theirs[b][1]) - Math.max(ours[a][0], theirs[b][0]));
-  }
-  return both;
-}
-
 export const holds = ({ ranges }, number) => ranges.some(([first, end]) => first <= number && number < end);

@@ -9,8 +9,10 @@ export const ABSENCES = {
   low_battery: "with a low battery",
 };
 
-export function alarmTitle({ kind, sensors }) {
+export function alarmTitle({ kind, sensors, works, raised_for: raisedFor }) {
   if (kind === "outlier") return sensors.names[0];
+  if (works) return `Works ${works.id}: ${plural(sensors.count, "sensor")}`;
+  if (sensors.count === 0) return `${plural(raisedFor, "sensor")} back after being ${ABSENCES[kind]}`;
   return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} ${ABSENCES[kind]}`;
 }
 
@@ -28,14 +30,29 @@ export function outlierWords({ reading: { value, distance }, settings: channel }
   return `${measure(value, channel)}, distance ${reading(distance, channel)}${times}`;
 }
 
-export const ending = ({ reason }) => reason && [h("strong", null, "Ended through a revision"), `: ${reason}`];
+const DOUBT = "Other sensors are unreached, so it may only lack its twins";
 
-const ACTIONS = { acknowledged: "Acknowledged", shelved: "Shelved", unshelved: "Unshelved" };
+export const doubtTag = ({ uncertain }) =>
+  uncertain && [" ", h("span", { class: "severity doubt", title: DOUBT }, "Uncertain")];
+
+/** Why it ended as it did, or why it stands though it is no outlier. */
+export function reasonWords({ kind, reason, cleared, ended_by_revision: revision }) {
+  if (revision !== null) return [h("strong", null, "Ended through a revision"), `: ${reason}`];
+  return kind === "outlier" && reason && !cleared && [h("strong", null, "Hidden"), `: ${reason}`];
+}
+
+const ACTIONS = {
+  acknowledged: "Acknowledged",
+  shelved: "Shelved",
+  unshelved: "Unshelved",
+  works_planned: "Planned",
+  works_ended: "Ended",
+};
 
 /** Who did what, and what they wrote. A program may act without a name. */
 export const actionWords = ({ change, until, operator, comment }) => [
   ACTIONS[change],
-  until !== null && ` until ${moment(until)}`,
+  Boolean(until) && ` until ${moment(until)}`,
   operator !== "" && [" by ", h("bdi", null, operator)],
   comment !== "" && [": ", h("q", null, comment)],
 ];

@@ -4,6 +4,7 @@ import { sensorLink } from "./address.js";
 import { byId, h, note, pages, section } from "./dom.js";
 import { count, moment, number, plural } from "./format.js";
 import { holds } from "./roster.js";
+import { actionWords } from "./wording.js";
 
 const MOST_NAMES = 5;
 /** Stands for a limit that was left empty. */
@@ -38,15 +39,8 @@ export function planning() {
   };
 }
 
-const signed = (verb, { time, operator, comment }) =>
-  h(
-    "div",
-    { class: "remark" },
-    h("time", null, moment(time)),
-    ` ${verb}`,
-    operator !== "" && [" by ", h("bdi", null, operator)],
-    comment !== "" && [": ", h("q", null, comment)],
-  );
+const signed = (change, signature) =>
+  h("div", { class: "remark" }, h("time", null, moment(signature.time)), " ", actionWords({ change, ...signature }));
 
 function item({ id, state, start, end, sensors, region, planned, ended }, act) {
   const names = sensors.names.slice(0, MOST_NAMES);
@@ -71,8 +65,8 @@ function item({ id, state, start, end, sensors, region, planned, ended }, act) {
         names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]),
         sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`,
       ),
-      signed("Planned", planned),
-      ended && signed("Ended", ended),
+      signed("works_planned", planned),
+      ended && signed("works_ended", ended),
     ),
     h("div", { class: "actions" }, verb && h("button", button, verb)),
   );
