@@ -70,9 +70,13 @@ Only the last was built. Alarms raised again, of 134 on `steady` and 77 on `drif
 Eight thresholds would be quiet, but with the bridge's d of 20 that is the whole relief of a cracked hanger. A day of the
 bridge raised none again under any of these.
 
+Four thresholds were chosen, and that was wrong: a slow loss that began at d stayed at severity 1 until it reached 5 d. The
+least growth is gone, and a doubling is enough. [Hidden outliers](hidden-outliers.md) has what that costs, and a fourth way to
+take out the temperature, by the watched neighbours, which now goes first.
+
 An escalation keeps its alarm's id and is sent as `raised`. A new word would not page a receiver that was written
-for the first release. A new id would need a `cleared` for the old one, which is untrue. The price is that an
-acknowledgement which is sent just as the alarm worsens also covers the worse state. The webhook has paged by then.
+for the first release. A new id would need a `cleared` for the old one, which is untrue. An acknowledgement
+that was sent just as the alarm worsened then covered the worse state too, so a request now names the round that was seen.
 
 ## New rules on an old log
 Stored actions name an alarm by the round in which it rose. New rules move that round: in
@@ -81,6 +85,22 @@ mapped to new alarms, but ids that receivers hold would still change, and escala
 the webhook's progress and never be sent. A note that switches the rules would race with a new log's first rounds.
 So each round says which version stored it, and is judged by that version's rules. What got worse before the
 upgrade is raised again three rounds after it.
+
+## Actions are judged at their place in the log
+Checking a request before saving it let six pins at once pass a limit of two, and could not stop an acknowledgement from
+crossing an escalation. A lock would hold at one station only. A note id for each slot, as revisions have, would serve pins
+and nothing else. So every action is saved, and the index decides at its place in the log whether it takes effect. All stations
+agree, and a retry under the same key gets the same refusal. A refused note stays in the log, at about 100 bytes.
+
+Actions bore their round's time, and shelves were counted in rounds, to keep clocks out of the log. In a standstill that
+misdated them by its whole length. The station that takes a request now stamps it, and the stamp is left out when two requests
+under one key are compared. A station's wrong clock misdates an action, though never to before its round.
+
+## Judging with all disks full
+A station that could not write took no part, so with all disks full nobody conducted, and a crack raised nothing. Letting the
+old leader carry on would have kept its high term at the gateways, against a pair that the others may still form. So a stalled
+station conducts only if it hears none that can write, under the low term of a station without a pair. Its drafts are
+offered only once they are on its disk, so the log's rules are untouched.
 
 ## The webhook's numbers
 Receivers were told to ignore a number that is not above their last, and numbers were places in the log. After a new

@@ -1,4 +1,4 @@
-# The derived file: checked pages under plain SQL
+# The derived file: a private database, and a copy with a digest
 
 ## The problem
 `derived.sqlite` is a cache of alarms and histories. Losing it costs a rebuild, but believing a damaged one costs
@@ -6,70 +6,32 @@ a wrong answer. The first version kept SQL tables and rebuilt them when a read f
 which always makes a read fail. Then a live run wrote 640 random bytes into a stopped station's file. The station
 answered 200 with three confirmed acknowledgements missing: a search of a damaged index just finds less.
 
-The second version (`web/vault.py` at 06183f1) was a hash tree over keys. It was sound, but nothing could be found by a
-search, so every index was written by hand as a value. Events by number, date, sensor and alarm would have been four more.
-
 ## Options
 
 | option | misses, or costs |
 |---|---|
 | A checksum in each row | A row that is gone, and a page that has gone back to an older state |
-| That, and a count for each key | Any query that does not read a whole key |
-| `integrity_check` or a digest of the file, at each start | Damage after the start, which the next digest then seals in |
-| The database in memory, with sealed snapshots | 0.3 to 1.1 GB of memory after three years, by the sizes below |
-| SQLite's own checksum layer | A page that has gone back. It is also a C extension to build |
-| A hash tree over keys | Nothing, but SQLite answers no query |
-| **A CRC of each page in memory, and a seal over them all** | Nothing. It needs APSW, and a start reads the whole file |
+| A hash tree over keys (built) | Nothing, but SQLite answers no query, so every index is written by hand |
+| A CRC of each page, in a layer below SQLite (built) | Nothing, it seemed. It needs a second SQLite binding |
+| Working in the file itself, with a digest at each clean stop | Every kill costs a rebuild, and a full disk stops the alarms |
+| The database in memory, with snapshots (built) | 327 MB after three years, where a station otherwise needs about 100 |
+| **SQLite's private temporary database, with snapshots** | Silent damage to its nameless file while the station runs |
 
-The last two were built. APSW lets Python stand between SQLite and its file, which the standard library does not.
+The checked pages were in use for a release, and opened three years of rounds in 0.55 s. But the layer had to do a file system's whole job,
+and did not: behind a symbolic link it refused every file, so no station served an alarm. It also wrote its seal into bytes that the format
+reserves. A guard for a rare fault had caused a total one on an ordinary setup.
 
-| | hash tree | checked pages |
-|---|---|---|
-| `web_history --rounds 200000 --uneven`, on one EPYC: a rebuild | 92 s | 77 s |
-| alarms are served after a start | 0.07 s | 0.28 s |
-| bytes a round | 260 | 340 |
-| `web_history`, 3,200,000 rounds: a rebuild | 545 s, on a loaded Xeon | 607 s |
-| alarms are served after a start | 0.05 to 0.12 s | 0.55 s, with the file in the page cache |
-| bytes a round | 54 | 98 |
+The private database is one argument to `sqlite3.connect`. It holds 32 MB in memory, which is four months of the built-in bridge, and spills the
+rest. Nothing that happens in the station's folder reaches it, which also lets alarms go on when that disk is full. What it gives up is a disk that
+returns wrong bytes without an error, under a file that no other program can open, for pages too old to be in memory. The next snapshot would
+then carry the damage. Deleting `derived.sqlite` at a stop cures that, as the log is checked record by record.
 
-Half a second at a start buys any query at all, and damage is found then rather than when an operator asks. The
-checked pages also hold the events, and every returned alarm, which the tree did not.
-
-A page of history went from 9 to 37 ms over the same period, but its queries take 1.2 ms of that. The rest is reading
-each run's times from the log, at 0.45 ms a round.
-
-## Is there anything simpler?
-`alarms/checked_file.py` is 113 lines below SQLite. Of the options above, only one is both shorter and as safe: the database
-in memory, where no disk can damage a row, with a sealed snapshot at each commit. It takes ten lines, and was built as
-`benchmarks/alternatives/index_snapshots.py`. On the 313 MB file of `web_history`'s 3,200,000 rounds, in two runs on an
-EPYC at a load of 12:
-
-| | checked pages | snapshots |
-|---|---|---|
-| opening, with the file in the page cache | 0.20 s | 0.55 s |
-| a commit of one row takes | under 1 ms | 1.0 to 1.2 s, in which no alarm is served |
-| and writes | 8 KB | 313 MB |
-| the process's memory, and its peak | 21 MB, 21 MB | 327 MB, 938 MB |
-
-At a commit a minute, snapshots would write 450 GB a day. Rarer ones would cure that, but not the memory: a whole station
-otherwise needs about 100 MB. With no file at all, each start would serve no alarms for the 481 s that this rebuild took.
-So the checked pages stay.
-
-The hash tree's file has no seal, so it reads as damaged and is rebuilt from the log. `tests/upgrade` starts a cluster on
-three such files, and finds every alarm and action.
-
-## No journal
-A journal on disk would have to be checked too, and a rollback after a crash would write pages that no seal covers. As
-the file is a cache, it has none: a torn commit breaks the seal, and is rebuilt. To make that rare, a transaction stays
-open for a minute. A kill then costs only a minute of the log taken again. A full disk is different, as it can last: the
-journal in memory rolls the commit back, and the file is byte for byte as before.
+Snapshots had been rejected for writing 450 GB a day, but that was at one a minute. One an hour writes 8 GB a day after three years, and a kill
+then costs 120 rounds taken again.
 
 ## What went wrong
-- SQLite may roll a transaction back by itself after an I/O error. The first draft would then have committed new
-  progress over old tables when it closed.
 - The tree took any data. A table's key did not: the benchmark makes rounds that list a sensor twice, and the first
   such round stopped the alarms for good.
-- Earlier: a file from a log with the same rounds but without its notes passed the check of the last digests. And an I/O
-  error was always waited out as a full disk, though a bad sector never heals.
+- A file from a log with the same rounds but without its notes passed the check of the last digests.
 
-`tests/alarms/test_damage.py` zeroes every sector in turn, and damages the file in 600 other ways, half of them while it is open.
+`tests/alarms/test_damage.py` zeroes every sector in turn, and damages the file in 600 other ways, half of them while the index is open.

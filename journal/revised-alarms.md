@@ -18,7 +18,9 @@ into `Terms.carry` and `Course.rebased` and run against them. The cases are made
 | Begin it afresh after any change of zero, channel, k or peers | 0 of 6 | no |
 | Absorb the new distance only if the value has not moved; begin afresh only after a new zero or channel | 0 of 6 | yes |
 
-The last is in use. It has one blind spot: damage that grows in the very rounds in which that sensor's own zero or channel
+The last was chosen, and had a fault that these cases missed: taking the new distance for the size also absorbed all growth
+since the alarm rose, so another sensor's new zero stopped an escalation. Now only what the distance gains in that one round,
+beyond the value's own move, is absorbed. One blind spot remains: damage that grows in the very rounds in which that sensor's own zero or channel
 changes is taken as the new starting point. I first meant to carry the baseline through `value + zero`. But a re-zeroed
 gauge keeps that sum and moves its value, while a replaced one keeps its value and moves the sum, and a revision does not
 say which it is.
@@ -38,7 +40,7 @@ I missed the batteries at first. A larger `capacity_mah` clears `low_battery` at
 |---|---|
 | A revision that retires the sensors | They must stay listed, and those that are on must still be judged |
 | A shelf | It needs an alarm that exists, and one shared alarm would also hold a sensor that failed in the same round |
-| A range of round numbers, as shelves have | A standstill between planning and the works shifts rounds against the clock by its whole length |
+| A range of round numbers | A standstill between planning and the works shifts rounds against the clock by its whole length |
 
 So works are notes with times, and turn "absent" into "cannot tell". They need no change to rounds, and an older alarm
 is neither cleared nor hidden. A note holds the request as it was made, without "now" or a region's sensors filled in.
