@@ -1,12 +1,16 @@
 """An outlier alarm clears only when its sensor's own value has come back."""
 
+import random
+
 import numpy as np
 import pytest
+from msgspec import structs
 
 import oddspan
 from harness.sites import with_cells, write_site
-from harness.web.fake import as_watched, decide_exactly, served
-from harness.web.helpers import answered, small_site
+from harness.web.fake import Log, as_watched, decide_exactly, served
+from harness.web.helpers import answered, small_site, without
+from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import wanted
 from oddspan.log.values import Value
@@ -191,3 +195,34 @@ def test_an_outlier_is_marked_uncertain_until_a_round_proves_it(cluster):
         ("raised", True),
         ("confirmed", False),
     ]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_whatever_the_values_and_revisions_a_snapshot_gives_the_events_of_an_unbroken_reading(tmp_path, seed):
+    rng, log = (
+        random.Random(seed),
+        Log(small_site(tmp_path, alarms={"on_rounds": 1 + seed % 3, "off_rounds": 2})),
+    )
+    row, edits = np.zeros(40), [without("S4"), {"sensors": with_cells("channel", S6="vibration")}]
+    edits += [{"sensors": with_cells("zero", S8="1")}, {"toml": {"resolution = 0.1": "resolution = 0.2"}}]
+    for number in range(400):
+        if number % 90 == 89:
+            log.edit(**edits.pop())
+        row[rng.randrange(40)] = rng.choice([0, 0, 0, 300, 320, 900, 2000, np.nan])
+        steps = np.where(log.site.in_use(np.arange(40)), row, np.nan)
+        gone = [(start := rng.randrange(5, 40), min(start + 4, 40))] * (rng.random() < 0.2)
+        heard = set(rng.sample(range(40), rng.choice([0, 20, 40]))).difference(
+            *(range(*span) for span in gone)
+        )
+        decision = as_watched(log.site, decide_exactly(log.site, number, steps, gone), steps, heard)
+        log.save(structs.replace(decision, revision=log.site.revision))
+    whole, path = AlarmIndex(None, lambda: log.history), tmp_path / "derived.sqlite"
+    whole.take(log.entries, log.notes)
+    for first in range(0, 400, 25):
+        resumed = AlarmIndex(path, lambda: log.history)
+        notes = [note for note in log.notes[resumed.progress.notes :] if note.rounds_before <= first + 25]
+        resumed.take(log.entries[first : first + 25], notes)
+        resumed.save(path)
+    events = whole.events(0, 10**6)
+    assert resumed.events(0, 10**6) == events
+    assert {"moved", "joined", "hides"} <= {each.remarks.hiding for each in events if each.remarks}
