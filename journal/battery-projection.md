@@ -24,7 +24,16 @@ that the median looked best. But repairs really do double the busiest relays' ch
 Metering scans apart was not built. It would also excuse a sensor that reboots every few minutes, or scans for ever
 because it is cut off, and those batteries do run down.
 
-The record begins again when a host restarts, as the dearest rounds are not in its checkpoint.
+## Restarts
+
+The record used to begin again when a host restarted, which is just when every sensor scans. A bridge of 200 sensors read
+11.2 years before a restart and 0.8 after it. The rule above could not help: it forgives at most a quarter of the rounds.
+
+The record is now in the checkpoint, at 76 B a sensor. By itself that would spend each sensor's eight forgiven rounds on a
+restart or two. So the 20 rounds after a reboot of the whole mesh are not recorded either. The batteries still pay for them.
+
+The sensor that was named had the dearest projection, and in the first ring all are projected alike, so the name was
+close to arbitrary. It also ignored the charge already spent. The name now goes by charge left over projected charge.
 
 ## Shifts
 

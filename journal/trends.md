@@ -55,6 +55,19 @@ Without an index, a request for a sensor with no values would read three years o
 some 180 rows a round. The derived file instead lists, for each sensor, the blocks of 256 rounds in which it has any.
 That adds 10 B a round to 98, and 70 µs a round to the 150 of a rebuild.
 
+That was not enough for a watched sensor, which has a value in every block. Each request decoded every round, with all
+176 of its values, to keep one. Twelve clients that each read 4,096 rounds took 36 s together, on a busy 32-core machine.
+
+| option | result |
+|---|---|
+| Shorter pages | The same work in more requests: a year is still a million rounds decoded |
+| Columns in the alarms' index | Not built. Filing takes about 1 ms a round, which would make a rebuild, and so the time without alarms, several times as long |
+| **Columns in a file of their own, filed in the background** | The same twelve took 1.5 s. It costs 322 B a round, beside 713 B in the log |
+
+Each row is sealed with the digest of its block's last round. The log's hash chain makes that vouch for the whole block, so
+the file needs no version, no check at a start and no care after a restore: a row that does not fit is read from the log.
+My first version remembered how far it had filed, and so skipped a block for good when the first write failed. It now asks the file.
+
 ## A side effect
 
 A longer plan shifted a few frames in the test of a gateway's return after 30 rounds, and it failed. Without any list it

@@ -9,15 +9,19 @@ from tests.web.dashboard import expect_round, figure, send_note
 cluster = pytest.fixture(dashboard.one_station)
 
 
-def test_works_are_planned_shown_with_the_absent_and_ended(cluster, visit):
+def send_plan(cluster, visit, fields):
     cluster.save()
     page = visit(f"{cluster.urls[0]}/#tab=works")
     page.get_by_role("button", name="Plan works").click()
-    page.fill("#works-sensors", "S30\nS99")
-    page.fill("#works-x-high", "15")
-    page.fill("#works-end", "2027-03-02T12:00")
+    for name, typed in fields.items():
+        page.fill(f"#works-{name}", typed)
     page.fill("#note-operator", "crew")
     page.click("#note-send")
+    return page
+
+
+def test_works_are_planned_shown_with_the_absent_and_ended(cluster, visit):
+    page = send_plan(cluster, visit, {"sensors": "S30\nS99", "x-high": "15", "end": "2027-03-02T12:00"})
     expect(page.locator("#note-error")).to_contain_text("No sensor is named 'S99'")
     page.fill("#works-sensors", "S30\n")
     page.click("#note-send")
@@ -41,12 +45,7 @@ def test_works_are_planned_shown_with_the_absent_and_ended(cluster, visit):
 
 
 def test_a_refused_plan_says_why_in_plain_words_and_leaves_no_banner(cluster, visit):
-    cluster.save()
-    page = visit(f"{cluster.urls[0]}/#tab=works")
-    page.get_by_role("button", name="Plan works").click()
-    page.fill("#works-end", "2027-03-01T12:00")
-    page.fill("#note-operator", "crew")
-    page.click("#note-send")
+    page = send_plan(cluster, visit, {"end": "2027-03-01T12:00"})
     error = page.locator("#note-error")
     expect(error).to_have_text("Refused. You must name some sensors, or a region. Nothing was changed.")
     page.fill("#works-sensors", "S30")

@@ -154,7 +154,7 @@ def test_it_opens_in_plain_words_and_says_where_each_alarm_is(cluster, read):
     page = read()
     expect(page.locator("#opening p").first).to_have_text(
         "At the end of this period, 2 alarms were active. 2 had not been acknowledged. "
-        "Look first at S10, at x 100, y 0, z 10 m, in alarm since 2027-03-02 08:32:00."
+        "The gravest is S10, at x 100, y 0, z 10 m, in alarm since 2027-03-02 08:32:00."
     )
     expect(page.locator("#opening")).to_contain_text("3 sensors went missing at times, and 93.75% of all")
     expect(page.locator(".case h3")).to_contain_text("at x 100, y 0, z 10 m")
@@ -180,7 +180,7 @@ def test_an_uncertain_outlier_and_a_hidden_one_say_so(cluster, read):
     page = read()
     expect(page.locator(".case p:first-of-type")).to_contain_text(["now reads like S6", "Uncertain"])
     expect(page.locator("#opening")).to_contain_text(
-        "1 may be due only to missing readings. Look first at S4"
+        "1 may be due only to missing readings. The gravest is S4"
     )
 
 

@@ -19,6 +19,8 @@ from oddspan.results import Results, When, moment
 MOST_TRENDS: Final = 20
 MOST_ROWS: Final = 300
 """In one table. The longest gaps and the gravest alarms are kept, and every alarm with a comment."""
+_PLAYED_OUT: Final = "the readings have ended"
+"""A station's reason for making no more rounds that is no outage: the site's own time has ended."""
 _POINTS: Final = 150
 _SLICES: Final = 120
 _LEAST_MARGIN_ROUNDS: Final = 20
@@ -44,7 +46,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     overview = results.overview()
     since_s = moment(start, time.min).timestamp() if start else None
     until_s = round(moment(end, time.max).timestamp()) if end else None
-    present = status if rounds.stop == whole.stop else None
+    present = status if status and status.reason != _PLAYED_OUT and rounds.stop == whole.stop else None
     period = Period(
         since_s if rounds.start > 0 else None,
         until_s if present or rounds.stop < whole.stop else None,
