@@ -31,4 +31,5 @@ def test_a_restart_leaves_the_projected_life_as_it_was(tmp_path, processes):
     _, cluster = processes.up(site, data, "--speed", 150)
     for health in healths(cluster["a"]["url"], before["round"] + 40):
         assert health["worst"]["life_years"] == pytest.approx(before["worst"]["life_years"], rel=0.3)
+        assert health["worst"]["years_left"] < health["worst"]["life_years"]
         assert health["metered_rounds"] >= before["metered_rounds"]

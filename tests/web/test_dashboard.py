@@ -246,6 +246,16 @@ def test_one_reboot_does_not_name_a_sensor_for_the_shortest_life(cluster, visit)
     expect(page.locator("#health-period")).to_contain_text("over 40 rounds (20 min), without one-off costs")
 
 
+def test_the_battery_that_runs_out_first_is_named_though_another_works_harder(cluster, visit):
+    radio_uc, left_share = np.r_[[213.0] * (SENSORS - 1), 900], np.where(np.arange(SENSORS) == 7, 0.1, 1)
+    gauge = Gauge(0, np.arange(SENSORS), np.array([6]))
+    cluster.health = [gauge.report(0, 90, 1000, radio_uc, radio_uc + 100, left_share)]
+    cluster.save()
+    expect(figure(visit(cluster.urls[0]), "battery life")).to_contain_text(
+        "2.2 yearsS7 · 21.9 years from full"
+    )
+
+
 MARKUP = "<img src=x onerror=alert(1)>"
 NAMES = [MARKUP, "..", "a/b?c=1&round=0#d", "100% + \"'", "__proto__", "W" * 100]
 

@@ -603,12 +603,13 @@ class Absences:
 
 @dataclass(frozen=True)
 class Load:
-    """A sensor's charge a round without one-off costs, and the projected life of a full battery."""
+    """A sensor's charge a round without one-off costs, and how long a full battery and its own will last."""
 
     place: Place
     radio_uc: float
     total_uc: float
     life_years: float
+    years_left: float
 
 
 @dataclass(frozen=True)
@@ -616,7 +617,7 @@ class MeshHealth:
     """The meters of the `sensors` on the `hosts` that are reporting. Figures are null before any report.
 
     `share_of_raw` is air bytes over raw collection's since the hosts started, and `recent_shares` gives it
-    for single rounds, as (round, share). `busiest` goes by radio charge; `worst` has the shortest life.
+    for single rounds, as (round, share). `busiest` goes by radio charge; `worst` runs out first.
     `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
     Every charge is a mean over at least `metered_rounds`. With `assumes_turns` that is too short to show
     each sensor's lasting share, so lives assume that those equally far from a gateway take turns to relay.

@@ -177,7 +177,7 @@ class Views:
         )[:BUSIEST]
         rows, basis = [*busiest, *(load for report in reports for load in report.worst)], basis_of(reports)
         projected = list(zip(rows, projected_uc(rows, reports), strict=True))
-        worst = max(projected, key=lambda each: each[1], default=None)
+        worst = min(projected, key=lambda each: each[0].left_share / each[1], default=None)
         single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
         return models.MeshHealth(
             round=max((report.round for report in reports), default=None),
@@ -305,7 +305,8 @@ class Views:
 
     def _load(self, load: SensorLoad, lasting_uc: float) -> models.Load:
         place, total_uc = self.places([load.sensor])[0], load.radio_uc + load.rest_uc
-        return models.Load(place, load.radio_uc, total_uc, years_of(lasting_uc, self._site))
+        life_years = years_of(lasting_uc, self._site)
+        return models.Load(place, load.radio_uc, total_uc, life_years, life_years * load.left_share)
 
     def _in_units(self, saved: Value) -> tuple[str, float, float | None]:
         index = int(self._site.channel_of[saved.sensor])
