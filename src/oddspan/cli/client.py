@@ -27,6 +27,8 @@ SiteFolder = Annotated[
     Path | None, typer.Option(help="The site's folder, for a store or backup that version 0.1.0 left.")
 ]
 _NAMED = 5
+_CHANNELS = 2
+"""A line names every channel that has an outlier, and quiet ones only up to so many in all."""
 _LAST_ROUND = 2**62
 
 
@@ -153,7 +155,11 @@ def _line(round: "Round", before: set[str]) -> str:
     for names, label in ((round.unreached, "unreached"), (round.no_reading, "without a reading")):
         if names:
             parts.append(f"{len(names):,} {label}")
+    quiet = [name for name, channel in round.channels.items() if not (channel.threshold or channel.too_few)]
+    unsaid = quiet[max(0, _CHANNELS - len(round.channels) + len(quiet)) :]
     for name, channel in round.channels.items():
+        if name in unsaid:
+            continue
         if channel.too_few:
             parts.append(f"{name}: too few readings")
         elif round.status != "refused":
@@ -163,4 +169,6 @@ def _line(round: "Round", before: set[str]) -> str:
             part += f" (new: {', '.join(new[:_NAMED])}{more})" if new else ""
             part += "".join(f", first {top.sensor} at {top.distance:g}" for top in channel.top[:1])
             parts.append(part)
+    if unsaid and round.status != "refused":
+        parts.append(f"{len(unsaid)} more with none beyond d")
     return "  ".join(parts + ([round.reason] if round.reason else []))
