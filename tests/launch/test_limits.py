@@ -52,10 +52,13 @@ def dense(toml):
 
 
 REVISIONS = {
-    "a key of 60,000 parts": lambda toml: {"site.toml": "a." * 60_000 + "a = 1"},
-    "1,000 spans": lambda toml: {"site.toml": toml.replace("spans = 1\n", "spans = 1000\n")},
-    "a row of 100 million cells": lambda toml: dense(toml) | {"sensors.csv": "," * 10**8},
-    "18 million links": dense,
+    "a key of 60,000 parts": (lambda toml: {"site.toml": "a." * 60_000 + "a = 1"}, "dotted parts"),
+    "1,000 spans": (
+        lambda toml: {"site.toml": toml.replace("spans = 1\n", "spans = 1000\n")},
+        "the limit is 100,000",
+    ),
+    "a row of 100 million cells": (lambda toml: dense(toml) | {"sensors.csv": "," * 10**8}, "512 MiB"),
+    "18 million links": (dense, "512 MiB"),
 }
 
 
@@ -68,10 +71,10 @@ def assert_refused_briefly(station, path, body, status):
     return answer.json()["detail"]
 
 
-@pytest.mark.parametrize("files", REVISIONS.values(), ids=REVISIONS)
-def test_a_revision_that_needs_gigabytes_is_refused(station, files):
+@pytest.mark.parametrize(("files", "cause"), REVISIONS.values(), ids=REVISIONS)
+def test_a_revision_that_needs_gigabytes_is_refused(station, files, cause):
     body = revision(files(station.toml))
-    assert "limit" in assert_refused_briefly(station, "revisions/preview", body, 422)
+    assert cause in assert_refused_briefly(station, "revisions/preview", body, 422)
 
 
 def test_it_is_refused_without_a_preview_too(station):
