@@ -40,6 +40,8 @@ Pages, which are alarms and rises together, go up by 5% and 3%: most of what is 
 built-in bridge, and five days of 240 hangers under sun and lorries, had none hidden and none raised again. Two thresholds would be
 quieter, but would let a loss of a tenth of a hanger's strain clear.
 
+Reading each round's values slows a rebuild of `benchmarks.web_history`'s log from 0.38 to 0.64 ms a round.
+
 ## Wrong guesses
 - I expected the neighbours to lower these counts. In a flood most are not watched, and those that are add their noise. They stay for what four
   hours do not show: without them a gauge that is mended at another temperature keeps its alarm.

@@ -150,6 +150,13 @@ def test_a_sensor_that_leaps_on_into_a_crowd_is_raised_again(cluster):
     assert (alarm(cluster)["severity"], alarm(cluster)["escalated"]["reading"]["value"]) == (5, 500)
 
 
+def test_a_saved_value_of_a_sensor_beyond_the_roster_stops_nothing(cluster):
+    cluster.save(outliers={4: (4000, 1000)}, times=3)
+    cluster.save(values=[Value(4, 4000, 1), Value(77, 4000, 1)], times=10)
+    assert (alarm(cluster)["state"], alarm(cluster)["hidden_by"]) == ("new", [])
+    assert answered(f"{cluster.urls[0]}/api/values")[-1]["channels"]["strain"]["sensors"] == ["S4"]
+
+
 def test_an_alarm_awaits_its_value_while_other_sensors_values_come(cluster):
     cluster.save(outliers={4: (4000, 1000)}, times=3)
     cluster.save(values=[Value(20, 3000, 1)], times=30)

@@ -12,6 +12,7 @@ from oddspan.alarms.former import former_course, has_former_rules
 from oddspan.alarms.homes import Hiding, Home
 from oddspan.alarms.revised import Terms
 from oddspan.alarms.severity import Course, outlier_severity
+from oddspan.api.views import values_in_roster
 from oddspan.log.decision import Decision, Explanation, Outlier
 from oddspan.log.values import Value, values_of
 from oddspan.site.model import Site
@@ -45,7 +46,7 @@ class Judged:
 
     @cached_property
     def values(self) -> dict[int, Value]:
-        return values_of(self.decision)
+        return values_in_roster(self.decision, self.site)
 
     @cached_property
     def values_by_channel(self) -> dict[int, dict[int, Value]]:

@@ -112,7 +112,7 @@ class Views:
         decision = Decision.decode(entry.body, explained=False)
         then = self.under(decision.revision)
         channels = {channel.name: models.ChannelValues([], [], []) for channel in then._site.channels}
-        for saved in sorted(values_of(decision).values()):
+        for saved in sorted(values_in_roster(decision, then._site).values()):
             channel, value, distance = then._in_units(saved)
             channels[channel].sensors.append(then._flagged_name(saved.sensor))
             channels[channel].values.append(value)
@@ -316,6 +316,13 @@ class Views:
     def _units(self, channel: int, steps: int) -> float:
         times, over = self._steps[channel]
         return steps * times / over
+
+
+def values_in_roster(decision: Decision, site: Site) -> dict[int, Value]:
+    """A damaged answer can get another sensor's value saved, and a saved round never changes."""
+    saved = values_of(decision)
+    numbers = [sensor for sensor in saved if 0 <= sensor < site.sensors]
+    return {sensor: saved[sensor] for sensor in compress(numbers, site.in_use(numbers).tolist())}
 
 
 def _verdict(decision: Decision, channel: int) -> ChannelVerdict:
