@@ -29,6 +29,7 @@ from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
+from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluator, ParsedAnswer
 from oddspan.station.setup import settings_for
 
@@ -236,7 +237,7 @@ def _gist(decision):
 @contextmanager
 def honest_gateways():
     """A station sets aside Answers that do not add up. No gateway here has cause to send one."""
-    make, init = Evaluator._make, ParsedAnswer.__init__
+    make, init, holds = Evaluator._make, ParsedAnswer.__init__, Roster.holds
 
     def checked_make(evaluator, *arguments):
         evaluation = make(evaluator, *arguments)
@@ -248,7 +249,15 @@ def honest_gateways():
         init(report, answer, channels, roster, before)
         require(roster.plausible(answer), f"a gateway's lists of sensors make no sense: {answer}")
 
-    with patch.object(Evaluator, "_make", checked_make), patch.object(ParsedAnswer, "__init__", checked_init):
+    def checked_holds(roster, sensors):
+        require(holds(roster, sensors), f"a summary gives sensors outside the roster: {sensors}")
+        return True
+
+    with (
+        patch.object(Evaluator, "_make", checked_make),
+        patch.object(ParsedAnswer, "__init__", checked_init),
+        patch.object(Roster, "holds", checked_holds),
+    ):
         yield
 
 

@@ -10,8 +10,10 @@ from msgspec.structs import replace
 from harness.paper_mesh import FIRST_SLOT, PASS_SLOTS, ROUND_SLOTS, PaperMesh
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
+from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Explanation, members, refused
+from oddspan.log.values import values_of
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Ask, Finish
 
@@ -370,6 +372,20 @@ def test_a_damaged_answer_costs_only_its_own_sensors(damage):
         warm(), alter=lambda answer: replace(answer, **damage) if answer.gateway == 2 else answer
     )
     assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
+
+
+def test_an_answer_that_names_sensors_outside_the_roster_costs_only_its_own_sensors():
+    def renumbered(answer):
+        if answer.gateway != 2:
+            return answer
+        readings = [(EACH + sensor, 0, int(STEPS[sensor])) for sensor in range(2 * EACH, 3 * EACH)]
+        queries = map(Query.decode, answer.queries)
+        summaries = [encode_summary(query, summarize(query, readings), wired=True) for query in queries]
+        return replace(answer, summaries=summaries)
+
+    decision, _ = paced(warm(), alter=renumbered)
+    assert (decision.status, decision.unreached) == ("partial", [(2 * EACH, 3 * EACH)])
+    assert max(values_of(decision), default=0) < 2 * EACH
 
 
 def test_counts_that_exceed_the_listed_sensors_give_no_verdict():

@@ -319,7 +319,7 @@ class Views:
 
 
 def values_in_roster(decision: Decision, site: Site) -> dict[int, Value]:
-    """A damaged answer can get another sensor's value saved, and a saved round never changes."""
+    """An earlier version could save another sensor's value, and a saved round never changes."""
     saved = values_of(decision)
     numbers = [sensor for sensor in saved if 0 <= sensor < site.sensors]
     return {sensor: saved[sensor] for sensor in compress(numbers, site.in_use(numbers).tolist())}

@@ -91,6 +91,15 @@ def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
     return LaneSummary(tallies, sorted(first)[: lane.first], watched)
 
 
+def sensors_in(summary: Summary) -> set[int]:
+    """Every sensor that it gives by number."""
+    sensors: set[int] = set()
+    for tallies, first, watched in summary:
+        sensors.update(watched, (sensor for sensor, _ in first))
+        sensors.update(sensor for tally in tallies.values() for _, sensor in tally.names or ())
+    return sensors
+
+
 def merge(query: Query, summaries: Iterable[Summary]) -> Summary:
     """Merge summaries of disjoint sets of readings. They are left as they are."""
     parts = list(summaries)
