@@ -69,8 +69,7 @@ def check(
         site = load_site(folder, need_readings=False)
         notices, reach = site.check(), reach_of(site)
         history = History.played(site)
-    for each in history.sites:
-        _require_sound_k(each)
+    history.require_sound_k()
     rounds = "endless" if site.endless else f"{site.rounds:,}" if site.rounds else "no readings yet"
     print(site.name)
     print(f"  sensors: {site.sensors:,}; gateways: {site.gateways:,}; events: {len(site.events):,}")
@@ -97,16 +96,6 @@ def check(
         print(f"Note: {notice}", flush=True)
     if not quick:
         _predict(site)
-
-
-def _require_sound_k(site: "Site") -> None:
-    """`run` only notes this, as the verdicts are still exact."""
-    import numpy as np
-
-    used = site.channel_of[site.in_use(np.arange(site.sensors))]
-    for channel, count in zip(site.channels, np.bincount(used, minlength=len(site.channels)), strict=True):
-        if count == channel.k + 1 and (crowding := channel.crowding(int(count))):
-            raise UserError(f"{site.folder}: {crowding}")
 
 
 def _predict(site: "Site") -> None:

@@ -51,6 +51,7 @@ def run_site(
     if warmup >= rounds:
         raise UserError(f"--warmup {warmup} leaves nothing to meter in a run of {rounds} rounds")
     history = History.played(site)
+    history.require_sound_k()
     if site.script and protocol != "detector":
         raise UserError(f"only the detector follows revisions: play {protocol} without the site's revisions/")
     folder = out / ".cluster"

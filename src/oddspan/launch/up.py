@@ -74,7 +74,9 @@ def _edits(site: Site, folder: Path) -> Revision | None:
                 longest = history
     if longest is None:
         marker = folder / "site.txt"
-        if marker.exists() and marker.read_bytes().strip() != site.fingerprint.encode():
+        if not marker.exists():
+            History.played(site).require_sound_k()
+        elif marker.read_bytes().strip() != site.fingerprint.encode():
             raise UserError(f"{folder} {ANOTHER_SITE}")
         return None
     if longest.matches(site.files):

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import accumulate
-from typing import Self
+from typing import Final, Self
 
+import numpy as np
 from msgspec import Struct
 
 from oddspan.errors import UserError
@@ -15,6 +16,9 @@ from oddspan.site.files import SCRIPT, SiteFiles
 from oddspan.site.load import open_files
 from oddspan.site.model import Site
 from oddspan.site.revised import RevisedSite
+
+_BLOCK: Final = 2**20
+"""Sensors that are counted at a time. A generated site can have 60 million."""
 
 
 class Revision(Struct, frozen=True, array_like=True):
@@ -78,6 +82,8 @@ class History:
         site = self._revised(files, saved=False)
         self.require_round(site)
         site.check()
+        if scripted is None:
+            _require_sound_k(site, self.site)
         return Revision(len(self.revisions), files, tuple(differences(self.site, site)), comment, scripted)
 
     def require_round(self, site: Site) -> None:
@@ -86,6 +92,15 @@ class History:
                 f"round_seconds cannot change from {self.site.round_seconds} to {site.round_seconds}:"
                 " a log's rounds all have one length, so that needs a new data folder"
             )
+
+    def require_sound_k(self) -> None:
+        """For a log that is yet to begin. One that has begun must start whatever its channels are."""
+        try:
+            for site in self.sites:
+                _require_sound_k(site)
+        except UserError as error:
+            revision = self.revisions[site.revision].comment
+            raise UserError(f"{self.local.folder / revision}: {error}") from None
 
     def matches(self, files: SiteFiles) -> bool:
         """Whether these files mean the same as some revision's."""
@@ -112,3 +127,23 @@ class History:
 
     def _revised(self, files: SiteFiles, saved: bool) -> Site:
         return RevisedSite(open_files(files, saved), self.site, self.local)
+
+
+def _require_sound_k(site: Site, before: Site | None = None) -> None:
+    """What was so `before` may stay, as it must not stand in the way of an urgent revision."""
+    for name, crowding in _crowded(site).items():
+        if not (before and name in _crowded(before)):
+            raise UserError(crowding)
+
+
+def _crowded(site: Site) -> dict[str, str]:
+    """The channels in which one fault would flag every sensor, each with the words for that."""
+    counts = np.zeros(len(site.channels), np.int64)
+    for low in range(0, site.sensors, _BLOCK):
+        sensors = np.arange(low, min(low + _BLOCK, site.sensors))
+        counts += np.bincount(site.channels_of(sensors[site.in_use(sensors)]), minlength=len(counts))
+    return {
+        channel.name: crowding
+        for channel, count in zip(site.channels, counts.tolist(), strict=True)
+        if count == channel.k + 1 and (crowding := channel.crowding(count))
+    }
