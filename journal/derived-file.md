@@ -23,8 +23,9 @@ reserves. A guard for a rare fault had caused a total one on an ordinary setup.
 
 The private database is one argument to `sqlite3.connect`. It holds 32 MB in memory, which is four months of the built-in bridge, and spills the
 rest. Nothing that happens in the station's folder reaches it, which also lets alarms go on when that disk is full. What it gives up is a disk that
-returns wrong bytes without an error, under a file that no other program can open, for pages too old to be in memory. The next snapshot would
-then carry the damage. Deleting `derived.sqlite` at a stop cures that, as the log is checked record by record.
+returns wrong bytes without an error, under a file that no other program can open, for pages too old to be in memory. So each snapshot must pass
+SQLite's `integrity_check` before it gets its digest, which took 0.76 s for 79 MB of made-up rows. That finds broken pages, and an index that
+disagrees with its table. A changed value in a column without an index passes, and is carried on. Deleting `derived.sqlite` at a stop cures that, as the log is checked record by record.
 
 Snapshots had been rejected for writing 450 GB a day, but that was at one a minute. One an hour writes 8 GB a day after three years, and a kill
 then costs 120 rounds taken again. With 322 MB of made-up rows a load took 1.0 s and a snapshot 1.2 s, in a process of 53 MB.

@@ -11,7 +11,7 @@ import pytest
 
 from harness.web.fake import Log, served
 from harness.web.helpers import answered, eventually, http, small_site
-from oddspan.alarms import indexer
+from oddspan.alarms import indexer, snapshot
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, Delivered, encode_note
 from oddspan.alarms.snapshot import Untrusted
@@ -197,6 +197,50 @@ def test_rows_that_vanish_under_a_running_station_change_no_answer_then_or_after
     cluster.stop(0)
     cluster.start(0)
     assert told(cluster.urls[0]) == truth
+
+
+def spoil_at_the_next_snapshot(monkeypatch):
+    """The private database loses an index's rows, as if a page of its file had gone back to an old state."""
+    save, spoilt = snapshot.save, []
+
+    def spoiling(db, path):
+        if not spoilt:
+            spoilt.append(path)
+            db.executescript(
+                "CREATE INDEX empty ON alarms (tag, raised) WHERE 0; PRAGMA writable_schema = ON;"
+                "CREATE TEMP TABLE roots AS SELECT name, rootpage FROM sqlite_schema"
+                " WHERE name IN ('empty', 'by_tag');"
+                "UPDATE sqlite_schema SET rootpage = (SELECT sum(rootpage) FROM roots) - rootpage"
+                " WHERE name IN ('empty', 'by_tag'); PRAGMA writable_schema = RESET"
+            )
+        save(db, path)
+
+    monkeypatch.setattr(snapshot, "save", spoiling)
+    return spoilt
+
+
+@pytest.mark.parametrize("stopping", [False, True], ids=["hourly", "at a stop"])
+def test_a_damaged_private_database_never_becomes_a_snapshot(cluster, monkeypatch, caplog, stopping):
+    cluster.stop(1)
+    monkeypatch.setattr(indexer, "SNAPSHOT_S", 3600 * stopping)
+    cluster.stop(0)
+    busy_log(cluster, 4, 100)
+    cluster.start(0)
+    told(cluster.urls[0])
+    spoilt = spoil_at_the_next_snapshot(monkeypatch)
+    cluster.save()
+    if stopping:
+        told(cluster.urls[0])
+        cluster.stop(0)
+        cluster.start(0)
+    else:
+        eventually(lambda: "working out the alarms again" in caplog.text)
+    cluster.start(1)
+    assert told(cluster.urls[0]) == told(cluster.urls[1])
+    cluster.stop(0)
+    (path,) = spoilt
+    with closing(sqlite3.connect(path)) as db:
+        assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
 @pytest.mark.parametrize("copy", ["older", "without the notes"])

@@ -10,6 +10,7 @@ import sqlite3
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -113,7 +114,8 @@ class AlarmIndexer:
                     await self._recover(error)
         finally:
             with self._thread:
-                self._thread.submit(self._save).result()
+                with suppress(*_DAMAGE):  # The next start goes on from the earlier snapshot.
+                    self._thread.submit(self._save).result()
                 self._thread.submit(self._close).result()
 
     @property

@@ -39,7 +39,10 @@ def load(path: Path | None) -> sqlite3.Connection:
 
 
 def save(db: sqlite3.Connection, path: Path) -> None:
-    """A failure leaves the earlier copy. A power cut may leave one that fails its check."""
+    """A failure leaves the earlier copy. A power cut may leave one that fails its check.
+
+    The temporary file has no digest, so its structure is checked before a digest vouches for it.
+    """
     draft, digest = path.with_suffix(".new"), path.with_suffix(".new-sha256")
     db.commit()
     try:
@@ -47,6 +50,8 @@ def save(db: sqlite3.Connection, path: Path) -> None:
         with closing(sqlite3.connect(draft)) as copy:
             copy.execute("PRAGMA journal_mode = OFF")
             db.backup(copy)
+            if copy.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+                raise Untrusted("the temporary file from which it is made is damaged")
         digest.write_bytes(_digest(draft))
         draft.replace(path)
         digest.replace(_digest_path(path))
