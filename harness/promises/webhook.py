@@ -9,6 +9,8 @@ from harness.promises.alarms import tag
 from harness.promises.history import Peak
 
 MOST_REPEATS = 20
+LATE_ROUNDS = 3
+"""A round is the last saved one until the next one's deadline, and a little longer in a failover."""
 UNSAVED = ("not_saving", "unsaved_raised", "saving_again")
 
 
@@ -26,13 +28,13 @@ def handled(history):
                 yield delivery["body"]
 
 
-def breaches(history, found):
+def breaches(history, found, speed):
     """`found` holds the alarms that the rounds imply."""
     if not history.events["start"][0].get("webhook"):
         return
     changes = [change for body in handled(history) for change in body["changes"]]
     rules = _of_rounds(history, changes, found), _of_actions(history, changes), _shelves(history, changes)
-    for text in chain(_repeats(history), *rules):
+    for text in chain(_repeats(history), _dates(history, changes, speed), *rules):
         yield "webhook", text
 
 
@@ -92,6 +94,18 @@ def _of_actions(history, changes):
     for event in came:
         if places[event["comment"]] < earlier.before(event["sent"]):
             yield f"action {event['comment']} came before one that was confirmed before it was sent"
+
+
+def _dates(history, changes, speed):
+    """A shelf is counted from its action's time. That is its round's, or in real time a little later."""
+    for change in changes:
+        if change["change"] == "shelved" and (own := history.rounds.get(change["round"])):
+            latest = history.rounds.get(change["round"] + LATE_ROUNDS) if speed == 1 else own
+            time = datetime.fromisoformat(change["action"]["time"])
+            if time < datetime.fromisoformat(own["time"]) or (
+                latest and time > datetime.fromisoformat(latest["time"])
+            ):
+                yield f"the shelving of {change['alarm']} after round {change['round']} is dated {time}"
 
 
 def _shelves(history, changes):

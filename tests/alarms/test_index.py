@@ -10,8 +10,9 @@ from typing import get_args
 import pytest
 
 from harness.web.fake import Log, served
-from harness.web.helpers import answered, get, http, small_site
+from harness.web.helpers import answered, eventually, get, http, small_site
 from oddspan.alarms import indexer
+from oddspan.alarms.episodes import VALUE_BLOCK
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.api.models import ActionKind
@@ -316,15 +317,25 @@ def shared(tmp_path_factory):
 
 
 def test_a_restart_reads_only_what_is_new(cluster, monkeypatch):
-    monkeypatch.setattr(service.SensorValues, "run", lambda _: asyncio.Event().wait())  # It reads rounds too.
+    catch_up, filed = service.SensorValues._catch_up, []
+
+    async def noted(values, rounds):
+        await catch_up(values, rounds)
+        filed.append(rounds)
+
+    cluster.stop(1)
+    monkeypatch.setattr(service.SensorValues, "_catch_up", noted)
     cluster.save(outliers=[4], times=600)
+    eventually(lambda: max(filed, default=0) >= 2 * VALUE_BLOCK)
     post(cluster.urls[0], "acknowledge")
     cluster.stop(0)
     cluster.save(outliers=[4], times=5)
     cluster.backends[0].rounds_read = 0
     cluster.start(0)
     assert states(cluster.urls[0]) == {ALARM: "standing"}
-    assert cluster.backends[0].rounds_read == 1 + 5
+    eventually(lambda: filed[-1] == cluster.tip.rounds)
+    # The index and the filed values each read one round, to see that they are of this log.
+    assert cluster.backends[0].rounds_read == 2 + 5
 
 
 @pytest.mark.parametrize("trouble", ["garbage", "deleted", "another log", "a shorter log", "other delays"])
@@ -350,11 +361,16 @@ def test_derived_state_that_cannot_be_trusted_is_rebuilt(cluster, tmp_path, monk
 
 
 def test_a_full_scratch_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
-    url, take = cluster.urls[0], AlarmIndex._take_round
+    url, take, tried = cluster.urls[0], AlarmIndex._take_round, []
+    cluster.stop(1)
     monkeypatch.setattr(indexer, "RETRY_S", 0.01)
+    states(url)
+    cluster.stop(0)
+    cluster.start(0)
     states(url)
 
     def full(index, *round):
+        tried.append(index.rounds)
         take(index, *round)
         raise sqlite3.OperationalError("database or disk is full")
 
@@ -363,8 +379,10 @@ def test_a_full_scratch_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
         patch.setattr(AlarmIndex, "_take_round", full)
         cluster.save(outliers=[4, 6], times=3)
         assert http.get(f"{url}/api/alarms").status_code == 503
+        eventually(lambda: len(tried) > 1)
         assert len(get(f"{url}/api/rounds")) == 6
     assert states(url) == {ALARM: "new", "outlier-6-5": "new"}
+    assert set(tried) == {3}  # The snapshot of the first three rounds was never given up.
 
 
 def test_a_folder_behind_a_symbolic_link_serves_alarms_and_keeps_them(tmp_path):

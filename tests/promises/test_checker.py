@@ -235,6 +235,16 @@ def shelve_too_long(run):
     )
 
 
+def postdate_shelving(run):
+    """The shelf ends when the false date says, so only the date gives it away."""
+    delivery_of(run, "shelved")["changes"][0]["action"]["time"] = saved_round(6)["time"]
+    ending = delivery_of(run, "unshelved")
+    ending["changes"] = [change("unshelved", "outlier-6-2", 8)]
+    run.deliveries.sort(key=lambda body: body["changes"][0]["round"])
+    for place, body in enumerate(run.deliveries):
+        body["sequence"] = 2 * place
+
+
 def send_a_fifth(run):
     run.add("health", 1100, shares=[(36, 0.2)])
 
@@ -367,6 +377,7 @@ DOCTORED = {
     "a confirmed acknowledgement does not show": ("alarms", lambda run: run.list_alarms(5, 9, 99, S8="new")),
     "an alarm is acknowledged by nobody": ("alarms", lambda run: run.list_alarms(5, 9, 99, S7="standing")),
     "a shelf outlasts its time": ("alarms", shelve_too_long),
+    "a shelf is lengthened by a late date": ("webhook", postdate_shelving),
     "a raised alarm is not delivered": ("webhook", lose_delivery("raised")),
     "a confirmed action is not delivered": ("webhook", lose_delivery("acknowledged")),
     "the end of a shelf is not delivered": ("webhook", lose_delivery("unshelved")),

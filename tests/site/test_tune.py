@@ -164,3 +164,12 @@ def test_the_command_names_the_cracked_hangers_and_a_threshold_to_paste(tmp_path
     site, said = load_site(tmp_path), capsys.readouterr().out
     assert all(site.names[crack.sensor] in said for crack in site.cracks)
     assert 15 <= float(re.search(r"Suggested: k = 10, threshold = (\S+)", said)[1]) <= 40
+
+
+def test_on_a_new_bridge_the_suggestions_flag_the_cracked_hangers_and_nothing_else(tmp_path, capsys):
+    sites.new(tmp_path, generated=True)
+    sites.tune(tmp_path, rounds=8)
+    site, said = load_site(tmp_path), capsys.readouterr().out
+    assert said.count("Suggested: ") == len(site.channels)
+    (flagged,) = re.findall(r"It flags (.*), and no other sensor", said)
+    assert set(flagged.split(", ")) == {site.names[crack.sensor] for crack in site.cracks}
