@@ -1,6 +1,6 @@
 # The first working version
 
-The tag `first-working` is commit 20a27db. It is the first commit at which `oddspan run` played a site on real
+Commit 20a27db is the first at which `oddspan run` played a site on real
 processes and passed an outside check. Later versions are measured against it.
 
 It was not a plain version that was tuned afterwards. The paper model had already shown that acknowledging each

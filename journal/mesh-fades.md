@@ -15,14 +15,15 @@ This entry covers the first. [The trunk](mesh-trunk.md) covers the second.
 ## What was built
 
 Each row is 120 rounds of 6,000 sensors, less 20 of warm-up, on two or three seeds. A round that is not exact counts as nothing.
+The code of the rows marked *gone* was never merged, and is lost.
 
-| design | commit or tag | coverage | share of raw |
+| design | commit | coverage | share of raw |
 |---|---|---|---|
 | the usual patience, then rescue | | nearly every round needs an open rescue, which meets new fades | |
 | a forwarder gives up early, and reports once | | 0.05 | |
 | polls with a period of 1 s | 8b68117 | 0.92, 0.89, 0.68; 0.46 on another seed | 17 to 54% |
-| a detour round every faded link, with every sensor relaying | `rival/detours-everywhere` | 0.56, 0.25 | 43%, 152% |
-| sweeps, and a spine that waits | `rival/waiting-spine` | 0.979, 0.946, 0.950 | 15 to 16% |
+| a detour round every faded link, with every sensor relaying | gone | 0.56, 0.25 | 43%, 152% |
+| sweeps, and a spine that waits | gone | 0.979, 0.946, 0.950 | 15 to 16% |
 | **sweeps, and detours on the spine** | c37cb14 | **0.9996, 0.9996, 0.9995** | **15%** |
 
 **Detours everywhere** was the first choice, as it is one rule and not two. It took 70 to 160 KB a round.
@@ -65,7 +66,7 @@ dearest took 26% of raw. The worst-off sensor lasts **6.0 years**, on that one s
 - **That growth was at fault.** Most loss did follow a change of shift, but only because passes ran into the steps of growth, and a new spine
   needs a query. A join is three frames within a second, and a link that passes the first nearly always passes the rest. Growth kept its rules.
 - **That sweeps would also help with heavy random loss.** On a strip at 20% they gave 0.75 against 0.82 for polls, at twice the bytes
-  (`rival/sweeps-always`). So they are a mode, which the site's `burst_slots` selects, and they add about 480 lines and replace nothing.
+  (that code is gone). So they are a mode, which the site's `burst_slots` selects, and they add about 480 lines and replace nothing.
 - **That sweeps had no clashes.** A child whose slot lay whole sweeps before its parent's shared that cell for ever. That doubled the loss.
 
 ## What is left

@@ -12,12 +12,13 @@ links have a way round of at most three hops, and most have three that share no 
 ## What was built
 
 All four have the same sweeps. Each row is 120 rounds on the same three seeds, or two for the short spine.
+The code of the rows marked *gone* was never merged, and is lost.
 
-| trunk | tag or commit | coverage | rounds not exact | standing pass late by: median, 97th centile | share of raw |
+| trunk | commit | coverage | rounds not exact | standing pass late by: median, 97th centile | share of raw |
 |---|---|---|---|---|---|
-| one that waits | `rival/waiting-spine` | 0.979, 0.946, 0.950 | 15 of 360 | 4 s, 12 to 13 s | 15 to 16% |
-| six rings long, that waits | `rival/short-spine` | 0.920, 0.870 | 7 of 240 | 0 to 1 s, 8 to 10 s | 23 to 24% |
-| paired: a twin of two hops beside a link | `rival/paired-spine` | 0.9992, 0.988, 0.978 | 6 of 360 | 1 to 2.5 s, 10 to 11 s | 16% |
+| one that waits | gone | 0.979, 0.946, 0.950 | 15 of 360 | 4 s, 12 to 13 s | 15 to 16% |
+| six rings long, that waits | gone | 0.920, 0.870 | 7 of 240 | 0 to 1 s, 8 to 10 s | 23 to 24% |
+| paired: a twin of two hops beside a link | gone | 0.9992, 0.988, 0.978 | 6 of 360 | 1 to 2.5 s, 10 to 11 s | 16% |
 | **sealed, relayed by any neighbours** | c37cb14 | **0.9996, 0.9996, 0.9995** | 1 of 360, in the warm-up | 0.5 to 1 s, 2.5 to 4 s | 15% |
 
 **The short spine** is exposed less, but the values from its far ends then travel by name through a few forwarders. That cost eight points of raw,
@@ -33,7 +34,7 @@ An earlier objection, that sealed summaries grow with the depth, does not apply:
 
 ## What it took to make detours work
 
-The first version, at `rival/sweeps-tuning` and before, lost a round in every 100 or so. Tracing each slow link against its fades showed why.
+The first version, whose code is gone, lost a round in every 100 or so. Tracing each slow link against its fades showed why.
 
 | fault | what mended it |
 |---|---|

@@ -73,7 +73,7 @@ as it is on the spine. Values took 1 to 3% more bytes. The change was three line
 
 When a forwarder dies and its leaves hear only each other, they stay unreached for three rounds. The open offers brought them
 back in the next. Two causes are known. A leaf in doubt does not listen for a search until its third round, and an errand for
-beacons displaces the same helper's offer. The tag `rival/wary-leaves` mends both, and has the test. Four of the five leaves are
+beacons displaces the same helper's offer. A variant mended both; its code and its test are gone. Four of the five leaves were
 then back in time. `field` did not change, but a sensor's state reached 21,701 bytes in the test that reboots the busiest relays.
 So it was left out. That peak also shows that no rule holds the state under 16 KiB after such a storm.
 

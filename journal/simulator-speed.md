@@ -93,17 +93,17 @@ the kernel through `ctypes`.
 The guess behind prefetching was that a tight C loop would overlap its cache misses. It only added work. What
 remains is flat: no line of the medium has over 5% of the samples, and about 31,000 steps cost 10 µs each.
 
-## Against `first-working`
+## Against the first working version
 
 `oddspan run` on `steady` (seed 62), 120 rounds, one host, all processes and start-up included. The commits ran
 in turn on an idle 32-core EPYC.
 
 | commit | CPU-seconds a round, three runs |
 |---|---|
-| `first-working` | 0.657, 0.618, 0.643 |
+| 20a27db | 0.657, 0.618, 0.643 |
 | f185f7f, with malloc on huge pages | 0.538, 0.563, 0.590 |
 
-With the present heap (adf9137; seed 63, on another idle EPYC, again in turn), `first-working` took 0.684, 0.607
+With the present heap (adf9137; seed 63, on another idle EPYC, again in turn), 20a27db took 0.684, 0.607
 and 0.589, and the new code 0.530, 0.521 and 0.469. So the median misses the target of 0.5 by 4%. An earlier pair
 (ff05175, seed 61) gave 0.719, 0.712 and 0.714 against 0.537, 0.560 and 0.526: these machines differ by as much
 as the gains do. On the Xeon at a load of 25, two runs took 0.563 and 0.567. The host takes 85% of a run, and building the tree 4 s
