@@ -5,6 +5,7 @@ The first protocol's gateway held a picture of the tree and repaired it from afa
 [the uplink](mesh-uplink.md), [rescue](mesh-rescue.md) and [growth](mesh-growth.md). Later ones cover
 [fades](mesh-fades.md), [the trunk](mesh-trunk.md), [the search](mesh-search.md), [doors](mesh-doors.md) and
 [the shift's length](mesh-shift-length.md). The figures below are from before those.
+[A later diagnosis](mesh-diagnosis.md) shows where this design fails.
 
 ## The problem
 
