@@ -25,6 +25,22 @@ def test_no_log_begins_with_such_a_channel(tmp_path, command, option, scripted):
         assert_refused(oddspan(command, site.folder, option, tmp_path / "made"), CAUSE)
 
 
+def test_init_makes_no_log_for_such_a_channel(tmp_path):
+    (tmp_path / "cluster.toml").write_text(f"""
+        site = "{hangers(tmp_path / "site", 10).folder}"
+        stations = [
+            {{name = "a", address = "127.0.0.1:7001", http = "127.0.0.1:8001"}},
+            {{name = "b", address = "127.0.0.1:7002", http = "127.0.0.1:8002"}},
+        ]
+        hosts = {{addresses = ["127.0.0.1:7003"]}}
+    """)
+    data = tmp_path / "data"
+    assert_refused(
+        oddspan("init", "--cluster", tmp_path / "cluster.toml", "--name", "a", "--data", data), CAUSE
+    )
+    assert not data.exists()
+
+
 def test_a_log_that_has_one_starts_and_takes_revisions_but_none_brings_it_back(
     tmp_path, processes, monkeypatch
 ):

@@ -169,13 +169,15 @@ def init(
     from oddspan.log.store import initialise
     from oddspan.net.config import load_cluster
     from oddspan.net.files import exclusive
+    from oddspan.site.history import History
 
     cluster = load_cluster(cluster_file, site=site)
     station = cluster.station(name)
     folder = data or cluster.folder(station.name)
-    fingerprint = _checked_site(Path(cluster.site), need_readings=False).fingerprint
+    loaded = _checked_site(Path(cluster.site), need_readings=False)
+    History.played(loaded).require_sound_k()
     with exclusive(folder):
-        initialise(folder, Identity.new(fingerprint, cluster.station_names, datetime.now(UTC)))
+        initialise(folder, Identity.new(loaded.fingerprint, cluster.station_names, datetime.now(UTC)))
     print(f"Made a new log in {folder}. Start the other stations with empty folders.")
 
 
