@@ -129,6 +129,53 @@ def test_readings_that_were_outliers_only_because_another_had_left_clear_when_it
     assert follow(site_of(tmp_path, rows), rows, named=range(6)) == ([0, 1, 2, 3, 4, 5], [])
 
 
+def leap_into_the_deck():
+    rows = healthy(60)
+    rows[5:, 8], rows[20:, 8] = 4400, 2040
+    return rows
+
+
+@pytest.mark.parametrize("gone", [(0, 1), (HANGERS, HANGERS + DECK)], ids=["a hanger", "the deck"])
+def test_sensors_that_return_as_a_hanger_leaps_into_the_deck_do_not_clear_its_alarm(tmp_path, gone):
+    rows = leap_into_the_deck()
+    assert follow(site_of(tmp_path, rows), rows, unreached=lambda n: [gone] * (n < 20)) == ([8], [8])
+
+
+@pytest.mark.parametrize("gap", ["unreached", "no reading"])
+def test_sensors_that_were_missing_by_turns_do_not_explain_five_slack_hangers(tmp_path, gap):
+    rows = zipper()[:70]
+
+    def gone(number):
+        start = HANGERS + number % 2 * 5
+        return [(start, start + 5)] * (number < 45)
+
+    for number in range(45 * (gap == "no reading")):
+        rows[number, slice(*gone(number)[0])] = np.nan
+    site, unreached = site_of(tmp_path, rows), gone if gap == "unreached" else lambda _: ()
+    _, active = follow(site, rows, named=[17], unreached=unreached)
+    assert [sensor for sensor in active if sensor < HANGERS] == [2, 5, 8, 11, 14, 17]
+
+
+def test_a_gauge_of_another_channel_that_returns_explains_nothing(tmp_path):
+    rows = np.column_stack([zipper()[:70], np.zeros((70, 10))])
+    rows[:45, -1] = np.nan
+    links, channels = [(sensor, 40) for sensor in range(40)], CHANNELS | {"tilt": CHANNELS["strain"]}
+    site = write_site(tmp_path, rows, links, channels=channels, channel_of=np.arange(40) // 30)
+    assert follow(site, rows, named=[17])[1] == [2, 5, 8, 11, 14, 17]
+
+
+def test_a_small_crowd_whose_members_were_unreached_by_turns_clears_when_it_is_whole(tmp_path):
+    rows = healthy(40)[:, HANGERS - 6 :]
+    gone = {number: [(number // 5, number // 5 + 1)] for number in range(10)}
+    assert follow(site_of(tmp_path, rows), rows, range(6), lambda n: gone.get(n, ()))[1] == []
+
+
+def test_hidden_alarms_stand_though_some_of_those_that_hide_them_are_unreached_for_a_round(tmp_path):
+    rows, slack = zipper()[:72], [2, 5, 8, 11, 14, 17]
+    found = follow(site_of(tmp_path, rows), rows, slack, lambda n: [(0, 9)] * (n == 60))
+    assert found == (slack, slack)
+
+
 @pytest.fixture
 def cluster(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:

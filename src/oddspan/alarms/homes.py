@@ -41,8 +41,12 @@ class Home(Struct):
     """Its value is back if it lies between these, once `shift` is taken off."""
     listed: Outlier
     """As it last was an outlier."""
-    absent: float
-    """The fewest sensors that were missing in such a round. If fewer are, those others may explain it."""
+    since: float
+    """The first such round under its present terms."""
+    relieved: bool = False
+    """Since the last one, sensors have returned whose absence may explain it."""
+    was_away: bool = False
+    """It has been hidden before, so no return explains it."""
     shift: float = 0
     """How far its neighbours have moved."""
     marked: float | None = None
@@ -81,9 +85,16 @@ class Home(Struct):
             self.low + self.shift, self.high + self.shift, listed, 0, unlisted=1, away=True, hiding="hides"
         )
 
-    def see_listed(self, outlier: Outlier, absent: int) -> None:
-        self.listed, self.absent = outlier, min(self.absent, absent)
+    def see_listed(self, outlier: Outlier, round: int) -> None:
+        self.listed, self.since, self.relieved = outlier, min(self.since, round), False
+        self.was_away |= bool(self.away)
         self.unlisted, self.away, self.hiding, self.hiders = 0, None, None, {}
+
+    def is_explained(self, known: Value | None, threshold: int) -> bool:
+        """Whether new terms or returning sensors, and not its own move, are why it is no longer listed."""
+        moved = abs(known.value - self.listed.value) if known else 0
+        stayed = moved <= max(SLACK * threshold, self.listed.distance / 2)
+        return self.since == math.inf or (self.relieved and stayed and not self.was_away)
 
     def see_company(self, value: int, peers: Mapping[int, Value], threshold: int) -> None:
         """`peers` are the known readings of its channel."""
@@ -125,7 +136,7 @@ class Home(Struct):
         self.low, self.high, self.shift = self.low * scale, self.high * scale, self.shift * scale
         _, value, distance, _ = self.listed
         self.listed = self.listed._replace(value=round(value * scale), distance=round(distance * scale))
-        self.absent, self.marked, self.offsets, self.hiders = math.inf, None, {}, {}
+        self.since, self.marked, self.offsets, self.hiders = math.inf, None, {}, {}
 
 
 def _crowd_side(outlier: Outlier, bands: Sequence[Band], threshold: int) -> int:

@@ -1,11 +1,12 @@
 """What is remembered of each active outlier alarm besides its timer, and what a round does to that."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Container, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import Struct, field, structs
 
 from oddspan.alarms.former import former_course, has_former_rules
@@ -30,6 +31,14 @@ class Remarks(NamedTuple):
     hiders: tuple[int, ...] = ()
 
 
+class Return(NamedTuple):
+    """The sensors from `start` up to `stop` have a reading again, after an absence from round `first` on."""
+
+    start: int
+    stop: int
+    first: int
+
+
 @dataclass
 class Judged:
     """One round, with the site under its revision. Whatever is slow to decode waits until it is needed."""
@@ -37,6 +46,7 @@ class Judged:
     decision: Decision
     site: Site
     explain: Callable[[], Explanation]
+    find_returns: Callable[[], Iterable[Return]]
 
     @cached_property
     def listed(self) -> dict[int, Outlier]:
@@ -62,8 +72,12 @@ class Judged:
         return self.explain()
 
     @cached_property
-    def absent(self) -> int:
-        return sum(stop - start for start, stop in (*self.decision.unreached, *self.decision.no_reading))
+    def returns_by_channel(self) -> dict[int, list[Return]]:
+        parted: dict[int, list[Return]] = defaultdict(list)
+        for each in self.find_returns():
+            for channel in np.unique(self.site.channel_of[each.start : each.stop]).tolist():
+                parted[channel].append(each)
+        return parted
 
     def channel(self, sensor: int) -> int:
         return int(self.site.channel_of[sensor])
@@ -99,12 +113,14 @@ class Outliers(Struct, omit_defaults=True):
         suspect = {*timed, *round.listed}
         for sensor, home in list(self.homes.items()):
             if outlier := round.listed.get(sensor):
-                home.see_listed(outlier, round.absent)
+                home.see_listed(outlier, round.decision.round)
+            elif not home.unlisted:
+                home.relieved = home.relieved or _brings_company(round, home)
             unlisted = sensor in judged and not outlier
-            if unlisted and not home.unlisted and round.absent < home.absent:
+            known = round.values.get(sensor) if unlisted else None
+            if unlisted and not home.unlisted and home.is_explained(known, round.threshold(sensor)):
                 del self.homes[sensor]
                 continue
-            known = round.values.get(sensor) if unlisted else None
             if known:
                 peers = round.values_by_channel[round.channel(sensor)]
                 home.see_company(known.value, peers, round.threshold(sensor))
@@ -200,7 +216,7 @@ class Outliers(Struct, omit_defaults=True):
         sensor, histograms = outlier.sensor, round.explanation.histograms
         bands = histograms[round.channel(sensor)] if histograms else []
         home = Home.of(outlier, self.origins.pop(sensor, None), bands, round.threshold(sensor))
-        home.see_listed(outlier, round.absent)
+        home.see_listed(outlier, round.decision.round)
         self.homes[sensor] = home
 
     def _hiders(self) -> Mapping[int, Home]:
@@ -219,6 +235,22 @@ class Outliers(Struct, omit_defaults=True):
         return _as_reading(known, threshold, self.remarks[sensor]), outlier_severity(
             home.listed.distance, threshold
         )
+
+
+def _brings_company(round: Judged, home: Home) -> bool:
+    """Whether readings are back for want of which it may have been an outlier.
+
+    A returning crowd's values are not saved, so an absence that lasted all along is enough.
+    """
+    sensor, value, _, _ = home.listed
+    channel, threshold = round.channel(sensor), round.threshold(sensor)
+    if not (returns := round.returns_by_channel[channel]):
+        return False
+    peers = round.values_by_channel[channel].values()
+    near = [each.sensor for each in peers if each.sensor != sensor and abs(each.value - value) < threshold]
+    return any(
+        back.first <= home.since or any(back.start <= each < back.stop for each in near) for back in returns
+    )
 
 
 def _as_reading(known: Value, threshold: int, remarks: Remarks) -> Outlier:

@@ -22,7 +22,7 @@ from typing import Final, Literal, NamedTuple, TypeVar
 from msgspec import Struct, field
 
 from oddspan.alarms.former import has_first_rules, has_former_rules
-from oddspan.alarms.outliers import Judged, Outliers, Remarks
+from oddspan.alarms.outliers import Judged, Outliers, Remarks, Return
 from oddspan.alarms.revised import SETTLING_ROUNDS, Ending, Terms
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.works import Schedule
@@ -129,10 +129,8 @@ class Tracker(Struct):
         """
         assert decision.round >= self.rounds
         self.rounds = decision.round + 1
-        step, judged = (
-            Step([], [], [], {}, {}, []),
-            Judged(decision, site, explain or (lambda: decision.explanation)),
-        )
+        step, explain = Step([], [], [], {}, {}, []), explain or (lambda: decision.explanation)
+        judged = Judged(decision, site, explain, lambda: self._returns(decision))
         self._clear(self._revise(site, decision.round), step)
         delays, evidence = site.alarms, self._evidence(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
@@ -258,6 +256,14 @@ class Tracker(Struct):
             "unreached": _said(unreached, []),
             "no_reading": _said(decision.no_reading, unreached),
         }
+
+    def _returns(self, decision: Decision) -> Iterator[Return]:
+        """Before the runs have taken this round."""
+        missing = [(a, b, True) for a, b in ranges((), [*decision.unreached, *decision.no_reading])]
+        for kind in "unreached", "no_reading":
+            for start, stop, rounds, still in overlay(self.runs.get(kind, []), missing):
+                if rounds and not still:
+                    yield Return(start, stop, rounds[0])
 
     def _with_values(self, listed: _Evidence, unlisted: Condition, round: Judged) -> _Evidence:
         """Adds what the values say of the sensors that the round has judged, and not listed."""
