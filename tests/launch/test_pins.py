@@ -68,3 +68,29 @@ def test_a_pinned_sensor_loses_no_value_while_one_station_is_late_after_all_were
     covered = {each["round"] for each in rounds if f"S{PINNED}" not in each["unreached"]}
     assert covered
     assert covered - until(valued) == set()
+
+
+def test_a_station_on_an_old_disk_keeps_watching_a_sensor_whose_pin_it_lacks(tmp_path, processes):
+    readings = np.random.default_rng(0).integers(1000, 1030, (2000, 200)) + 15 * np.arange(2000)[:, None]
+    channels = {"strain": {"k": 3, "threshold": 40}}
+    site = random_site(tmp_path / "site", sensors=200, readings=readings, channels=channels)
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    url = cluster["a"]["url"]
+    processes.rounds(cluster["c"]["url"], at_least=5)
+    kill(cluster["c"])
+    until(lambda: processes.http.post(f"{url}/api/sensor/pin", json={"name": f"S{PINNED}"}).is_success)
+    first = len(processes.rounds(url)) + 5
+    processes.rounds(url, at_least=first)
+    for name in "ab":
+        kill(cluster[name])
+    processes.spawn(cluster["c"]["argv"])
+    late = 2 * PATIENCE_ROUNDS
+    until(lambda: processes.status(cluster["c"]["url"]).get("pending", 0) > late)
+    for name in "ab":
+        processes.spawn(cluster[name]["argv"])
+    rounds = processes.rounds(url, at_least=first + late)[first:]
+    covered = {each["round"] for each in rounds if f"S{PINNED}" not in each["unreached"]}
+    request = {"url": f"{url}/api/sensor/values", "params": {"name": f"S{PINNED}"}}
+    values = until(lambda: (answer := processes.http.get(**request)).is_success and answer.json())
+    assert covered
+    assert covered - {each["round"] for each in values} == set()

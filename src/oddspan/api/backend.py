@@ -31,6 +31,8 @@ class Wanted(NamedTuple):
     pressing: frozenset[int] = frozenset()
     """Those of them that are worth sending a new list for."""
     pinned: frozenset[int] = frozenset()
+    outdated: bool = False
+    """It is from a log that had not caught up, which may lack pins and alarms."""
 
 
 class Backend(Protocol):

@@ -63,6 +63,10 @@ class Watcher:
             )
         wanted = self.told or watched.wanted(self._site, self.tracker, self._inherited)
         held = {sensor for watch in self._watches for sensor, _ in watch}
+        if wanted.outdated:
+            kept = [*dict.fromkeys([*sorted(wanted.pinned), *sorted(held), *wanted.sensors])]
+            del kept[self._site.alarms.watched_sensors :]
+            wanted = Wanted(tuple(kept), wanted.pressing.intersection(kept), wanted.pinned)
         self._waited = 0 if held == set(wanted.sensors) else self._waited + 1
         self._rest -= 1
         pressed = not wanted.pinned <= held or (self._rest <= 0 and not wanted.pressing <= held)

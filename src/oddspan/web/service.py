@@ -131,15 +131,21 @@ class Service:
 
     async def _tell_wanted(self) -> None:
         """Every station keeps its desk told, so that a new leader watches the same sensors."""
+
+        def progress() -> tuple[int, int, bool]:
+            return self.watch.rounds, self.watch.status.notes, self.watch.serving
+
         known, wanted = None, None
         while True:
-            if known != (saved := (self.watch.rounds, self.watch.status.notes)):
+            if known != (saved := progress()):
                 # A station that has not caught up may conduct rounds too.
                 with suppress(Unavailable, StoreError):
-                    wanted, known = await self.indexer.ask(AlarmIndex.wanted), saved
+                    outdated = not self.watch.serving
+                    wanted = (await self.indexer.ask(AlarmIndex.wanted))._replace(outdated=outdated)
+                    known = saved
             if wanted:
                 self.backend.set_wanted(wanted)
-            if known == (self.watch.rounds, self.watch.status.notes):
+            if known == progress():
                 await self.watch.changed.wait()
             elif known != saved:
                 await self.watch.next_round_or_tick()
