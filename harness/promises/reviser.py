@@ -49,7 +49,7 @@ def zeros(folder, dice):
     values = roster.get_column("zero", default=pl.Series(["0"] * len(roster))).cast(pl.Float64).to_list()
     for row in dice.sample(range(len(roster)), len(roster) // 100 + 1):
         values[row] = (values[row] or 0) + dice.choice((-1, 1)) * dice.randint(1, 300)
-    roster.with_columns(zero=pl.Series(values)).write_csv(folder / "sensors.csv")
+    roster.with_columns(zero=pl.Series(values, dtype=pl.Float64)).write_csv(folder / "sensors.csv")
 
 
 def order(folder, dice):
