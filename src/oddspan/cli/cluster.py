@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 
 class ProtocolName(StrEnum):
     detector = "detector"
+    planned = "planned"
     classic = "classic"
     packed = "packed"
     raw = "raw"

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from oddspan.mesh.radio import BATTERY_UC
 
-Protocol = Literal["detector", "classic", "packed", "raw"]
+Protocol = Literal["detector", "planned", "classic", "packed", "raw"]
 
 
 class Settings(Struct, frozen=True):

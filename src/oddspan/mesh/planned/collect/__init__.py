@@ -1,0 +1,1 @@
+"""The way up: from a reading, through its cluster and the trunk, to the gateway."""

@@ -1,0 +1,129 @@
+"""All that a node has to pass on towards the gateway. Each thing in it is named, so a copy does no harm."""
+
+from enum import IntEnum
+from itertools import islice
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect import values
+from oddspan.mesh.collect.values import Values
+from oddspan.mesh.planned.collect.reports import Report, read_report, write_report
+
+MOST_VALUES: Final = 900
+MOST_NOTE_BYTES: Final = 3000
+MOST_REPORT_BYTES: Final = 6500
+"""These three keep a sensor within its 16 KiB. What it has no room for is dropped, and so is unreached."""
+
+
+class Topic(IntEnum):
+    """Of a note, which is a sensor's news for the gateway."""
+
+    RECEIPT = 0
+    CHARGE = 1
+    TROUBLE = 2
+    CENSUS = 3
+    CLUSTER = 4
+
+
+Notes = dict[tuple[int, int], bytes]
+"""By topic and sensor."""
+
+
+class Cargo:
+    __slots__ = ("notes", "reports", "values")
+
+    def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
+        self.values, self.notes, self.reports = held, notes, reports
+
+    def __bool__(self) -> bool:
+        return bool(self.values or self.notes or self.reports)
+
+    def clear(self) -> None:
+        self.values, self.notes, self.reports = {}, {}, []
+
+    def is_heavy(self) -> bool:
+        """Whether it might have no room for another load. Its holder then stops listening."""
+        return 2 * len(self.values) > MOST_VALUES or (bool(self.notes) and 2 * _note_bytes(self.notes) > MOST_NOTE_BYTES)
+
+    def first_load(self) -> "Cargo":
+        """As much as a receiver that listens is sure to have room for."""
+        notes, size = {}, 0
+        for name, body in self.notes.items():
+            if 2 * (size := size + len(body) + 4) > MOST_NOTE_BYTES and notes:
+                break
+            notes[name] = body
+        return Cargo(dict(islice(self.values.items(), MOST_VALUES // 2)), notes, self.reports)
+
+    def remove(self, load: "Cargo") -> None:
+        for key in load.values:
+            del self.values[key]
+        for name in load.notes:
+            del self.notes[name]
+        self.reports = [each for each in self.reports if each not in load.reports]
+
+    def add(self, other: "Cargo", bounded: bool = True) -> None:
+        if not bounded or len(self.values) + len(other.values) <= MOST_VALUES:
+            self.values.update(other.values)
+        if other.notes and (not bounded or _note_bytes(self.notes) + _note_bytes(other.notes) <= MOST_NOTE_BYTES):
+            self.notes.update(other.notes)
+        for report in other.reports:
+            fresh = all(report[:2] != held[:2] for held in self.reports)
+            if not bounded or (fresh and _report_bytes([*self.reports, report]) <= MOST_REPORT_BYTES):
+                self.reports.append(report)
+
+
+def _note_bytes(notes: Notes) -> int:
+    return sum(map(len, notes.values())) + 4 * len(notes)
+
+
+def _report_bytes(reports: list[Report]) -> int:
+    return sum(sum(map(len, each.summaries)) + 2 * sum(map(len, each.label[1:])) for each in reports)
+
+
+def write_cargo(out: Writer, cargo: Cargo, sender: int, kinds: int, number: int) -> None:
+    out.flag(bool(cargo.values))
+    if cargo.values:
+        out.blob(values.encode(cargo.values, sender * kinds))
+    out.flag(bool(cargo.notes))
+    for topic in Topic if cargo.notes else ():
+        sensors = sorted(sensor for each, sensor in cargo.notes if each == topic)
+        out.rising(sensors, sender)
+        if topic != Topic.RECEIPT:
+            bodies = [cargo.notes[topic, sensor] for sensor in sensors]
+            out.rice(list(map(len, bodies)))
+            out.fixed(int.from_bytes(joined := b"".join(bodies)), 8 * len(joined))
+    out.number(len(cargo.reports))
+    for report in cargo.reports:
+        write_report(out, report, sender, number)
+
+
+def read_cargo(source: Reader, sender: int, kinds: int, number: int) -> Cargo:
+    held, notes = values.decode(source.blob(), sender * kinds) if source.flag() else {}, Notes()
+    for topic in Topic if source.flag() else ():
+        sensors = source.rising(sender)
+        sizes = [0] * len(sensors) if topic == Topic.RECEIPT else source.rice(len(sensors))
+        for sensor, size in zip(sensors, sizes, strict=True):
+            notes[topic, sensor] = source.fixed(8 * size).to_bytes(size)
+    return Cargo(held, notes, [read_report(source, sender, number) for _ in range(source.number())])
+
+
+class Flags(NamedTuple):
+    repeat: bool = False
+    """Its receiver may have had some of it already, in the sender's cells."""
+    pressed: bool = False
+    """More is likely to follow, so its receiver should be alert."""
+
+
+def encode(cargo: Cargo, sender: int, kinds: int, number: int, flags: Flags) -> bytes:
+    out = Writer()
+    for flag in flags:
+        out.flag(flag)
+    write_cargo(out, cargo, sender, kinds, number)
+    return out.to_bytes()
+
+
+def decode(body: bytes, sender: int, kinds: int, number: int) -> tuple[Cargo, Flags]:
+    source = Reader(body)
+    flags = Flags(source.flag(), source.flag())
+    return read_cargo(source, sender, kinds, number), flags

@@ -1,0 +1,165 @@
+"""Passes: calls going down the trunk, and reports coming up.
+
+A trunk node listens on its *beats*, from when a message is due until it has come. So a late child or a fade
+costs time and some listening, and nothing else. Each node gives up a little before its parent does, which
+leaves time for what it has to get to the top.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.mesh.planned.collect.reports import Question, read_question, write_question
+from oddspan.mesh.planned.collect.sweeps import beats_of
+from oddspan.mesh.planned.mac import frames
+from oddspan.mesh.planned.mac.hopping import draw
+from oddspan.mesh.planned.mac.link import Link, Message
+from oddspan.mesh.planned.routes import Branch, Role
+from oddspan.mesh.radio import Steps
+
+EVEN: Final = 4
+"""The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
+_QUICK_BEATS: Final = 16
+SLOW_BEAT: Final = 3
+"""A node that has awaited a call for the quick beats listens in one of so many, which makes a long wait cheaper."""
+_MOST_DEPTH: Final = 500
+
+
+class Pass(NamedTuple):
+    top: int
+    """When the last report is due at the gateway."""
+    end: int
+    """When the gateway gives up."""
+    stretch: int
+
+    def due(self, lead: int) -> int:
+        return self.top - lead * self.stretch // EVEN
+
+    def limit(self, lead: int) -> int:
+        """When a node gives up on its children. That leaves each hop above it twice its gap, if there is time."""
+        return max(self.due(lead) + (self.end - self.top) // 5, self.end - 2 * lead * self.stretch // EVEN)
+
+
+class Fork(NamedTuple):
+    """A child in a call's tree. Without `children`, the tree below it is as its role says."""
+
+    branch: Branch
+    children: "tuple[Fork, ...] | None" = None
+
+
+class Call(NamedTuple):
+    question: Question | None
+    """Queries to answer now, or in a final call the standing plan, if that has changed."""
+    final: bool
+    times: Pass
+    """Of the replies. The next call is due at its top. A final call has only the standing pass's stretch."""
+    forget: frozenset[int] = frozenset()
+    """Sensors that another gateway has counted, or whose readings are outdated."""
+    gateway: int = 0
+    wired: bool = True
+    """Whether the stations have lately answered its gateway."""
+    rest: bool = False
+    """It is final, and comes from the top of the trunk, which finds the gateway silent."""
+    lead: int = 0
+    gap: int = 0
+    """These two are the receiver's, as in a role."""
+    forks: tuple[Fork, ...] | None = None
+
+    def encode(self, receiver: int, number: int) -> bytes:
+        out = Writer()
+        out.flag(self.final)
+        out.flag(self.wired)
+        out.flag(self.rest)
+        out.number(self.gateway)
+        out.number(self.times.stretch, 2)
+        out.number(self.lead, 6)
+        out.flag(self.question is not None)
+        if self.question:
+            write_question(out, self.question.name, number)
+            out.number(len(self.question.queries))
+            for query in self.question.queries:
+                out.blob(query)
+        if not self.final:
+            out.number(self.times.top, 10)
+            out.number(self.times.end - self.times.top, 8)
+            out.number(self.gap, 4)
+            out.rising(self.forget, receiver)
+        _write_forks(out, self.forks, receiver)
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(body: bytes, receiver: int, number: int) -> "Call":
+        source, question = Reader(body), None
+        final, wired, rest, gateway = source.flag(), source.flag(), source.flag(), source.number()
+        stretch, lead = source.number(2), source.number(6)
+        if source.flag():
+            name = read_question(source, number)
+            question = Question(name, [source.blob() for _ in range(source.number())])
+        times, gap, forget = Pass(0, 0, stretch), 0, frozenset[int]()
+        if not final:
+            times = Pass(top := source.number(10), top + source.number(8), stretch)
+            gap, forget = source.number(4), frozenset(source.rising(receiver))
+        forks = _read_forks(source, receiver, _MOST_DEPTH)
+        return Call(question, final, times, forget, gateway, wired, rest, lead, gap, forks)
+
+
+def _write_forks(out: Writer, forks: tuple[Fork, ...] | None, parent: int) -> None:
+    out.number(0 if forks is None else 1 + len(forks))
+    for (node, gap), children in forks or ():
+        out.signed(node - parent, 9)
+        out.number(gap, 4)
+        _write_forks(out, children, node)
+
+
+def _read_forks(source: Reader, parent: int, depth: int) -> tuple[Fork, ...] | None:
+    if not (count := source.number()) or not depth:
+        return None
+    forks = []
+    for _ in range(count - 1):
+        branch = Branch(parent + source.signed(9), source.number(4))
+        forks.append(Fork(branch, _read_forks(source, branch.node, depth - 1)))
+    return tuple(forks)
+
+
+def forks_of(call: Call, role: Role | None) -> tuple[Fork, ...]:
+    return call.forks if call.forks is not None else tuple(map(Fork, role.children if role else ()))
+
+
+def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
+    beat, until = link.timetable.beat, min(until, link.end)
+    beats, slow = beats_of(node, beat, max(due, link.now), until), due + _QUICK_BEATS * beat
+    return [each for each in beats if each < slow or each % (beat * SLOW_BEAT) < beat]
+
+
+def call_due(start: int, lead: int) -> int:
+    """A call is shorter than a report, so it goes down in half the time."""
+    return start + lead // 2
+
+
+def gather(
+    link: Link, children: Iterable[Branch], lead: int, times: Pass, unpack: Callable[[list[Message]], object]
+) -> Steps[None]:
+    awaited = {node: times.due(lead + gap) for node, gap in children}
+    beat, limit = link.timetable.beat, min(link.end, times.limit(lead))
+    while awaited and (messages := (yield from link.receive(beats_of(link.node, beat, min(awaited.values()), limit)))):
+        for message in messages:
+            awaited.pop(message.sender, None)
+        unpack(messages)
+
+
+def deliver(link: Link, parent: int, lead: int, gap: int, times: Pass, body: bytes) -> Steps[bool]:
+    """Siblings that have collided part, as each leaves out a beat now and then."""
+    slots = list(beats_of(parent, link.timetable.beat, max(link.now, times.due(lead)), min(link.end, times.limit(lead - gap))))
+    slots = [each for at, each in enumerate(slots) if at < 2 or draw(5, link.node, link.base + each)]
+    return (yield from link.send(link.prepare(parent, frames.CARGO, body, slots), for_time=True))
+
+
+def pass_on(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until: int) -> Steps[None]:
+    """`start` is when the call was due to leave the gateway."""
+    outgoing = []
+    for (node, gap), children in forks:
+        own = call._replace(lead=call.lead + gap, gap=gap, forks=children)
+        due = call_due(start, own.lead)
+        slots = call_beats(link, node, due, until)
+        outgoing.append(link.prepare(node, frames.CALL, own.encode(node, link.round), slots))
+    yield from link.send(*outgoing)

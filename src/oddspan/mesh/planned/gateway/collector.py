@@ -1,0 +1,173 @@
+"""A gateway's part in collecting one round: the standing pass, the fallback, and the passes that it calls."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect.messages import NOBODY, Contributors
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.planned.collect import cargo as cargoes
+from oddspan.mesh.planned.collect import trunk
+from oddspan.mesh.planned.collect.cargo import Cargo, Topic
+from oddspan.mesh.planned.collect.cells import Parent
+from oddspan.mesh.planned.collect.reports import Question, QuestionId, Report
+from oddspan.mesh.planned.collect.trunk import EVEN, Call, Fork, Pass
+from oddspan.mesh.planned.gateway.trees import Aggregators
+from oddspan.mesh.planned.mac import frames
+from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message
+from oddspan.mesh.planned.notes import Roster
+from oddspan.mesh.planned.planner.trunk import Traffic, usual_bytes
+from oddspan.mesh.planned.routes import Route
+from oddspan.mesh.radio import Steps
+
+_FINAL_PATIENCE_PART: Final = 5
+"""A final call is offered to a neighbour for one part in so many of a round."""
+_MOST_STRETCH: Final = 12 * EVEN
+_TRAFFIC_MEMORY: Final = 0.97
+"""The weight that earlier rounds keep."""
+
+
+class Collector:
+    def __init__(self, link: Link, kinds: Kinds, sensors: int) -> None:
+        self._link, self._kinds, self._sensors = link, kinds, sensors
+        self._parent = Parent(link, kinds.count)
+        self.aggregators = Aggregators(link.node, link.timetable.beat + 6)
+        self.questions: dict[QuestionId, list[bytes]] = {}
+        """The standing plans that aggregators may hold, and this round's calls."""
+        self.traffic = Traffic()
+        self.stretch = EVEN
+        """Of the standing pass."""
+        self._call_stretch = EVEN
+        self.spares_downlink = False
+        """Whether passes must end in time for it, even if the verdict is then incomplete."""
+        self.overran = 0
+        """How many rounds in a row have left no time for it."""
+        self._open()
+
+    def _open(self) -> None:
+        self.cargo, self.files = Cargo({}, {}, []), Files(self._kinds)
+        self.files.named = self.cargo.values
+        self.reports: list[Report] = []
+        """Of all this round's passes, the latest first."""
+        self.present = NOBODY.sensors
+        """The sensors in the reports of the last pass, whatever those answer."""
+        self.calls, self.call_due = 0, self._link.timetable.calls
+        self._bytes = self._longest = 0
+        self.pressed = False
+        """Whether alert sensors have said that more is on its way."""
+        self.direct = 0
+        """How many values came from its own cluster."""
+
+    @property
+    def deadline(self) -> int:
+        timetable = self._link.timetable
+        return min(timetable.downlink if self.spares_downlink else timetable.deadline, self._link.end)
+
+    def standing_pass(self, route: Route) -> Steps[None]:
+        link, timetable = self._link, self._link.timetable
+        self._open()
+        self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
+        yield from self._parent.collect(route.families, self.cargo)
+        awaited = {child.node for child in route.cluster.role.children} if route.cluster else set()
+        yield from self.listen(timetable.cluster.end)
+        self.direct = len(self.cargo.values)
+        while awaited and (messages := (yield from link.receive(range(link.now, timetable.trunk_end)))):
+            awaited -= {message.sender for message in messages}
+            self._unpack(messages)
+        self.file()
+        self.stretch = self._stretch(self.stretch)
+
+    def listen(self, until: int, enough: Callable[[], bool] = lambda: False) -> Steps[None]:
+        """Mains power lets it listen in every slot."""
+        link = self._link
+        while not enough() and (messages := (yield from link.receive(range(link.now, until)))):
+            self._unpack(messages)
+
+    def _unpack(self, messages: list[Message]) -> None:
+        number = self._link.round
+        for sender, _, body in (each for each in messages if each.kind == frames.CARGO):
+            try:
+                cargo, flags = cargoes.decode(body, sender, self._kinds.count, number)
+            except DecodeError:
+                continue
+            self.pressed |= flags.pressed
+            self.cargo.add(cargo, bounded=False)
+            if any(not report.trail for report in cargo.reports):
+                self._bytes, self._longest = self._bytes + len(body), max(self._longest, len(body))
+            for (topic, node), note in cargo.notes.items():
+                with suppress(DecodeError):
+                    if topic == Topic.CLUSTER:
+                        self.aggregators.learn(node, Roster.decode(note, node))
+
+    def file(self) -> None:
+        """File the reports of the last pass, by what they answer. Calling this again adds what has come since."""
+        fresh = self.cargo.reports
+        self.reports = [*fresh, *(each for each in self.reports if each not in fresh)]
+        known = [(report, self.aggregators.contributors(report.label)) for report in fresh]
+        counted = sorted(((a, b) for a, b in known if b), key=lambda each: -len(each[1].sensors))
+        self.present = NOBODY.sensors.union(*(each.sensors for _, each in counted))
+        for name in {report.question: None for report, _ in reversed(counted)}.keys() & self.questions.keys():
+            queries, whole, parts = self.questions[name], NOBODY, []
+            for report, each in counted:
+                fits = report.question == name and len(report.summaries) == len(queries)
+                if fits and whole.sensors.isdisjoint(each.sensors):
+                    whole = Contributors(*(a | b for a, b in zip(whole, each, strict=True)))
+                    parts.append(list(report.summaries))
+            with suppress(DecodeError):
+                self.files.add(whole, queries, parts)
+
+    def forks(self, unheard: bool) -> tuple[Fork, ...]:
+        return self.aggregators.forks(self.reports, unheard)
+
+    def pass_slots(self, query_bytes: int, unheard: bool = False) -> int:
+        """From now until the replies to a call would be in."""
+        if not (forks := self.forks(unheard)):
+            return 0
+        span, beat = self.aggregators.span(forks), self._link.timetable.beat
+        late = self._link.now > self.call_due + 8 * beat  # The trunk then listens more rarely.
+        down = span * (beat * (1 + late) + 2 + query_bytes // FRAGMENT_BYTES) // (beat + 4)
+        return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
+
+    def ask(self, call: Call, queries: list[bytes], unheard: bool, patience: int) -> Steps[None]:
+        """`patience` is how long after its time a reply is still awaited."""
+        link, forks = self._link, self.forks(unheard)
+        self.calls += 1
+        name, top = (call.gateway, link.round, self.calls), link.now + self.pass_slots(sum(map(len, queries)), unheard)
+        end = min(top + patience, self.deadline)
+        times = Pass(min(top, end), end, self._call_stretch)
+        self.questions[name], self.cargo.reports, self._longest = queries, [], 0
+        call = call._replace(question=Question(name, queries), times=times, forget=self.files.excluded)
+        yield from trunk.pass_on(link, call, forks, max(link.now, self.call_due), times.limit(0))
+        awaited = {fork.branch.node for fork in forks}
+        while awaited and (messages := (yield from link.receive(range(link.now, end)))):
+            awaited -= {message.sender for message in messages}
+            self._unpack(messages)
+        self.call_due, self._call_stretch = times.top, self._stretch(self._call_stretch)
+        self.file()
+
+    def hold(self, call: Call, until: int) -> Steps[None]:
+        """Let the trunk sleep until then."""
+        call = call._replace(times=Pass(until, until, EVEN))
+        yield from trunk.pass_on(self._link, call, self.forks(True), self.call_due, (self._link.now + until) // 2)
+        self.call_due = until
+
+    def end(self, call: Call) -> Steps[None]:
+        link = self._link
+        call = call._replace(final=True, times=Pass(0, 0, self.stretch))
+        until = max(link.now, self.call_due) + link.timetable.round_slots // _FINAL_PATIENCE_PART
+        until = min(until, max(link.timetable.downlink, link.now + 3 * trunk.SLOW_BEAT * link.timetable.beat))
+        yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
+        self.overran = self.overran + 1 if link.now > link.timetable.downlink else 0
+        usual = 2 * usual_bytes(self._sensors / 2)
+        now = Traffic(1 + self.calls, self._bytes / usual)
+        self.traffic = Traffic(*(_TRAFFIC_MEMORY * (a - b) + b for a, b in zip(self.traffic, now, strict=True)))
+
+    def _stretch(self, before: int) -> int:
+        """For the next pass of the same kind. Half way down the trunk, a report is two thirds as long."""
+        if not self._longest:
+            return before
+        fixed = self._link.timetable.beat + 3
+        slots, usual = (fixed + 0.8 * each / FRAGMENT_BYTES for each in (self._longest, usual_bytes(self._sensors / 2)))
+        return min(_MOST_STRETCH, max(EVEN, round(EVEN * slots / usual), before - 1))

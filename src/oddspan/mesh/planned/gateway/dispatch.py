@@ -1,0 +1,135 @@
+"""Making up a round's parcels: a cheap way to each sensor, and as many updates as the downlink can carry."""
+
+from collections.abc import Callable, Collection
+from typing import Final
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import depth_first_order
+
+from oddspan.mesh.planned.downlink import LONG_BYTES, Parcel
+from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES
+from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
+from oddspan.mesh.planned.planner.trunk import roots
+from oddspan.mesh.planned.planner.wear import Wear
+from oddspan.mesh.planned.routes import Neighbour
+
+_PARCEL_BYTES: Final = 1250
+"""A longer parcel would not be handed on within the round."""
+_PARCEL_SLOTS: Final = 12
+_NAME_BYTES: Final = 3
+"""For each sensor on a parcel's ways."""
+_ROUND_HOPS: Final = 4
+"""A hop to a sensor that listens too early loses a round, which counts as so many hops."""
+_NOISE: Final = 0.5
+"""Costs differ by so much from one spell to the next, so an update that was lost goes another way next time."""
+_BUSY_COST: Final = 0.4
+"""A hop to a sensor that is busy anyway counts for so much of another, which keeps long parcels to the same ways."""
+_STEADY_ROUNDS: Final = 6
+_DETOUR_HOPS: Final = 8
+"""A further parcel in a round may go so much further than the first would."""
+_BYTE_UC: Final = 0.66 + 83 / FRAGMENT_BYTES
+_EXCHANGE_UC: Final = 90
+
+
+class Dispatch:
+    """For one round. No two of its parcels pass through one sensor."""
+
+    def __init__(self, graph: Graph, ranks: Ints, tries: Floats, wear: Wear, tolls: dict[int, float], busy: Collection[int], number: int) -> None:
+        """`ranks` are those of the downlink, and `tolls` are in hops, for sensors that may not be there.
+
+        `busy` have lately had long parcels, so they listen more often.
+        """
+        self._graph, self._wear, self._rng = graph, wear, np.random.default_rng(number)
+        self._ranks: list[int] = ranks.tolist()
+        timetable = graph.timetable
+        self._cells = timetable.downlink + (timetable.trains - timetable.train_slots - timetable.downlink) * ranks // timetable.ranks
+        gaps = self._cells[graph.heads] - self._cells[graph.tails]
+        ready = np.isin(graph.nodes, list(busy))[graph.heads]
+        early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * _PARCEL_SLOTS)) * (graph.tails != graph.root)
+        toll = np.logaddexp(0, wear.excess()).clip(0, 6) + _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
+        toll[[graph.positions[node] for node in tolls]] += list(tolls.values())
+        self._costs = np.minimum(tries, 30) ** 3 + _ROUND_HOPS * early + toll[graph.tails]
+        self._costs[ready] *= _BUSY_COST
+        self._carried: dict[int, int] = {}
+        self._parcels: dict[int, Parcel] = {}
+        self.sizes: dict[int, int] = {}
+        """By the gateway's neighbour."""
+        self.packed: set[int] = set()
+        self._least: Floats | None = None
+        self._search()
+
+    def _search(self) -> None:
+        graph = self._graph
+        costs, parents = graph.search(self._costs, graph.root)
+        self._least = costs if self._least is None else self._least
+        self._parents = np.where(costs <= self._least + _DETOUR_HOPS, parents, -1).clip(-1)
+        self._firsts = roots(np.where(self._parents == graph.root, -1, self._parents))
+        reached = np.flatnonzero(self._parents >= 0)
+        tree = csr_array((np.ones(len(reached)), (self._parents[reached], reached)), (graph.size, graph.size))
+        self._order = depth_first_order(tree, graph.root, return_predecessors=False)[1:]
+
+    def _queue(self, wanted: Collection[int]) -> Ints:
+        """In the order of their ways, so that neighbours in it share most of theirs."""
+        queue: Ints = self._order[np.isin(self._graph.nodes[self._order], list(wanted))]
+        return queue
+
+    def pack(self, urgent: set[int], others: set[int], most: int, update: Callable[[int], bytes]) -> None:
+        """Up to `most` long parcels are filled with the others."""
+        graph, filled = self._graph, set[int]()
+        for at in self._queue(urgent).tolist():
+            self._add(at, update)
+        while len(filled) < most and len(queue := self._queue(others - self.packed)):
+            firsts, counts = np.unique(self._firsts[queue], return_counts=True)
+            own = queue[self._firsts[queue] == (first := int(firsts[counts.argmax()]))]
+            for at in np.roll(own, self._rng.integers(len(own))).tolist():
+                if self.sizes.get(first, 0) >= _PARCEL_BYTES:
+                    break
+                self._add(at, update)
+            filled.add(first)
+            self._costs[np.isin(graph.heads, list(self._parcels))] = np.inf
+            self.avoid([Neighbour(graph.addresses[first], self._ranks[first])])
+
+    def _has_room(self, at: int) -> bool:
+        """A node hands on one parcel at a time, so no two of its receivers may listen in the same slots."""
+        if at in self._parcels:
+            return not self._parcels[at].update
+        while (parent := int(self._parents[at])) not in self._parcels and parent != self._graph.root:
+            at = parent
+        others = self._parcels[parent].onward if parent in self._parcels else self.parcels()
+        cell = self._graph.timetable.downlink_cell
+        return all(abs(self._cells[at] - cell(each.to.rank)) > bool(each.onward) for each in others)
+
+    def _add(self, at: int, update: Callable[[int], bytes]) -> None:
+        if not self._has_room(at):
+            return
+        graph, parcels, first, child = self._graph, self._parcels, int(self._firsts[at]), None
+        self.packed.add(graph.addresses[at])
+        body = update(graph.addresses[at])
+        size = len(body)
+        while at != graph.root:
+            if fresh := at not in parcels:
+                parcels[at] = Parcel(Neighbour(graph.addresses[at], self._ranks[at]), b"", [])
+                size += _NAME_BYTES
+            parcels[at].update, body = parcels[at].update or body, b""
+            if child:
+                parcels[at].onward.append(child)
+            self._carried[at] = self._carried.get(at, 0) + size
+            self._wear.spend(at, _EXCHANGE_UC * fresh + _BYTE_UC * size)
+            child, at = parcels[at] if fresh else None, int(self._parents[at])
+        self.sizes[first] = self.sizes.get(first, 0) + size
+
+    def relays(self) -> list[int]:
+        """The sensors that get long parcels."""
+        return [self._graph.addresses[at] for at, size in self._carried.items() if size > LONG_BYTES]
+
+    def avoid(self, receivers: list[Neighbour]) -> None:
+        """The gateway has one radio, so a long parcel must be over before another neighbour listens."""
+        graph, first_hops = self._graph, self._graph.edges(self._graph.root)
+        for _, rank in receivers:
+            near = abs(self._cells[graph.heads[first_hops]] - graph.timetable.downlink_cell(rank)) < _PARCEL_SLOTS
+            self._costs[first_hops][near] = np.inf
+        self._search()
+
+    def parcels(self) -> list[Parcel]:
+        return [self._parcels[first] for first in self.sizes]

@@ -1,0 +1,1 @@
+"""Slots, frequencies and frames: getting a message to a neighbour."""

@@ -1,0 +1,116 @@
+"""A gateway's own mesh, as far as it follows from the survey: the links worth using, and each node's rank.
+
+Arrays are indexed by *position*: the sensors, rising, and then the gateway. An *edge* is one direction of a
+link. Edges are sorted by their tails, and then by their heads.
+"""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+
+from oddspan.mesh.planned.routes import Neighbour
+from oddspan.mesh.planned.timetable import Timetable
+from oddspan.site.survey import Survey
+
+Ints = NDArray[np.int64]
+Floats = NDArray[np.float64]
+
+_POOR_LOSS: Final = 0.55
+"""A link that the survey finds worse is kept only where its sensor has few others."""
+_FEW_LINKS: Final = 6
+_MOST_LINKS: Final = 128
+"""A hub counts about so many neighbours' probes. It keeps many, since few links join two hubs."""
+_DENSE_LINKS: Final = 24
+"""Where most sensors have more, each keeps so many, and those that its neighbours keep."""
+_RING_LOSSES: Final = (0.12, 0.3, 0.55)
+"""A link counts as one hop, and as one more for each of these that its loss exceeds."""
+_RING_SPREAD: Final = 0.7
+"""Of a hop. The ranks of one ring differ by so much, which lets cargo move on within a ring."""
+_FIRST_RING_SPREAD: Final = 2.4
+"""The gateway has one radio, and a long parcel for each of several neighbours."""
+_REPORT_BYTES: Final = 4000
+"""Of the census in one round. More would keep the trunk's summaries from the gateway."""
+
+
+class Graph:
+    def __init__(self, survey: Survey, timetable: Timetable) -> None:
+        self.row, self.timetable = survey.row, timetable
+        kept = survey.own.copy()
+        kept[-1] = True
+        self.nodes: Ints = survey.nodes[kept]
+        self.addresses: list[int] = self.nodes.tolist()
+        self.positions = {node: at for at, node in enumerate(self.addresses)}
+        self.size, self.root = len(self.nodes), len(self.nodes) - 1
+        self.sample_uc: Floats = survey.sample_uc[kept]
+        tails = np.repeat(np.arange(len(kept)), np.diff(survey.starts))
+        inner, position = kept[tails] & kept[survey.peers] & (survey.loss < 1), np.cumsum(kept) - 1
+        self._link(position[tails[inner]], position[survey.peers[inner]], survey.loss[inner])
+        hops = 1.0 + np.searchsorted(_RING_LOSSES, self.surveyed)
+        rings, parents = self.search(hops, self.root)
+        useful = self._useful() | (parents[self.heads] == self.tails)
+        useful |= useful[self.reverse]
+        self._link(self.tails[useful], self.heads[useful], self.surveyed[useful])
+        self.ranks = self._rank(np.nan_to_num(rings, posinf=1))
+
+    def _link(self, tails: Ints, heads: Ints, loss: Floats) -> None:
+        self.tails, self.heads, self.surveyed = tails, heads, loss
+        self.starts: Ints = np.searchsorted(tails, np.arange(self.size + 1))
+        self.reverse: Ints = np.lexsort((tails, heads))
+
+    def _useful(self) -> NDArray[np.bool_]:
+        degrees = np.diff(self.starts)
+        most = _MOST_LINKS if np.median(degrees) <= _DENSE_LINKS else _DENSE_LINKS
+        jitter = (self.nodes[self.tails] * 7919 + self.nodes[self.heads] * 104729) % 997 / 1e5
+        place = self.places(self.surveyed + jitter)
+        useful: NDArray[np.bool_] = place < np.where(self.surveyed <= _POOR_LOSS, most, _FEW_LINKS)
+        return useful
+
+    def _rank(self, rings: Floats) -> Ints:
+        """Within a ring, those whose neighbours are nearer come first. The first ring has most to carry."""
+        around = np.bincount(self.tails, rings[self.heads], self.size) / np.diff(self.starts).clip(1)
+        order = np.lexsort((self.nodes * 7919 % 997, around, rings))
+        first, last = (np.searchsorted(rings[order], rings[order], side) for side in ("left", "right"))
+        # Hubs carry most, and would otherwise all have the last ranks of their rings.
+        weight = np.diff(self.starts)[order].clip(1) ** 2.0
+        before, part = np.append(0, np.cumsum(weight)), np.empty(self.size)
+        part[order] = (before[:-1] + weight / 2 - before[first]) / (before[last] - before[first])
+        first_ring = rings == rings[:-1].min(initial=np.inf)
+        spread = min(_FIRST_RING_SPREAD, first_ring.sum() / 2)
+        distance = np.where(first_ring, 0.25 + spread * part, rings - 1.45 + spread + _RING_SPREAD * part)
+        distance[self.root] = 0
+        ranks: Ints = np.ceil(distance * self.timetable.ranks / (distance.max() + 0.25)).astype(np.int64)
+        return ranks
+
+    def places(self, costs: Floats) -> Ints:
+        """Each edge's among those of its tail, the cheapest first."""
+        places = np.empty(len(costs), np.int64)
+        places[np.lexsort((costs, self.tails))] = np.arange(len(costs)) - self.starts[self.tails]
+        return places
+
+    def search(self, costs: Floats, sources: int | list[int]) -> tuple[Floats, Ints]:
+        """The cheapest paths along edges, from the nearest source: their costs, and each node's predecessor."""
+        matrix = csr_array((costs, self.heads, self.starts), (self.size, self.size))
+        found = dijkstra(matrix, indices=sources, return_predecessors=True, min_only=True)
+        return found[0], found[1].astype(np.int64)
+
+    def edges(self, position: int) -> slice:
+        return slice(*self.starts[position : position + 2])
+
+    def edge(self, tail: int, head: int) -> int | None:
+        own = self.edges(tail)
+        at = own.start + int(np.searchsorted(self.heads[own], head))
+        return at if at < own.stop and self.heads[at] == head else None
+
+    def neighbour(self, position: int) -> Neighbour:
+        return Neighbour(self.addresses[position], int(self.ranks[position]))
+
+    def neighbours(self, position: int) -> tuple[int, ...]:
+        return tuple(self.nodes[self.heads[self.edges(position)]].tolist())
+
+    @property
+    def report_rounds(self) -> int:
+        """Over how many the reports of a census are spread."""
+        return 1 + (4 * self.size + len(self.heads) // 3) // _REPORT_BYTES
