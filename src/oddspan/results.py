@@ -152,7 +152,7 @@ def run(
     rounds: int | None = None,
     seed: int | None = None,
     hosts: int | None = None,
-    protocol: Literal["detector", "classic", "packed", "raw"] | None = None,
+    protocol: Literal["detector", "planned", "classic", "packed", "raw"] | None = None,
     warmup: int | None = None,
     trace: bool = False,
 ) -> Results:

@@ -91,7 +91,9 @@ def run(
     rounds: Annotated[int | None, typer.Option(min=1, help="At most this many. Default: all.")] = None,
     seed: Annotated[int, _seed] = 0,
     hosts: Annotated[int, _hosts] = 1,
-    protocol: Annotated[ProtocolName, typer.Option(help="Ours, or a baseline.")] = ProtocolName.detector,
+    protocol: Annotated[
+        ProtocolName, typer.Option(help="Ours, the planned mesh on trial, or a baseline.")
+    ] = ProtocolName.detector,
     warmup: Annotated[
         int | None,
         typer.Option(min=0, help="The first round in meters.csv. Default: 20, or 0 in a shorter run."),

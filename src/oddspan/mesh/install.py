@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Set
 from functools import partial
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -23,6 +23,8 @@ from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.timeline import Timeline
 from oddspan.site.survey import Extent
+
+T = TypeVar("T")
 
 
 class _Parts(NamedTuple):
@@ -88,30 +90,30 @@ class Kit:
 
     def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
         if not flash:
-            return _Unrouted()
+            return Unrouted()
         if self.settings.protocol == "raw":
             return raw.boot_sensor(node, channel, flash, self.settings)
         return self._parts.sensor(
-            node, channel, _read(flash), self.timeline, self._kinds, self._digest, self.settings
+            node, channel, read_flash(flash, Flash), self.timeline, self._kinds, self._digest, self.settings
         )
 
     def boot_gateway(self, editions: Editions, row: int, flash: bytes) -> Firmware:
         if self.settings.protocol == "raw":
             return raw.boot_gateway(editions.current.layout.survey(row), flash, self.settings)
-        held = _read(flash)
+        held = read_flash(flash, Flash)
         if editions.current.revision:
             editions.current.resurvey(held.around)
         return self._parts.gateway(editions, held, self.timeline, self._kinds, self.settings.first_plan)
 
 
-def _read(flash: bytes) -> Flash:
+def read_flash(flash: bytes, kind: type[T]) -> T:
     try:
-        return msgspec.msgpack.decode(flash, type=Flash)
+        return msgspec.msgpack.decode(flash, type=kind)
     except msgspec.DecodeError as error:
         raise DecodeError(f"damaged flash: {error}") from error
 
 
-class _Unrouted:
+class Unrouted:
     """A sensor to which the survey found no path. Links are never created, so its radio stays off."""
 
     def run(self, slot: int | None) -> Steps[None]:

@@ -7,6 +7,8 @@ from msgspec import Struct
 from oddspan.mesh.radio import BATTERY_UC
 
 Protocol = Literal["detector", "planned", "classic", "packed", "raw"]
+"""`planned` is the detector on the planned mesh. It is off by default until it follows revisions, shares
+sensors among gateways and scores better on every kind of site: see journal/planned-mesh.md."""
 
 
 class Settings(Struct, frozen=True):

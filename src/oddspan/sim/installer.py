@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from oddspan.mesh.install import Kit
 from oddspan.mesh.planned.install import Kit as PlannedKit
+from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS
 from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
@@ -32,7 +33,9 @@ class Installer:
     ) -> None:
         self._site, first = site, site.lineage()[0]
         self.kit = Kit(settings, site.timed.extent)
-        self._planned = PlannedKit(settings, site.timed.extent) if settings.protocol == "planned" else None
+        self._firmware = (
+            PlannedKit(settings, site.timed.extent) if settings.protocol == "planned" else self.kit
+        )
         self._editions: Editions = before._editions if before else Editions(site, self.kit.lay_out)
         self._edition = self._editions.of(site, self.kit.lay_out) if before else self._editions.current
         self._addresses = site.addresses(nodes).tolist()
@@ -57,7 +60,7 @@ class Installer:
     def commission(self, only: Set[int] | None = None) -> dict[int, bytes]:
         flash: dict[int, bytes] = {}
         for row in self.homes:
-            flash |= (self._planned or self.kit).commission(self._edition, row, only)
+            flash |= self._firmware.commission(self._edition, row, only)
         return {node: flash.get(node, b"") for node in self._addresses if only is None or node in only}
 
     def announce(self) -> None:
@@ -67,6 +70,8 @@ class Installer:
     @property
     def shift_rounds(self) -> int:
         """0 where the first tree serves for good."""
+        if self._firmware is not self.kit:
+            return SHIFT_ROUNDS
         timeline = self.kit.timeline
         grows = any(map(timeline.growth, range(timeline.shift_rounds)))
         return timeline.shift_rounds if grows and self.kit.settings.protocol != "raw" else 0
@@ -82,5 +87,5 @@ class Installer:
 
     def boot(self, node: int, flash: bytes) -> Firmware:
         if node in self._row:
-            return (self._planned or self.kit).boot_gateway(self._editions, self._row[node], flash)
-        return (self._planned or self.kit).boot_sensor(node, self._channel.get(node, 0), flash)
+            return self._firmware.boot_gateway(self._editions, self._row[node], flash)
+        return self._firmware.boot_sensor(node, self._channel.get(node, 0), flash)

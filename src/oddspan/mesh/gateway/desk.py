@@ -36,7 +36,7 @@ def serve(
             now = slot - base
             if message is None:
                 break
-            if message.round == first.round and _legible(message):
+            if message.round == first.round and is_legible(message):
                 chosen, limit = message, now
         if not isinstance(chosen, Ask):
             return Served(now, chosen)
@@ -45,7 +45,7 @@ def serve(
         yield TELL, base + now, reply
 
 
-def _legible(message: Ask | Finish) -> bool:
+def is_legible(message: Ask | Finish) -> bool:
     try:
         for query in message.queries if isinstance(message, Ask) else filter(None, [message.plan]):
             Query.decode(query)

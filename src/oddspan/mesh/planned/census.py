@@ -16,7 +16,8 @@ from oddspan.mesh.radio import BROADCAST, FREQUENCIES, LISTEN, Steps
 
 _PROBES: Final = FREQUENCIES // CENSUS_ROUNDS
 GRADES: Final = (0, 1, 2, 3.5, 6.5, 11.5, 15.7)
-"""How many of 16 probes were lost. A report gives the nearest, and the grade after these if it cannot tell."""
+"""How many of 16 probes were lost. A report gives the nearest, and the grade after these if it cannot
+tell."""
 _EDGES: Final = (0.5, 1.5, 2.5, 4.5, 8.5, 14.5)
 _LEAST_PROBES: Final = 3
 
@@ -35,7 +36,7 @@ class Census:
         first, length = timetable.census, (timetable.trains - timetable.census) // _PROBES
         for probe in range(_PROBES if length > 1 else 0):
             number, start = link.round % CENSUS_ROUNDS * _PROBES + probe, first + probe * length
-            own, senders = start + draw(length, link.node, link.round, probe), {}
+            own, senders = start + draw(length, link.node, link.round, probe), dict[int, int]()
             for row, node in enumerate(self._neighbours):
                 slot = start + draw(length, node, link.round, probe)
                 if slot not in senders or self._tried[row] < self._tried[senders[slot]]:
@@ -53,7 +54,9 @@ class Census:
 
     def unheard(self) -> frozenset[int]:
         counts = zip(self._neighbours, self._tried, self._heard, strict=True)
-        return frozenset(node for node, tried, heard in counts if tried >= _LEAST_PROBES and 2 * heard < tried)
+        return frozenset(
+            node for node, tried, heard in counts if tried >= _LEAST_PROBES and 2 * heard < tried
+        )
 
     def report(self) -> bytes:
         out = Writer()

@@ -1,8 +1,8 @@
 """The way down, from the gateway to any sensor that has the clock.
 
-Every sensor listens in one cell of each round, at the time of its rank. A *parcel* is a tree of updates, which
-names the way to each of them. A sensor takes its own update, and hands each branch to the next sensor. It
-tries in five rounds and then gives up: the gateway sends again whatever shows no effect.
+Every sensor listens in one cell of each round, at the time of its rank. A *parcel* is a tree of updates,
+which names the way to each of them. A sensor takes its own update, and hands each branch to the next
+sensor. It tries in five rounds and then gives up: the gateway sends again whatever shows no effect.
 """
 
 from collections.abc import Callable
@@ -14,14 +14,17 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import draw
 from oddspan.mesh.planned.mac.link import Link, Outgoing
-from oddspan.mesh.planned.routes import UNDECIDED, Neighbour, ScheduleId
+from oddspan.mesh.planned.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Notice, ScheduleId
 from oddspan.mesh.radio import BROADCAST, Steps
 
 _TRIES: Final = 4
+_BLAMING_AGES: Final = (1, _TRIES)
+"""In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
 LONG_BYTES: Final = 200
 BUSY_ROUNDS: Final = 5
 _BUSY_BEATS: Final = 9
-"""For some rounds after a long parcel, a sensor listens so many times more. The next may be late, or lost at first."""
+"""For some rounds after a long parcel, a sensor listens so many times more. The next may be late, or
+lost at first."""
 MOST_HELD_BYTES: Final = 4500
 _NOTICE: Final = frames.BEACON | frames.DETAIL
 _MOST_DEPTH: Final = 900
@@ -92,12 +95,14 @@ class _Held(NamedTuple):
 class Porter:
     """A node's part in the downlink."""
 
-    __slots__ = ("_busy", "_held", "_link")
+    __slots__ = ("_busy", "_held", "_link", "blocked")
 
     def __init__(self, link: Link) -> None:
         self._link, self._held = link, list[_Held]()
         self._busy = -1
         """The last round in which it expects long parcels."""
+        self.blocked: list[int] = []
+        """The neighbours that took no part of a parcel in the last downlink, and not at the first attempt."""
 
     def receivers(self) -> list[Neighbour]:
         return [each.to for each in self._held]
@@ -108,11 +113,18 @@ class Porter:
     def serve(self, rank: int, take: Callable[[bytes, Heading], None]) -> Steps[None]:
         """Listen at the time of this rank, unless it is a gateway's, and hand on what it holds."""
         link, waiting, self._held = self._link, self._held, []
-        own, due = _slots(link, rank, link.round <= self._busy) if rank else range(0), list[tuple[_Held, Outgoing]]()
+        own, due = (
+            _slots(link, rank, link.round <= self._busy) if rank else range(0),
+            list[tuple[_Held, Outgoing]](),
+        )
         while True:
             due, waiting = due + self._prepare(waiting, due) if waiting else due, []
             chance = link.next_chance(each for _, each in due) if due else None
-            if messages := (yield from link.receive(range(own.start, min(own.stop, chance[0]), own.step) if chance else own)):
+            if messages := (
+                yield from link.receive(
+                    range(own.start, min(own.stop, chance[0]), own.step) if chance else own
+                )
+            ):
                 for body in (each.body for each in messages if each.kind == frames.PARCEL):
                     waiting += self._open(body, rank, take)
             elif not chance:
@@ -120,6 +132,9 @@ class Porter:
             elif chance[0] >= link.now:
                 yield from link.start(chance[1], chance[0])
         self._held = [held for held, outgoing in due if outgoing.unacknowledged]
+        if due or self.blocked:
+            failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
+            self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]
 
     def _open(self, body: bytes, rank: int, take: Callable[[bytes, Heading], None]) -> list[_Held]:
         link = self._link
@@ -133,7 +148,9 @@ class Porter:
             return []
         return [_Held(link.round, each.to, heading, each) for each in parcel.onward]
 
-    def _prepare(self, waiting: list[_Held], due: list[tuple[_Held, Outgoing]]) -> list[tuple[_Held, Outgoing]]:
+    def _prepare(
+        self, waiting: list[_Held], due: list[tuple[_Held, Outgoing]]
+    ) -> list[tuple[_Held, Outgoing]]:
         """Two senders that have collided part by leaving out a round now and then."""
         link, ready = self._link, []
         size = sum(len(payload) for _, each in due for payload in each.unacknowledged)
@@ -152,20 +169,13 @@ def _slots(link: Link, rank: int, busy: bool) -> range:
     return range(cell, min(cell + 1 + _BUSY_BEATS * step * busy, timetable.round_slots), step)
 
 
-def announce(link: Link, rank: int, heading: Heading) -> Steps[None]:
-    """Say when a schedule starts. Each that hears this passes it on, at the time of its rank, until then."""
-    out = Writer()
-    for number in heading.schedule[0], link.round - heading.schedule[1], heading.start - link.round:
-        out.number(number, 2)
-    return link.broadcast(link.timetable.notice_cell(rank), bytes((_NOTICE,)) + out.to_bytes())
+def announce(link: Link, rank: int, notice: Notice) -> Steps[None]:
+    """Each that hears this passes it on, at the time of its rank, until the schedule starts."""
+    return link.broadcast(link.timetable.notice_cell(rank), bytes((_NOTICE,)) + notice.encode(link.round))
 
 
-def hear_start(link: Link, neighbour: Neighbour) -> Steps[Heading | None]:
+def hear_notice(link: Link, neighbour: Neighbour) -> Steps[Notice | None]:
     frame = yield from link.listen(neighbour.node, (link.timetable.notice_cell(neighbour.rank),))
-    if not frame or frame[2] != BROADCAST or frame[3][:1] != bytes((_NOTICE,)):
-        return None
-    source = Reader(frame[3][1:])
-    try:
-        return Heading((source.number(2), link.round - source.number(2)), link.round + source.number(2))
-    except DecodeError:
-        return None
+    if frame and frame[1:3] == (neighbour.node, BROADCAST) and frame[3][:-NOTICE_BYTES] == bytes((_NOTICE,)):
+        return Notice.decode(frame[3][1:], link.round)
+    return None

@@ -2,18 +2,17 @@
 
 from enum import IntEnum
 from itertools import islice
-from typing import Final, NamedTuple
+from typing import Final
 
 from oddspan.detect.bits import Reader, Writer
-from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.values import Values
 from oddspan.mesh.planned.collect.reports import Report, read_report, write_report
 
 MOST_VALUES: Final = 900
-MOST_NOTE_BYTES: Final = 3000
+MOST_NOTE_BYTES: Final = 5500
 MOST_REPORT_BYTES: Final = 6500
-"""These three keep a sensor within its 16 KiB. What it has no room for is dropped, and so is unreached."""
+"""What a sensor has no room for is dropped, and so is unreached."""
 
 
 class Topic(IntEnum):
@@ -24,6 +23,8 @@ class Topic(IntEnum):
     TROUBLE = 2
     CENSUS = 3
     CLUSTER = 4
+    MENDED = 5
+    BLOCKED = 6
 
 
 Notes = dict[tuple[int, int], bytes]
@@ -44,11 +45,16 @@ class Cargo:
 
     def is_heavy(self) -> bool:
         """Whether it might have no room for another load. Its holder then stops listening."""
-        return 2 * len(self.values) > MOST_VALUES or (bool(self.notes) and 2 * _note_bytes(self.notes) > MOST_NOTE_BYTES)
+        return 2 * len(self.values) > MOST_VALUES or (
+            bool(self.notes) and 2 * _note_bytes(self.notes) > MOST_NOTE_BYTES
+        )
 
     def first_load(self) -> "Cargo":
-        """As much as a receiver that listens is sure to have room for."""
-        notes, size = {}, 0
+        """As much as a receiver that listens is sure to have room for. Reports go alone, as short is
+        quick."""
+        if self.reports:
+            return Cargo({}, {}, self.reports)
+        notes, size = Notes(), 0
         for name, body in self.notes.items():
             if 2 * (size := size + len(body) + 4) > MOST_NOTE_BYTES and notes:
                 break
@@ -65,7 +71,9 @@ class Cargo:
     def add(self, other: "Cargo", bounded: bool = True) -> None:
         if not bounded or len(self.values) + len(other.values) <= MOST_VALUES:
             self.values.update(other.values)
-        if other.notes and (not bounded or _note_bytes(self.notes) + _note_bytes(other.notes) <= MOST_NOTE_BYTES):
+        if other.notes and (
+            not bounded or _note_bytes(self.notes) + _note_bytes(other.notes) <= MOST_NOTE_BYTES
+        ):
             self.notes.update(other.notes)
         for report in other.reports:
             fresh = all(report[:2] != held[:2] for held in self.reports)
@@ -108,22 +116,11 @@ def read_cargo(source: Reader, sender: int, kinds: int, number: int) -> Cargo:
     return Cargo(held, notes, [read_report(source, sender, number) for _ in range(source.number())])
 
 
-class Flags(NamedTuple):
-    repeat: bool = False
-    """Its receiver may have had some of it already, in the sender's cells."""
-    pressed: bool = False
-    """More is likely to follow, so its receiver should be alert."""
-
-
-def encode(cargo: Cargo, sender: int, kinds: int, number: int, flags: Flags) -> bytes:
+def encode(cargo: Cargo, sender: int, kinds: int, number: int) -> bytes:
     out = Writer()
-    for flag in flags:
-        out.flag(flag)
     write_cargo(out, cargo, sender, kinds, number)
     return out.to_bytes()
 
 
-def decode(body: bytes, sender: int, kinds: int, number: int) -> tuple[Cargo, Flags]:
-    source = Reader(body)
-    flags = Flags(source.flag(), source.flag())
-    return read_cargo(source, sender, kinds, number), flags
+def decode(body: bytes, sender: int, kinds: int, number: int) -> Cargo:
+    return read_cargo(Reader(body), sender, kinds, number)

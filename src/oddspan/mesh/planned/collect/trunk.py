@@ -5,23 +5,25 @@ costs time and some listening, and nothing else. Each node gives up a little bef
 leaves time for what it has to get to the top.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.planned.collect.reports import Question, read_question, write_question
-from oddspan.mesh.planned.collect.sweeps import beats_of
 from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.mac.hopping import draw
+from oddspan.mesh.planned.mac.hopping import beats_of, draw
 from oddspan.mesh.planned.mac.link import Link, Message
-from oddspan.mesh.planned.routes import Branch, Role
+from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice, Role
 from oddspan.mesh.radio import Steps
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
-_QUICK_BEATS: Final = 16
+QUICK_BEATS: Final = 24
 SLOW_BEAT: Final = 3
-"""A node that has awaited a call for the quick beats listens in one of so many, which makes a long wait cheaper."""
+"""A node that has awaited a call for the quick beats listens in one of so many, which makes a long wait
+cheaper."""
+_DOUBTFUL_BEATS: Final = 5
+"""For a child that has lately been absent."""
 _MOST_DEPTH: Final = 500
 
 
@@ -31,13 +33,30 @@ class Pass(NamedTuple):
     end: int
     """When the gateway gives up."""
     stretch: int
+    loose: int = 0
+    """The stretch of the times at which nodes give up."""
+
+    @staticmethod
+    def between(start: int, end: int, span: int, stretch: int) -> "Pass":
+        """For a trunk with this greatest lead. Most of the spare time is dealt out along it, as each
+        hop may need some."""
+        stretch = max(
+            1,
+            min(
+                stretch,
+                max(EVEN, (end - start) * EVEN * 2 // (3 * span + 1)),
+                (end - start) * EVEN // (span + 1),
+            ),
+        )
+        top = start + span * stretch // EVEN
+        return Pass(top, max(top, end), stretch, stretch + max(0, end - top) * EVEN * 2 // (3 * span + 1))
 
     def due(self, lead: int) -> int:
         return self.top - lead * self.stretch // EVEN
 
     def limit(self, lead: int) -> int:
-        """When a node gives up on its children. That leaves each hop above it twice its gap, if there is time."""
-        return max(self.due(lead) + (self.end - self.top) // 5, self.end - 2 * lead * self.stretch // EVEN)
+        """When a node gives up on its children."""
+        return self.end - lead * self.loose // EVEN
 
 
 class Fork(NamedTuple):
@@ -54,12 +73,12 @@ class Call(NamedTuple):
     times: Pass
     """Of the replies. The next call is due at its top. A final call has only the standing pass's stretch."""
     forget: frozenset[int] = frozenset()
-    """Sensors that another gateway has counted, or whose readings are outdated."""
-    gateway: int = 0
-    wired: bool = True
-    """Whether the stations have lately answered its gateway."""
+    """Sensors that the stations want left out."""
+    only: frozenset[int] = frozenset()
+    """If any: the aggregators that have yet to answer this question. The others only relay."""
     rest: bool = False
     """It is final, and comes from the top of the trunk, which finds the gateway silent."""
+    notice: Notice | None = None
     lead: int = 0
     gap: int = 0
     """These two are the receiver's, as in a role."""
@@ -68,39 +87,43 @@ class Call(NamedTuple):
     def encode(self, receiver: int, number: int) -> bytes:
         out = Writer()
         out.flag(self.final)
-        out.flag(self.wired)
         out.flag(self.rest)
-        out.number(self.gateway)
+        out.flag(self.notice is not None)
+        if self.notice:
+            out.fixed(int.from_bytes(self.notice.encode(number)), 8 * NOTICE_BYTES)
         out.number(self.times.stretch, 2)
         out.number(self.lead, 6)
         out.flag(self.question is not None)
         if self.question:
-            write_question(out, self.question.name, number)
-            out.number(len(self.question.queries))
-            for query in self.question.queries:
-                out.blob(query)
+            write_question(out, self.question, number)
         if not self.final:
             out.number(self.times.top, 10)
             out.number(self.times.end - self.times.top, 8)
+            out.number(self.times.loose, 3)
             out.number(self.gap, 4)
             out.rising(self.forget, receiver)
+            out.rising(self.only, receiver)
         _write_forks(out, self.forks, receiver)
         return out.to_bytes()
 
     @staticmethod
     def decode(body: bytes, receiver: int, number: int) -> "Call":
-        source, question = Reader(body), None
-        final, wired, rest, gateway = source.flag(), source.flag(), source.flag(), source.number()
+        source = Reader(body)
+        final, rest = source.flag(), source.flag()
+        notice = (
+            Notice.decode(source.fixed(8 * NOTICE_BYTES).to_bytes(NOTICE_BYTES), number)
+            if source.flag()
+            else None
+        )
         stretch, lead = source.number(2), source.number(6)
-        if source.flag():
-            name = read_question(source, number)
-            question = Question(name, [source.blob() for _ in range(source.number())])
-        times, gap, forget = Pass(0, 0, stretch), 0, frozenset[int]()
+        question = read_question(source, number) if source.flag() else None
+        times, gap, forget, only = Pass(0, 0, stretch), 0, frozenset[int](), frozenset[int]()
         if not final:
-            times = Pass(top := source.number(10), top + source.number(8), stretch)
+            times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
             gap, forget = source.number(4), frozenset(source.rising(receiver))
+            only = frozenset(source.rising(receiver))
         forks = _read_forks(source, receiver, _MOST_DEPTH)
-        return Call(question, final, times, forget, gateway, wired, rest, lead, gap, forks)
+        return Call(question, final, times, forget, only, rest, notice, lead, gap, forks)
 
 
 def _write_forks(out: Writer, forks: tuple[Fork, ...] | None, parent: int) -> None:
@@ -127,29 +150,50 @@ def forks_of(call: Call, role: Role | None) -> tuple[Fork, ...]:
 
 def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
     beat, until = link.timetable.beat, min(until, link.end)
-    beats, slow = beats_of(node, beat, max(due, link.now), until), due + _QUICK_BEATS * beat
+    beats, slow = beats_of(node, beat, max(due, link.now), until), due + QUICK_BEATS * beat
     return [each for each in beats if each < slow or each % (beat * SLOW_BEAT) < beat]
 
 
 def call_due(start: int, lead: int) -> int:
-    """A call is shorter than a report, so it goes down in half the time."""
-    return start + lead // 2
+    """A call is shorter than a report, so it goes down a little faster."""
+    return start + lead * 4 // 5
 
 
 def gather(
-    link: Link, children: Iterable[Branch], lead: int, times: Pass, unpack: Callable[[list[Message]], object]
-) -> Steps[None]:
-    awaited = {node: times.due(lead + gap) for node, gap in children}
-    beat, limit = link.timetable.beat, min(link.end, times.limit(lead))
-    while awaited and (messages := (yield from link.receive(beats_of(link.node, beat, min(awaited.values()), limit)))):
+    link: Link,
+    children: Iterable[Branch],
+    lead: int,
+    times: Pass,
+    unpack: Callable[[list[Message]], object],
+    doubtful: Container[int] = (),
+) -> Steps[set[int]]:
+    """Returns the children that have not reported. For `doubtful` ones it hardly waits."""
+    awaited, beat = {node: times.due(lead + gap) for node, gap in children}, link.timetable.beat
+    while awaited:
+        patience = (
+            due + _DOUBTFUL_BEATS * beat if node in doubtful else link.end for node, due in awaited.items()
+        )
+        limit = min(link.end, times.limit(lead), max(patience))
+        if not (
+            messages := (yield from link.receive(beats_of(link.node, beat, min(awaited.values()), limit)))
+        ):
+            break
         for message in messages:
             awaited.pop(message.sender, None)
         unpack(messages)
+    return set(awaited)
 
 
 def deliver(link: Link, parent: int, lead: int, gap: int, times: Pass, body: bytes) -> Steps[bool]:
     """Siblings that have collided part, as each leaves out a beat now and then."""
-    slots = list(beats_of(parent, link.timetable.beat, max(link.now, times.due(lead)), min(link.end, times.limit(lead - gap))))
+    slots = list(
+        beats_of(
+            parent,
+            link.timetable.beat,
+            max(link.now, times.due(lead)),
+            min(link.end, times.limit(lead - gap)),
+        )
+    )
     slots = [each for at, each in enumerate(slots) if at < 2 or draw(5, link.node, link.base + each)]
     return (yield from link.send(link.prepare(parent, frames.CARGO, body, slots), for_time=True))
 

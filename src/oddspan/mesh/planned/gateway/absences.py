@@ -25,7 +25,7 @@ class _Effort(NamedTuple):
     trains: int
 
 
-_EFFORTS: Final = (_Effort(12, 8, 2, 1, 4), _Effort(64, 24, 1, 3, 6), _Effort(np.inf, np.inf, 1, 16, 8))
+_EFFORTS: Final = (_Effort(12, 8, 2, 1, 4), _Effort(64, 24, 1, 3, 6), _Effort(np.inf, np.inf, 1, 6, 8))
 _RARE_TRAINS: Final = 4
 """In a round, for all who get the last effort. Their period grows with their number."""
 _MOST_REQUESTS: Final = 16
@@ -48,13 +48,22 @@ class Absences:
         """Those for which trains are being sent: until which round, and with which effort."""
         self._elsewhere: Set[int] = frozenset()
 
+    @property
+    def hailing(self) -> bool:
+        """Whether a sensor may be about to come back."""
+        return bool(self._served)
+
     def expected(self, number: int) -> frozenset[int]:
-        return self.own.difference(node for node, since in self.since.items() if since + _EXPECTED_ROUNDS <= number)
+        return self.own.difference(
+            node for node, since in self.since.items() if since + _EXPECTED_ROUNDS <= number
+        )
 
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` is as in a Finish. What another gateway has covered needs no trains."""
         self.since = {node: self.since.get(node, number) for node in sorted(self.own - heard)}
-        self._served = {node: held for node, held in self._served.items() if node in self.since and held[0] > number}
+        self._served = {
+            node: held for node, held in self._served.items() if node in self.since and held[0] > number
+        }
         if unreached is not None:
             edges = np.array(unreached, np.int64).ravel()
             missing = np.array(list(self.since), np.int64)
@@ -65,27 +74,30 @@ class Absences:
         lately = sum(number - since < _EFFORTS[0].until_rounds for since in lacking)
         return max(lately, len(lacking) // 10) * _REGION_PART > len(self.own)
 
-    def hails(self, number: int, tries: Floats, excess: Floats, busy: Container[int]) -> list[tuple[int, Hail]]:
+    def hails(
+        self, number: int, tries: Floats, excess: Floats, busy: Container[int]
+    ) -> list[tuple[int, Hail]]:
         """Each with its helper, which may be the gateway."""
         graph, hails, spread = self._graph, list[tuple[int, Hail]](), self.lacks_a_region(number)
         flurry = sum(since == number for since in self.since.values()) > _FLURRY
         served = [sum(held[1] == row for held in self._served.values()) for row in range(len(_EFFORTS))]
-        for sensor in sorted(self.since.keys() - self._served.keys(), key=lambda each: (-self.since[each], draw(999, each, number))):
+        for sensor in sorted(
+            self.since.keys() - self._served.keys(),
+            key=lambda each: (-self.since[each], draw(999, each, number)),
+        ):
             age = number - self.since[sensor]
             if (flurry and not age) or sensor in self._elsewhere:
                 continue
             row, effort = next(
-                (row, each) for row, each in enumerate(_EFFORTS) if age < each.until_rounds and served[row] < each.most_sensors
+                (row, each)
+                for row, each in enumerate(_EFFORTS)
+                if age < each.until_rounds and served[row] < each.most_sensors
             )
-            edges, helpers = graph.edges(graph.positions[sensor]), []
-            for at, etx in zip(graph.heads[edges].tolist(), tries[edges].tolist(), strict=True):
-                node = graph.addresses[at]
-                if node not in self.since and node not in busy and (at == graph.root or all(node != each for each, _ in hails)):
-                    helpers.append((etx + max(0, excess[at] + 1) / 4 + draw(100, node, number) / 250, node))
+            helpers = self._helpers(sensor, number, tries, excess, busy, {each for each, _ in hails})
             # A blind sensor scans in one round of seven, so no period is a multiple of that.
             period = max(effort.period, len(self.since) // _RARE_TRAINS * (row == len(_EFFORTS) - 1))
             period += period % 7 == 0
-            for turn, (_, helper) in enumerate(sorted(helpers)[: effort.helpers]):
+            for turn, helper in enumerate(helpers[: effort.helpers]):
                 lane = (draw(TRAIN_LANES, sensor, number) + turn) % TRAIN_LANES
                 hails.append((helper, Hail(sensor, lane, period, effort.trains, spread)))
                 self._served[sensor] = number + period * effort.trains - (period == 1), row
@@ -93,3 +105,16 @@ class Absences:
             if len(hails) >= _MOST_REQUESTS:
                 break
         return hails
+
+    def _helpers(
+        self, sensor: int, number: int, tries: Floats, excess: Floats, busy: Container[int], taken: Set[int]
+    ) -> list[int]:
+        """Its neighbours that are there, the best first. Those `taken` have had a request in this round."""
+        graph, costs = self._graph, dict[int, float]()
+        edges = graph.edges(graph.positions[sensor])
+        for at, etx in zip(graph.heads[edges].tolist(), tries[edges].tolist(), strict=True):
+            if (node := graph.addresses[at]) not in self.since and (at == graph.root or node not in taken):
+                costs[node] = (
+                    etx + max(0, excess[at] + 1) / 4 + (node in busy) + draw(100, node, number) / 250
+                )
+        return sorted(costs, key=costs.__getitem__)

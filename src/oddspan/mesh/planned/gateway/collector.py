@@ -1,5 +1,6 @@
 """A gateway's part in collecting one round: the standing pass, the fallback, and the passes that it calls."""
 
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
@@ -19,7 +20,8 @@ from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.planner.trunk import Traffic, usual_bytes
-from oddspan.mesh.planned.routes import Route
+from oddspan.mesh.planned.routes import Notice, Route
+from oddspan.mesh.planned.timetable import USUAL_SWEEPS
 from oddspan.mesh.radio import Steps
 
 _FINAL_PATIENCE_PART: Final = 5
@@ -30,8 +32,8 @@ _TRAFFIC_MEMORY: Final = 0.97
 
 
 class Collector:
-    def __init__(self, link: Link, kinds: Kinds, sensors: int) -> None:
-        self._link, self._kinds, self._sensors = link, kinds, sensors
+    def __init__(self, link: Link, kinds: Kinds, sensors: int, row: int) -> None:
+        self._link, self._kinds, self._sensors, self._row = link, kinds, sensors, row
         self._parent = Parent(link, kinds.count)
         self.aggregators = Aggregators(link.node, link.timetable.beat + 6)
         self.questions: dict[QuestionId, list[bytes]] = {}
@@ -44,6 +46,8 @@ class Collector:
         """Whether passes must end in time for it, even if the verdict is then incomplete."""
         self.overran = 0
         """How many rounds in a row have left no time for it."""
+        self._sweeps, self._breaks = USUAL_SWEEPS, set[int]()
+        self._earlier_breaks = deque[set[int]](maxlen=4)
         self._open()
 
     def _open(self) -> None:
@@ -51,12 +55,16 @@ class Collector:
         self.files.named = self.cargo.values
         self.reports: list[Report] = []
         """Of all this round's passes, the latest first."""
+        self.standing: list[Report] = []
+        """Those that came before any call."""
+        self._filed: dict[QuestionId, list[Report]] = {}
+        """The reports whose sum is on file, by what they answer."""
+        self._asked: set[QuestionId] = set()
+        """The last call's question, if there has been one."""
         self.present = NOBODY.sensors
-        """The sensors in the reports of the last pass, whatever those answer."""
-        self.calls, self.call_due = 0, self._link.timetable.calls
+        """The sensors in the reports of the last pass, and in earlier ones that answer the same."""
+        self.calls, self.call_due = 0, self._link.timetable.fallback_end(self._sweeps)
         self._bytes = self._longest = 0
-        self.pressed = False
-        """Whether alert sensors have said that more is on its way."""
         self.direct = 0
         """How many values came from its own cluster."""
 
@@ -65,15 +73,16 @@ class Collector:
         timetable = self._link.timetable
         return min(timetable.downlink if self.spares_downlink else timetable.deadline, self._link.end)
 
-    def standing_pass(self, route: Route) -> Steps[None]:
+    def standing_pass(self, route: Route, notice: Notice | None) -> Steps[None]:
         link, timetable = self._link, self._link.timetable
+        self._sweeps = route.sweeps
         self._open()
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
-        yield from self._parent.collect(route.families, self.cargo)
-        awaited = {child.node for child in route.cluster.role.children} if route.cluster else set()
-        yield from self.listen(timetable.cluster.end)
+        yield from self._parent.collect(route.families, self.cargo, notice)
+        awaited = {child.node for child in self.aggregators.roles[link.node].children}
+        yield from self.listen(timetable.backups.stop)
         self.direct = len(self.cargo.values)
-        while awaited and (messages := (yield from link.receive(range(link.now, timetable.trunk_end)))):
+        while awaited and (messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))):
             awaited -= {message.sender for message in messages}
             self._unpack(messages)
         self.file()
@@ -89,10 +98,9 @@ class Collector:
         number = self._link.round
         for sender, _, body in (each for each in messages if each.kind == frames.CARGO):
             try:
-                cargo, flags = cargoes.decode(body, sender, self._kinds.count, number)
+                cargo = cargoes.decode(body, sender, self._kinds.count, number)
             except DecodeError:
                 continue
-            self.pressed |= flags.pressed
             self.cargo.add(cargo, bounded=False)
             if any(not report.trail for report in cargo.reports):
                 self._bytes, self._longest = self._bytes + len(body), max(self._longest, len(body))
@@ -102,21 +110,47 @@ class Collector:
                         self.aggregators.learn(node, Roster.decode(note, node))
 
     def file(self) -> None:
-        """File the reports of the last pass, by what they answer. Calling this again adds what has come since."""
+        """File the last pass's reports, each with those of earlier passes that answer the same question.
+
+        Calling this again adds what has come since.
+        """
         fresh = self.cargo.reports
         self.reports = [*fresh, *(each for each in self.reports if each not in fresh)]
-        known = [(report, self.aggregators.contributors(report.label)) for report in fresh]
+        self.standing = self.standing if self.calls else self.reports
+        names = {each.question for each in fresh} | self._asked
+        known = (
+            (each, self.aggregators.contributors(each.label))
+            for each in self.reports
+            if each.question in names
+        )
         counted = sorted(((a, b) for a, b in known if b), key=lambda each: -len(each[1].sensors))
         self.present = NOBODY.sensors.union(*(each.sensors for _, each in counted))
-        for name in {report.question: None for report, _ in reversed(counted)}.keys() & self.questions.keys():
-            queries, whole, parts = self.questions[name], NOBODY, []
-            for report, each in counted:
-                fits = report.question == name and len(report.summaries) == len(queries)
-                if fits and whole.sensors.isdisjoint(each.sensors):
-                    whole = Contributors(*(a | b for a, b in zip(whole, each, strict=True)))
-                    parts.append(list(report.summaries))
-            with suppress(DecodeError):
-                self.files.add(whole, queries, parts)
+        for name in dict.fromkeys(report.question for report, _ in reversed(counted)):
+            if name in self.questions:
+                self._add_up(name, [each for each in counted if each[0].question == name])
+
+    def _add_up(self, name: QuestionId, counted: list[tuple[Report, Contributors]]) -> None:
+        """Leaves out each report that shares a sensor with an earlier one."""
+        queries, whole, parts = self.questions[name], NOBODY, []
+        for report, each in counted:
+            if len(report.summaries) == len(queries) and whole.sensors.isdisjoint(each.sensors):
+                whole = Contributors(*(a | b for a, b in zip(whole, each, strict=True)))
+                parts.append(report)
+        with suppress(DecodeError):
+            self.files.add(whole, queries, [list(each.summaries) for each in parts])
+            self._filed[name] = parts
+
+    def _pose(self, queries: list[bytes], unheard: bool) -> tuple[Question, frozenset[int]]:
+        """A question that has been put before keeps its name, and goes only to those whose answers lack."""
+        aggregators = self.aggregators
+        for name in reversed(() if self.files.excluded else self.questions):
+            called = aggregators.parents(self.reports).keys() | (
+                aggregators.unheard(self.reports) if unheard else ()
+            )
+            lacking = called - aggregators.parents(self._filed.get(name, ())).keys()
+            if self.questions[name] == queries and lacking:
+                return Question(name, queries), frozenset(lacking if name in self._filed else ())
+        return Question((self._row, self._link.round, self.calls), queries), frozenset()
 
     def forks(self, unheard: bool) -> tuple[Fork, ...]:
         return self.aggregators.forks(self.reports, unheard)
@@ -126,20 +160,27 @@ class Collector:
         if not (forks := self.forks(unheard)):
             return 0
         span, beat = self.aggregators.span(forks), self._link.timetable.beat
-        late = self._link.now > self.call_due + 8 * beat  # The trunk then listens more rarely.
-        down = span * (beat * (1 + late) + 2 + query_bytes // FRAGMENT_BYTES) // (beat + 4)
+        late = (
+            self._link.now > self.call_due + (trunk.QUICK_BEATS - 4) * beat
+        )  # The trunk then listens more rarely.
+        down = max(
+            trunk.call_due(0, span),
+            span * (beat * (1 + late) + 1 + query_bytes // FRAGMENT_BYTES) // (beat + 5),
+        )
         return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
 
-    def ask(self, call: Call, queries: list[bytes], unheard: bool, patience: int) -> Steps[None]:
+    def ask(self, queries: list[bytes], unheard: bool, patience: int) -> Steps[None]:
         """`patience` is how long after its time a reply is still awaited."""
         link, forks = self._link, self.forks(unheard)
         self.calls += 1
-        name, top = (call.gateway, link.round, self.calls), link.now + self.pass_slots(sum(map(len, queries)), unheard)
-        end = min(top + patience, self.deadline)
-        times = Pass(min(top, end), end, self._call_stretch)
-        self.questions[name], self.cargo.reports, self._longest = queries, [], 0
-        call = call._replace(question=Question(name, queries), times=times, forget=self.files.excluded)
-        yield from trunk.pass_on(link, call, forks, max(link.now, self.call_due), times.limit(0))
+        question, only = self._pose(queries, unheard)
+        top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
+        end, span = min(top + patience, self.deadline), self.aggregators.span(forks)
+        times = Pass.between(min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch)
+        self.questions[question.name], self._asked = queries, {question.name}
+        self.cargo.reports, self._longest = [], 0
+        call = Call(question, False, times, self.files.excluded, only)
+        yield from trunk.pass_on(link, call, forks, self.call_due, times.limit(0))
         awaited = {fork.branch.node for fork in forks}
         while awaited and (messages := (yield from link.receive(range(link.now, end)))):
             awaited -= {message.sender for message in messages}
@@ -147,27 +188,37 @@ class Collector:
         self.call_due, self._call_stretch = times.top, self._stretch(self._call_stretch)
         self.file()
 
-    def hold(self, call: Call, until: int) -> Steps[None]:
+    def hold(self, until: int) -> Steps[None]:
         """Let the trunk sleep until then."""
-        call = call._replace(times=Pass(until, until, EVEN))
-        yield from trunk.pass_on(self._link, call, self.forks(True), self.call_due, (self._link.now + until) // 2)
+        call = Call(None, False, Pass(until, until, EVEN))
+        yield from trunk.pass_on(
+            self._link, call, self.forks(True), self.call_due, (self._link.now + until) // 2
+        )
         self.call_due = until
 
-    def end(self, call: Call) -> Steps[None]:
+    def end(self, plan: Question | None, notice: Notice | None) -> Steps[None]:
+        """The final call, which may bring a new standing plan."""
         link = self._link
-        call = call._replace(final=True, times=Pass(0, 0, self.stretch))
+        call = Call(plan, True, Pass(0, 0, self.stretch), notice=notice)
         until = max(link.now, self.call_due) + link.timetable.round_slots // _FINAL_PATIENCE_PART
         until = min(until, max(link.timetable.downlink, link.now + 3 * trunk.SLOW_BEAT * link.timetable.beat))
         yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
         self.overran = self.overran + 1 if link.now > link.timetable.downlink else 0
         usual = 2 * usual_bytes(self._sensors / 2)
-        now = Traffic(1 + self.calls, self._bytes / usual)
-        self.traffic = Traffic(*(_TRAFFIC_MEMORY * (a - b) + b for a, b in zip(self.traffic, now, strict=True)))
+        earlier = set[int]().union(*self._earlier_breaks)
+        before, self._breaks = self._breaks, {each.trail[0] for each in self.reports if each.trail}
+        now = Traffic(1 + self.calls, self._bytes / usual, len(self._breaks - before - earlier))
+        self._earlier_breaks.append(self._breaks)
+        self.traffic = Traffic(
+            *(_TRAFFIC_MEMORY * (a - b) + b for a, b in zip(self.traffic, now, strict=True))
+        )
 
     def _stretch(self, before: int) -> int:
         """For the next pass of the same kind. Half way down the trunk, a report is two thirds as long."""
         if not self._longest:
             return before
         fixed = self._link.timetable.beat + 3
-        slots, usual = (fixed + 0.8 * each / FRAGMENT_BYTES for each in (self._longest, usual_bytes(self._sensors / 2)))
+        slots, usual = (
+            fixed + 0.8 * each / FRAGMENT_BYTES for each in (self._longest, usual_bytes(self._sensors / 2))
+        )
         return min(_MOST_STRETCH, max(EVEN, round(EVEN * slots / usual), before - 1))

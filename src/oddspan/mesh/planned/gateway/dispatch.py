@@ -17,14 +17,18 @@ from oddspan.mesh.planned.routes import Neighbour
 _PARCEL_BYTES: Final = 1250
 """A longer parcel would not be handed on within the round."""
 _PARCEL_SLOTS: Final = 12
+_TURNS: Final = 2
+"""So many parcels may be due in one slot. Each but the first loses a round."""
 _NAME_BYTES: Final = 3
 """For each sensor on a parcel's ways."""
 _ROUND_HOPS: Final = 4
 """A hop to a sensor that listens too early loses a round, which counts as so many hops."""
 _NOISE: Final = 0.5
-"""Costs differ by so much from one spell to the next, so an update that was lost goes another way next time."""
+"""Costs differ by so much from one spell to the next, so an update that was lost goes another way next
+time."""
 _BUSY_COST: Final = 0.4
-"""A hop to a sensor that is busy anyway counts for so much of another, which keeps long parcels to the same ways."""
+"""A hop to a sensor that is busy anyway counts for so much of another, which keeps long parcels to the
+same ways."""
 _STEADY_ROUNDS: Final = 6
 _DETOUR_HOPS: Final = 8
 """A further parcel in a round may go so much further than the first would."""
@@ -35,22 +39,32 @@ _EXCHANGE_UC: Final = 90
 class Dispatch:
     """For one round. No two of its parcels pass through one sensor."""
 
-    def __init__(self, graph: Graph, ranks: Ints, tries: Floats, wear: Wear, tolls: dict[int, float], busy: Collection[int], number: int) -> None:
-        """`ranks` are those of the downlink, and `tolls` are in hops, for sensors that may not be there.
+    def __init__(
+        self,
+        graph: Graph,
+        tries: Floats,
+        blocked: Floats,
+        wear: Wear,
+        tolls: dict[int, float],
+        busy: Collection[int],
+        number: int,
+    ) -> None:
+        """`blocked` and `tolls` are in hops: by edge, and for sensors that may not be there.
 
         `busy` have lately had long parcels, so they listen more often.
         """
         self._graph, self._wear, self._rng = graph, wear, np.random.default_rng(number)
-        self._ranks: list[int] = ranks.tolist()
-        timetable = graph.timetable
-        self._cells = timetable.downlink + (timetable.trains - timetable.train_slots - timetable.downlink) * ranks // timetable.ranks
+        self._ranks: list[int] = graph.ranks.tolist()
+        self._cells = np.array([graph.timetable.downlink_cell(rank) for rank in self._ranks])
         gaps = self._cells[graph.heads] - self._cells[graph.tails]
-        ready = np.isin(graph.nodes, list(busy))[graph.heads]
-        early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * _PARCEL_SLOTS)) * (graph.tails != graph.root)
-        toll = np.logaddexp(0, wear.excess()).clip(0, 6) + _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
+        early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * _PARCEL_SLOTS))
+        early[graph.tails == graph.root] = 0
+        noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
+        toll = np.logaddexp(0, wear.excess()).clip(0, 6) + noise
         toll[[graph.positions[node] for node in tolls]] += list(tolls.values())
         self._costs = np.minimum(tries, 30) ** 3 + _ROUND_HOPS * early + toll[graph.tails]
-        self._costs[ready] *= _BUSY_COST
+        self._costs[np.isin(graph.nodes, list(busy))[graph.heads]] *= _BUSY_COST
+        self._costs += blocked
         self._carried: dict[int, int] = {}
         self._parcels: dict[int, Parcel] = {}
         self.sizes: dict[int, int] = {}
@@ -67,7 +81,7 @@ class Dispatch:
         self._firsts = roots(np.where(self._parents == graph.root, -1, self._parents))
         reached = np.flatnonzero(self._parents >= 0)
         tree = csr_array((np.ones(len(reached)), (self._parents[reached], reached)), (graph.size, graph.size))
-        self._order = depth_first_order(tree, graph.root, return_predecessors=False)[1:]
+        self._order = depth_first_order(tree, graph.root, return_predecessors=False)[1:].astype(np.int64)
 
     def _queue(self, wanted: Collection[int]) -> Ints:
         """In the order of their ways, so that neighbours in it share most of theirs."""
@@ -91,14 +105,15 @@ class Dispatch:
             self.avoid([Neighbour(graph.addresses[first], self._ranks[first])])
 
     def _has_room(self, at: int) -> bool:
-        """A node hands on one parcel at a time, so no two of its receivers may listen in the same slots."""
+        """A node hands on one parcel at a time, so its receivers should listen in different slots."""
         if at in self._parcels:
             return not self._parcels[at].update
         while (parent := int(self._parents[at])) not in self._parcels and parent != self._graph.root:
             at = parent
         others = self._parcels[parent].onward if parent in self._parcels else self.parcels()
         cell = self._graph.timetable.downlink_cell
-        return all(abs(self._cells[at] - cell(each.to.rank)) > bool(each.onward) for each in others)
+        clashes = [each for each in others if abs(self._cells[at] - cell(each.to.rank)) <= bool(each.onward)]
+        return len(clashes) < _TURNS
 
     def _add(self, at: int, update: Callable[[int], bytes]) -> None:
         if not self._has_room(at):
@@ -127,7 +142,10 @@ class Dispatch:
         """The gateway has one radio, so a long parcel must be over before another neighbour listens."""
         graph, first_hops = self._graph, self._graph.edges(self._graph.root)
         for _, rank in receivers:
-            near = abs(self._cells[graph.heads[first_hops]] - graph.timetable.downlink_cell(rank)) < _PARCEL_SLOTS
+            near = (
+                abs(self._cells[graph.heads[first_hops]] - graph.timetable.downlink_cell(rank))
+                < _PARCEL_SLOTS
+            )
             self._costs[first_hops][near] = np.inf
         self._search()
 

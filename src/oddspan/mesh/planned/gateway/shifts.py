@@ -1,11 +1,12 @@
 """A gateway's schedules: when to make the next, and who has yet to get it.
 
 A schedule is sent while the last still serves. Once nearly every sensor has sent a receipt, the gateway
-announces its start. A sensor that lacks it then finds no parent and uses the fallback, which costs bytes and no
-readings, until its route arrives.
+announces its start. A sensor that lacks it then finds no parent and uses the fallback, which costs bytes
+and no readings, until its route arrives.
 """
 
-from collections.abc import Callable, Generator, Set
+from collections import deque
+from collections.abc import Container, Generator, Iterable, Set
 from typing import Final
 
 import msgspec
@@ -13,7 +14,6 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from oddspan.errors import DecodeError
 from oddspan.mesh.planned import census
 from oddspan.mesh.planned.notes import Trouble
 from oddspan.mesh.planned.planner import schedule
@@ -22,26 +22,33 @@ from oddspan.mesh.planned.planner.graph import Graph
 from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS, Draft, Givens
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.planner.wear import Wear
-from oddspan.mesh.planned.routes import UNDECIDED, Fallback, Route, ScheduleId
+from oddspan.mesh.planned.routes import UNDECIDED, Fallback, Notice, Route, ScheduleId, notice_of
 from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
 
 _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
 _UPDATES_A_ROUND: Final = 200
 """What the downlink can be relied on to deliver. A schedule is made so long before it is due."""
-_NOTICE_ROUNDS: Final = 6
-"""From the announcement to the start. Each is another chance to hear it."""
-_OWING_PART: Final = 400
-"""One sensor in so many may still lack a schedule that starts, and as many more for each further round of waiting."""
-_PATIENCE_ROUNDS: Final = 8
+_TAIL_ROUNDS: Final = 8
+"""More for the last few, which are sent twice."""
+_NOTICE_ROUNDS: Final = 11
+"""From the announcement to the start. It goes down a cluster by one level in each."""
+_BEARABLE_PART: Final = 3
+"""A schedule starts once those that lack it would cut off one sensor for every so many that now do badly."""
+_OVERDUE_PART: Final = 6000
+"""And one more sensor in so many for each round that it is overdue."""
 AWAY_ROUNDS: Final = 8
 """No schedule waits for a sensor that has been missing for so long."""
-_DEAD_ROUNDS: Final = 20
+_DEAD_ROUNDS: Final = 12
 """A sensor that has been missing for so long gets no seat."""
+_DYING_PART: Final = 100
+"""If one sensor in so many has lately gone, more are likely to."""
 _STRAINED_PART: Final = 50
-_STRAINED_ROUNDS: Final = 40
+_STRAINED_ROUNDS: Final = 30
 """A shift ends early once one sensor in so many has been without its seat or its trunk for so long.
 Most links that fail are back sooner."""
+_FADING_STRAINED_PART: Final = 4
+"""Where links fade, many always are, and no schedule would cure that."""
 
 
 class Schedule(Struct, array_like=True):
@@ -51,9 +58,24 @@ class Schedule(Struct, array_like=True):
     load_uc: list[float]
 
     @staticmethod
-    def of(draft: Draft, name: ScheduleId, start: int) -> "Schedule":
-        routes = {node: replace(route, schedule=name, start=start) for node, route in draft.routes.items()}
+    def of(draft: Draft, name: ScheduleId, start: int, uncounted: Container[int] = ()) -> "Schedule":
+        routes = {
+            node: replace(route, schedule=name, start=start, wants_census=node in uncounted)
+            for node, route in draft.routes.items()
+        }
         return Schedule(name, start, routes, draft.load_uc.round().tolist())
+
+    def harm(self, lacking: Iterable[int]) -> int:
+        """How many sensors would have no usual way, if these lacked their routes."""
+        cut_off, children = set[int](), dict[int, list[int]]()
+        for node, route in self.routes.items():
+            if above := route.seat or route.role:
+                children.setdefault(above.parent, []).append(node)
+        pending = list(lacking)
+        while pending:
+            cut_off.add(node := pending.pop())
+            pending += children.pop(node, ())
+        return len(cut_off)
 
 
 class Ledger(Struct, array_like=True):
@@ -74,21 +96,36 @@ class Ledger(Struct, array_like=True):
 class Shifts:
     def __init__(self, graph: Graph, ledger: Ledger) -> None:
         self.graph, self.ledger = graph, ledger
-        counts, mean = (np.frombuffer(each, np.float32).astype(float) for each in (ledger.estimates, ledger.wear))
-        self.estimates = Estimates(graph, counts.reshape(4, -1) if len(counts) == 4 * len(graph.heads) else None)
+        counts, mean = (
+            np.frombuffer(each, np.float32).astype(float) for each in (ledger.estimates, ledger.wear)
+        )
+        self.estimates = Estimates(
+            graph, counts.reshape(4, -1) if len(counts) == 4 * len(graph.heads) else None
+        )
         self.wear = Wear(graph, mean if len(mean) == graph.size else None)
         self.tries = self.estimates.tries()
         self._planning: Generator[None, None, Draft] | None = None
         self._strained_rounds = 0
-        self._lead = graph.size // _UPDATES_A_ROUND + _NOTICE_ROUNDS + _PATIENCE_ROUNDS
+        self._ailing = deque[int](maxlen=AWAY_ROUNDS)
+        """How many sensors did badly in each of the last rounds."""
+        self._served = ledger.current.start
+        """The round up to which the present schedule's load has been counted as wear."""
+        self._lead = graph.size // _UPDATES_A_ROUND + _NOTICE_ROUNDS + _TAIL_ROUNDS
 
     @property
     def latest(self) -> Schedule:
         return self.ledger.coming or self.ledger.current
 
+    @property
+    def notice(self) -> Notice | None:
+        coming = self.ledger.coming
+        return notice_of(coming.name, coming.start) if coming else None
+
     def flash(self) -> bytes:
         ledger = self.ledger
-        ledger.estimates, ledger.wear = (each.astype(np.float32).tobytes() for each in (self.estimates.counts, self.wear.mean_uc))
+        ledger.estimates, ledger.wear = (
+            each.astype(np.float32).tobytes() for each in (self.estimates.counts, self.wear.mean_uc)
+        )
         return msgspec.msgpack.encode(ledger)
 
     def turn(self, number: int) -> bool:
@@ -99,20 +136,19 @@ class Shifts:
         ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
         return True
 
-    def note_census(self, sensor: int, body: bytes) -> bool:
-        """Returns whether the sensor counts the neighbours that it should."""
+    def note_census(self, sensor: int, body: bytes) -> None:
         if (at := self.graph.positions.get(sensor)) is not None:
-            try:
-                self.estimates.note_census(at, *census.read_report(body, self.graph.neighbours(at)))
-            except DecodeError:
-                return False
-        return True
+            self.estimates.note_census(at, *census.read_report(body, self.graph.neighbours(at)))
 
     def note_trouble(self, sensor: int, trouble: Trouble) -> None:
         current, positions = self.ledger.current, self.graph.positions
         if trouble.schedule != current.name:
             self.ledger.owed.update({sensor} & self.latest.routes.keys())
-        elif (route := current.routes.get(sensor)) and route.seat and {sensor, route.seat.parent} <= positions.keys():
+        elif (
+            (route := current.routes.get(sensor))
+            and route.seat
+            and {sensor, route.seat.parent} <= positions.keys()
+        ):
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
@@ -122,13 +158,14 @@ class Shifts:
         missing: dict[int, int],
         strained: int,
         traffic: Traffic,
-        marks: Callable[[frozenset[int]], frozenset[int]],
     ) -> None:
         """Call this once in each round, after the verdict. `missing` says since when each sensor has been."""
         ledger, size = self.ledger, self.graph.size
-        self._strained_rounds = self._strained_rounds + 1 if strained * _STRAINED_PART > size else 0
+        too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
+        self._strained_rounds = self._strained_rounds + 1 if too_many else 0
+        self._ailing.append(strained + len(missing))
         if not self._planning and not ledger.coming and 2 * len(missing) < size and self._is_due(number):
-            self._planning = self._plan(number, missing, traffic, marks)
+            self._planning = self._plan(number, missing, traffic)
         try:
             for _ in range(_PLANNING_STEPS):
                 if self._planning:
@@ -138,10 +175,10 @@ class Shifts:
             self._issue(done.value, number)
         if (coming := ledger.coming) and coming.start == UNDECIDED:
             owing = [node for node in ledger.owed if number - missing.get(node, number) < AWAY_ROUNDS]
-            overdue = max(0, number - coming.name[1] - self._lead) // _PATIENCE_ROUNDS
-            if len(owing) * _OWING_PART <= size * (1 + overdue) and 2 * len(missing) < size:
-                if overdue or not any(coming.routes[node].cluster for node in owing):
-                    coming.start = number + _NOTICE_ROUNDS
+            overdue = max(0, number - coming.name[1] - self._lead)
+            bearable = min(self._ailing) / _BEARABLE_PART + overdue * size / _OVERDUE_PART
+            if len(owing) <= bearable and coming.harm(owing) <= bearable and 2 * len(missing) < size:
+                coming.start = number + _NOTICE_ROUNDS
 
     def _is_due(self, number: int) -> bool:
         if not self.ledger.measured:
@@ -149,24 +186,29 @@ class Shifts:
         over = number + self._lead >= self.ledger.current.start + SHIFT_ROUNDS
         return over or self._strained_rounds >= _STRAINED_ROUNDS
 
-    def _plan(
-        self, number: int, missing: dict[int, int], traffic: Traffic, marks: Callable[[frozenset[int]], frozenset[int]]
-    ) -> Generator[None, None, Draft]:
+    def _plan(self, number: int, missing: dict[int, int], traffic: Traffic) -> Generator[None, None, Draft]:
         ledger, graph = self.ledger, self.graph
         if len(ledger.current.load_uc) == graph.size:
-            self.wear.serve(np.array(ledger.current.load_uc), number + self._lead - ledger.current.start)
+            self.wear.serve(np.array(ledger.current.load_uc), max(0, number + self._lead - self._served))
+        self._served = number + self._lead
         self.tries = self.estimates.tries()
         self.estimates.age()
         since = np.array([missing.get(node, number + 1) for node in graph.addresses])
         # Before the first measured schedule, a sensor may be missing only because the survey was wrong.
-        alive = (since > number - _DEAD_ROUNDS) | (not ledger.measured)
-        givens = Givens(self.tries, alive, since <= number, traffic, ledger.fallbacks, marks, number)
+        doubtful = (since <= number) & ledger.measured
+        # So may one among many that are, as nothing shows whether a region is dead or cut off.
+        in_region = 2 * np.bincount(graph.tails, doubtful[graph.heads], graph.size) > np.diff(graph.starts)
+        alive = ~doubtful | (since > number - _DEAD_ROUNDS) | in_region
+        dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
+        givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
         return schedule.draft(graph, self.wear, givens)
 
     def _issue(self, draft: Draft, number: int) -> None:
         ledger = self.ledger
-        ledger.owed_fallback |= {node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)}
-        ledger.coming = Schedule.of(draft, (self.graph.row, number), UNDECIDED)
+        ledger.owed_fallback |= {
+            node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)
+        }
+        ledger.coming = Schedule.of(draft, (self.graph.row, number), UNDECIDED, self.estimates.uncounted())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
 
     def note_receipts(self, sensors: Set[int]) -> None:

@@ -1,16 +1,15 @@
-"""What a gateway knows of aggregators: whose readings a label means, and the tree along which to call them."""
+"""What a gateway knows of the trunk: whose readings a label means, and the tree along which to call."""
 
 from collections.abc import Iterable
 from typing import Final
 
 from oddspan.mesh.collect.messages import Contributors
-from oddspan.mesh.planned.collect.reports import Label, Report, marks_among
+from oddspan.mesh.planned.collect.reports import Label, Report
 from oddspan.mesh.planned.collect.trunk import Fork
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.routes import Branch, Role, Route, ScheduleId
 
 _KEPT_SCHEDULES: Final = 6
-ClusterId = tuple[ScheduleId, int]
 
 
 class Aggregators:
@@ -19,17 +18,19 @@ class Aggregators:
         self._gateway, self._gap = gateway, gap
         self._rosters: dict[ScheduleId, dict[int, tuple[int, Roster]]] = {}
         """By schedule and cluster: the aggregator, and its roster."""
-        self._roles: dict[int, Role] = {}
         self._current: ScheduleId | None = None
+        self.roles: dict[int, Role] = {}
+        """Those of its own schedule that their sensors are known to hold."""
+        self.unsure: set[int] = set()
+        """These may hold another by now."""
 
     def serve(self, name: ScheduleId, routes: dict[int, Route]) -> None:
         """Its own schedule, from now on."""
-        self._current, self._roles = name, {}
+        self._current, self.unsure = name, set()
+        self.roles = {node: route.role for node, route in routes.items() if route.role}
         for node, route in routes.items():
-            if cluster := route.cluster:
-                self._roles[node] = cluster.role
-                if node != self._gateway:
-                    self.learn(node, Roster(name, cluster.number, cluster.role.parent, cluster.members, cluster.marks))
+            if (cluster := route.cluster) and route.role:
+                self.learn(node, Roster(name, cluster.number, route.role.parent, cluster.members))
 
     def learn(self, node: int, roster: Roster) -> None:
         known = self._rosters[roster.schedule] = self._rosters.pop(roster.schedule, {})
@@ -44,38 +45,52 @@ class Aggregators:
             return None
         rosters = [known[cluster][1] for cluster in label.clusters]
         sensors = frozenset[int]().union(*(each.members for each in rosters)) - label.missing
-        marks = marks_among(frozenset[int]().union(*(each.marks for each in rosters)), sensors)
-        return Contributors(sensors, label.blank, marks ^ label.marks)
+        return Contributors(sensors, label.blank & sensors)
 
-    def forks(self, reports: Iterable[Report], unheard: bool) -> tuple[Fork, ...]:
-        """A tree to the aggregators of these reports, and with `unheard` to the rest of its own.
+    def parents(self, reports: Iterable[Report]) -> dict[int, int]:
+        """The aggregators of these reports, each with its parent."""
+        found = {}
+        for label in (each.label for each in reports):
+            known = self._rosters.get(label.schedule, {})
+            for node, roster in (known[each] for each in label.clusters & known.keys()):
+                found[node] = self.roles[node].parent if label.schedule == self._current else roster.parent
+        return found
+
+    def unheard(self, reports: Iterable[Report]) -> set[int]:
+        own = self._rosters.get(self._current, {}) if self._current else {}
+        return {node for node, _ in own.values()} - self.parents(reports).keys()
+
+    def forks(self, reports: list[Report], everyone: bool) -> tuple[Fork, ...]:
+        """A tree to the aggregators of these reports, or to `everyone` that may be awaiting a call.
 
         Where a report has left the trunk, the call goes back along its trail.
         """
-        parents, upward = dict[int, int](), dict[int, int]()
-        for report in reports:
-            for parent, node in zip((self._gateway, *report.trail[::-1]), report.trail[::-1], strict=False):
-                parents.setdefault(node, parent)
-            known = self._rosters.get(report.label.schedule, {})
-            upward |= {known[each][0]: known[each][1].parent for each in report.label.clusters & known.keys()}
-        if unheard:
-            upward = {node: role.parent for node, role in self._roles.items() if node != self._gateway} | upward
+        wanted, trails = self.parents(reports), dict[int, int]()
+        for trail in (each.trail[::-1] for each in reports):
+            trails = dict(zip(trail, (self._gateway, *trail), strict=False)) | trails
+        parents = {node: role.parent for node, role in self.roles.items()} | wanted | trails
         children: dict[int, list[int]] = {}
-        for node, parent in (upward | parents).items():
-            children.setdefault(parent, []).append(node)
+        linked = {self._gateway}
+        for node in [*parents] if everyone else [*wanted, *trails]:
+            while node not in linked and node in parents:
+                linked.add(node)
+                children.setdefault(parents[node], []).append(node)
+                node = parents[node]
         order = [self._gateway]
         for node in order:
             order += children.get(node, ())
         below: dict[int, tuple[Fork, ...] | None] = {}
         for node in reversed(order):
-            own, role = children.get(node, []), self._roles.get(node)
+            own, role = children.get(node, []), self.roles.get(node)
             planned = dict(role.children) if role else {}
             slots, forks = max(planned.values(), default=0), []
             for child in own:
                 slots += self._gap * (child not in planned)
                 forks.append(Fork(Branch(child, planned.get(child, slots)), below[child]))
             as_planned = role and planned.keys() == set(own) and all(each.children is None for each in forks)
-            below[node] = None if as_planned and node != self._gateway else tuple(forks)
+            below[node] = (
+                None if as_planned and node != self._gateway and node not in self.unsure else tuple(forks)
+            )
         return below[self._gateway] or ()
 
     def span(self, forks: Iterable[Fork]) -> int:
@@ -84,6 +99,6 @@ class Aggregators:
         while pending:
             lead, ((node, gap), children) = pending.pop()
             longest = max(longest, lead + gap)
-            below = map(Fork, self._roles[node].children) if children is None else children
+            below = map(Fork, self.roles[node].children) if children is None else children
             pending += [(lead + gap, each) for each in below]
         return longest

@@ -2,9 +2,10 @@
 
 A train is sent for one of two reasons:
 
-- A *hail* is for one missing sensor, on that sensor's frequencies, at the round's end. The gateway asks for it.
-- A *wake-up* is for a whole region. Each sensor that it wakes sends its own, on its own frequencies and at the
-  time of its rank, so that one round can wake a whole mesh.
+- A *hail* is for one missing sensor, on that sensor's frequencies, at the round's end. The gateway asks for
+  it.
+- A *wake-up* is for a whole region. Each sensor that it wakes sends its own, on its own frequencies and at
+  the time of its rank, so that one round can wake a whole mesh.
 """
 
 from collections.abc import Iterable
@@ -21,7 +22,7 @@ from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, SCAN, Scanned, Steps
 _DRIFT: Final = 5e-6
 """The most by which a sensor's clock is expected to run fast or slow."""
 _RANK_BYTES: Final = 2
-_SPREAD: Final = 1
+SPREAD: Final = 1
 _HAIL: Final = 2
 _EAGER_ROUNDS: Final = 64
 _RESTING_ROUNDS: Final = 6
@@ -45,12 +46,12 @@ def train(link: Link, start: int, on: int, rank: int, flags: int) -> Steps[None]
 
 def hail(link: Link, sensor: int, lane: int, rank: int, spread: bool) -> Steps[None]:
     start = link.timetable.trains + lane * link.timetable.train_slots
-    return train(link, start, beacon_frequency(sensor, link.round + lane), rank, _HAIL | _SPREAD * spread)
+    return train(link, start, beacon_frequency(sensor, link.round + lane), rank, _HAIL | SPREAD * spread)
 
 
 def wake_up(link: Link, rank: int) -> Steps[None]:
     start = link.timetable.downlink_cell(rank) - link.timetable.train_slots // 2
-    return train(link, start, beacon_frequency(link.node, link.round), rank, _SPREAD)
+    return train(link, start, beacon_frequency(link.node, link.round), rank, SPREAD)
 
 
 def _scans_for_a_train(link: Link) -> int:
@@ -68,8 +69,12 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
     timetable, length, count = link.timetable, link.timetable.train_slots, _scans_for_a_train(link)
     trains = [(timetable.downlink_cell(rank), beacon_frequency(node, link.round)) for node, rank in wakers]
     for lane in range(TRAIN_LANES):
-        trains.append((timetable.trains + lane * length + length // 2, beacon_frequency(link.node, link.round + lane)))
-    scans = sorted((middle + (each - count // 2) * length, on) for middle, on in trains for each in range(count))
+        trains.append(
+            (timetable.trains + lane * length + length // 2, beacon_frequency(link.node, link.round + lane))
+        )
+    scans = sorted(
+        (middle + (each - count // 2) * length, on) for middle, on in trains for each in range(count)
+    )
     for slot, on in scans:
         if link.now <= slot + 1 < timetable.round_slots:
             delay = max(0, slot - link.now)
@@ -84,8 +89,14 @@ def scan_blindly(link: Link, waker: int) -> Steps[Beacon]:
     length, round_slots = link.timetable.train_slots, link.timetable.round_slots
     slots = rounds = 0
     while True:
-        wanted = [beacon_frequency(link.node, 0), beacon_frequency(link.node, 1), beacon_frequency(waker, rounds // 2)]
-        wanted = wanted if length >= len(wanted) else [wanted[(rounds + at) % len(wanted)] for at in range(length)]
+        wanted = [
+            beacon_frequency(link.node, 0),
+            beacon_frequency(link.node, 1),
+            beacon_frequency(waker, rounds // 2),
+        ]
+        wanted = (
+            wanted if length >= len(wanted) else [wanted[(rounds + at) % len(wanted)] for at in range(length)]
+        )
         delay = length - len(wanted)
         if slots >= round_slots:
             slots, rounds = 0, rounds + 1
@@ -101,10 +112,10 @@ def _read(link: Link, heard: Scanned | None) -> Steps[Beacon | None]:
     if not heard or heard[2] != BROADCAST or len(heard[3]) != 1 + _RANK_BYTES + BEACON_BYTES:
         return None
     payload = heard[3]
-    if payload[0] & ~(_SPREAD | _HAIL) != frames.BEACON:
+    if payload[0] & ~(SPREAD | _HAIL) != frames.BEACON:
         return None
     link.enter(int.from_bytes(payload[-BEACON_BYTES:]))
     link.now += 1
     yield from link.take_time()
     sender = Neighbour(heard[1], int.from_bytes(payload[1:-BEACON_BYTES]))
-    return Beacon(sender, bool(payload[0] & _SPREAD), bool(payload[0] & _HAIL))
+    return Beacon(sender, bool(payload[0] & SPREAD), bool(payload[0] & _HAIL))

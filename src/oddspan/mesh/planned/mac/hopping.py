@@ -11,7 +11,9 @@ _LENGTH: Final = 65521
 """A prime, so that no round or period repeats a short run of frequencies."""
 _LEAST_HOP: Final = 4
 """Interference takes bands, so a retry in the next slot is at least this many frequencies away."""
-_HOPS: Final = (_LEAST_HOP + byte % (FREQUENCIES + 1 - 2 * _LEAST_HOP) for byte in shake_128().digest(_LENGTH))
+_HOPS: Final = (
+    _LEAST_HOP + byte % (FREQUENCIES + 1 - 2 * _LEAST_HOP) for byte in shake_128().digest(_LENGTH)
+)
 _SEQUENCE: Final = bytes(total % FREQUENCIES for total in accumulate(_HOPS))
 _NODE_STRIDE: Final = 1237
 
@@ -36,3 +38,8 @@ def draw(choices: int, *salt: int) -> int:
     """A number below `choices` that looks random, and depends on `salt` alone."""
     word = hash(salt)
     return ((word ^ word >> 29) * 0xBF58476D1CE4E5B9 >> 40 & 0xFFFFFFFF) % choices
+
+
+def beats_of(node: int, beat: int, start: int, end: int) -> range:
+    """The slots in which a node listens while it awaits a message."""
+    return range(start + (draw(beat, node) - start) % beat, end, beat)

@@ -1,4 +1,5 @@
-"""What a gateway believes of each edge's loss: the survey at first, then the census and the sensors' troubles."""
+"""What a gateway believes of each edge's loss: the survey at first, then the census and the sensors'
+troubles."""
 
 from typing import Final
 
@@ -37,7 +38,15 @@ class Estimates:
         """`failing` is the part of its first tries that were not confirmed."""
         if (edge := self._graph.edge(child, parent)) is not None:
             each_way = 1 - (1 - min(1, failing)) ** 0.5
-            self.counts[2:, [edge, self._graph.reverse[edge]]] = [[_TROUBLE_TRIES], [_TROUBLE_TRIES * each_way]]
+            self.counts[2:, [edge, self._graph.reverse[edge]]] = [
+                [_TROUBLE_TRIES],
+                [_TROUBLE_TRIES * each_way],
+            ]
+
+    def uncounted(self) -> set[int]:
+        """The sensors, by address, from which no census has come."""
+        graph = self._graph
+        return set(graph.nodes[np.bincount(graph.heads, self.counts[0], graph.size) == 0].tolist())
 
     def age(self) -> None:
         self.counts[2:] *= _TROUBLE_MEMORY

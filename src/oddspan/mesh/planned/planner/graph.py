@@ -25,13 +25,15 @@ _MOST_LINKS: Final = 128
 """A hub counts about so many neighbours' probes. It keeps many, since few links join two hubs."""
 _DENSE_LINKS: Final = 24
 """Where most sensors have more, each keeps so many, and those that its neighbours keep."""
+_HUB_LINKS: Final = 3
+"""A hub has so many times the usual number."""
 _RING_LOSSES: Final = (0.12, 0.3, 0.55)
 """A link counts as one hop, and as one more for each of these that its loss exceeds."""
 _RING_SPREAD: Final = 0.7
 """Of a hop. The ranks of one ring differ by so much, which lets cargo move on within a ring."""
 _FIRST_RING_SPREAD: Final = 2.4
 """The gateway has one radio, and a long parcel for each of several neighbours."""
-_REPORT_BYTES: Final = 4000
+_REPORT_BYTES: Final = 3600
 """Of the census in one round. More would keep the trunk's summaries from the gateway."""
 
 
@@ -48,7 +50,7 @@ class Graph:
         tails = np.repeat(np.arange(len(kept)), np.diff(survey.starts))
         inner, position = kept[tails] & kept[survey.peers] & (survey.loss < 1), np.cumsum(kept) - 1
         self._link(position[tails[inner]], position[survey.peers[inner]], survey.loss[inner])
-        hops = 1.0 + np.searchsorted(_RING_LOSSES, self.surveyed)
+        hops = 1 + np.searchsorted(_RING_LOSSES, self.surveyed).astype(float)
         rings, parents = self.search(hops, self.root)
         useful = self._useful() | (parents[self.heads] == self.tails)
         useful |= useful[self.reverse]
@@ -73,10 +75,15 @@ class Graph:
         around = np.bincount(self.tails, rings[self.heads], self.size) / np.diff(self.starts).clip(1)
         order = np.lexsort((self.nodes * 7919 % 997, around, rings))
         first, last = (np.searchsorted(rings[order], rings[order], side) for side in ("left", "right"))
-        # Hubs carry most, and would otherwise all have the last ranks of their rings.
-        weight = np.diff(self.starts)[order].clip(1) ** 2.0
-        before, part = np.append(0, np.cumsum(weight)), np.empty(self.size)
-        part[order] = (before[:-1] + weight / 2 - before[first]) / (before[last] - before[first])
+        # Hubs are spread among themselves, as they carry most and would otherwise share their ring's last
+        # ranks.
+        degrees, part = np.diff(self.starts)[order], np.empty(self.size)
+        hub = degrees > _HUB_LINKS * np.median(degrees)
+        for kind in hub, ~hub:
+            before = np.append(0, np.cumsum(kind))
+            part[order[kind]] = (
+                (before[:-1] + 0.5 - before[first]) / (before[last] - before[first]).clip(1)
+            )[kind]
         first_ring = rings == rings[:-1].min(initial=np.inf)
         spread = min(_FIRST_RING_SPREAD, first_ring.sum() / 2)
         distance = np.where(first_ring, 0.25 + spread * part, rings - 1.45 + spread + _RING_SPREAD * part)
@@ -91,9 +98,10 @@ class Graph:
         return places
 
     def search(self, costs: Floats, sources: int | list[int]) -> tuple[Floats, Ints]:
-        """The cheapest paths along edges, from the nearest source: their costs, and each node's predecessor."""
-        matrix = csr_array((costs, self.heads, self.starts), (self.size, self.size))
-        found = dijkstra(matrix, indices=sources, return_predecessors=True, min_only=True)
+        """The cheapest paths along edges, from the nearest source: their costs, and each node's
+        predecessor."""
+        matrix = csr_array((costs, self.heads, self.starts), (self.size, self.size), np.float64)
+        found = dijkstra(matrix, indices=np.atleast_1d(sources), return_predecessors=True, min_only=True)
         return found[0], found[1].astype(np.int64)
 
     def edges(self, position: int) -> slice:

@@ -1,0 +1,116 @@
+"""Each message comes back as it was sent, and noise is never anything worse than a DecodeError."""
+
+import random
+from contextlib import suppress
+
+import pytest
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.planned import census, downlink, notes
+from oddspan.mesh.planned.collect import cargo, cells
+from oddspan.mesh.planned.collect.cargo import Cargo, Topic
+from oddspan.mesh.planned.collect.reports import Label, Question, Report
+from oddspan.mesh.planned.collect.trunk import Call, Fork, Pass
+from oddspan.mesh.planned.downlink import Heading, Parcel
+from oddspan.mesh.planned.routes import (
+    Backup,
+    Branch,
+    Cluster,
+    Fallback,
+    Family,
+    Neighbour,
+    Notice,
+    Role,
+    Route,
+    Seat,
+)
+from oddspan.mesh.planned.updates import Hail, Mend, Update
+
+NODE, KINDS, ROUND = 700, 4, 5000
+HEADING = Heading((1, 4900), 5003)
+ROLE = Role(650, 80, 12, 200, (Branch(731, 11), Branch(690, 23)))
+
+
+def test_an_update():
+    route = Route(
+        *HEADING,
+        Seat(710, Family(120, 7, 6), 4, 2),
+        (Family(30, 12, 5),),
+        (Backup(699, 40, 8, 4, 3), Backup()),
+        8,
+        ROLE,
+        Cluster(9, frozenset({3, NODE, 5999})),
+        True,
+    )
+    fallback = Fallback(200, True, (Neighbour(6000, 0), Neighbour(702, 230)))
+    update = Update(
+        route, fallback, Hail(12, 3, 17, 8, True), Mend((0, -1), ROLE), Question((0, 4800, 0), [b"ab"])
+    )
+    assert Update.decode(update.encode(NODE), HEADING, NODE) == update
+
+
+def test_a_parcel():
+    below = [Parcel(Neighbour(2, 90), b"\0ab", []), Parcel(Neighbour(900, 30), b"c", [])]
+    parcel = Parcel(Neighbour(NODE, 40), b"", [Parcel(Neighbour(720, 70), b"d" * 300, below)])
+    assert downlink.decode(downlink.encode(HEADING, parcel, ROUND), parcel.to, ROUND) == (HEADING, parcel)
+
+
+def test_a_call():
+    forks = (Fork(Branch(731, 11), (Fork(Branch(5, 9), ()),)), Fork(Branch(690, 23)))
+    question, times = Question((1, ROUND, 2), [b"ab", b"c"]), Pass(1800, 2100, 5, 7)
+    call = Call(
+        question, False, times, frozenset({8}), frozenset({731}), False, Notice(9, ROUND + 4), 80, 12, forks
+    )
+    assert Call.decode(call.encode(NODE, ROUND), NODE, ROUND) == call
+
+
+def test_cargo():
+    label = Label((0, -1), frozenset({2, 3, 7}), frozenset({40}), frozenset({41, 900}))
+    sent = Cargo(
+        {12: -5, 2801: 2**30},
+        {(Topic.RECEIPT, 3): b"", (Topic.CENSUS, 9): b"\0\1"},
+        [Report(label, (0, ROUND - 30, 0), (b"sum",), (690, NODE))],
+    )
+    got = cargo.decode(cargo.encode(sent, NODE, KINDS, ROUND), NODE, KINDS, ROUND)
+    assert (got.values, got.notes, got.reports) == (sent.values, sent.notes, sent.reports)
+
+
+@pytest.mark.parametrize(
+    "held", [{4: 100, 9: -7}, {4: 103, 9: 2**30}, {4: 100}, {1: 0, 4: 99, 9: -7}, {2: 5}], ids=str
+)
+@pytest.mark.parametrize("known", [None, {4: 100}, {4: 100, 9: -7}], ids=str)
+def test_a_cell(held, known):
+    assert cells.decode(cells.encode(held, {}, known, NODE, KINDS), known, NODE, KINDS)[0] == held
+
+
+def test_a_leaf_s_small_change_takes_one_byte():
+    assert len(cells.encode({4: 130}, {}, {4: 100}, NODE, KINDS)) == 1
+
+
+@pytest.mark.parametrize("held", [{4: 101}, {4: 10**6}, {4: 101, 9: 3}], ids=str)
+def test_changes_mean_nothing_to_a_parent_that_lacks_the_last_round(held):
+    with pytest.raises(DecodeError):
+        cells.decode(cells.encode(held, {}, {4: 100}, NODE, KINDS), None, NODE, KINDS)
+
+
+@pytest.mark.parametrize(
+    "decode",
+    [
+        lambda body: Update.decode(body, HEADING, NODE),
+        lambda body: downlink.decode(body, Neighbour(NODE, 40), ROUND),
+        lambda body: Call.decode(body, NODE, ROUND),
+        lambda body: cargo.decode(body, NODE, KINDS, ROUND),
+        lambda body: cells.decode(body, {4: 100, 9: -7}, NODE, KINDS),
+        lambda body: census.read_report(body, (1, 2, 3)),
+        lambda body: notes.Roster.decode(body, NODE),
+        notes.Trouble.decode,
+    ],
+    ids=["update", "parcel", "call", "cargo", "cell", "census", "roster", "trouble"],
+)
+def test_noise_is_refused_or_read(decode):
+    rng, read = random.Random(0), 0
+    for _ in range(2000):
+        with suppress(DecodeError):
+            decode(rng.randbytes(rng.randrange(40)))
+            read += 1
+    assert read < 2000

@@ -1,0 +1,86 @@
+"""What every schedule must be, whatever the links."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from harness.sites import random_site
+from oddspan.mesh.planned.gateway.shifts import Schedule
+from oddspan.mesh.planned.planner import schedule
+from oddspan.mesh.planned.planner.estimates import Estimates
+from oddspan.mesh.planned.planner.graph import Graph
+from oddspan.mesh.planned.planner.trunk import Traffic
+from oddspan.mesh.planned.planner.wear import Wear
+from oddspan.mesh.planned.timetable import Timetable
+
+SENSORS = 900
+
+
+@pytest.fixture(scope="module", params=["strip", "disc"])
+def graph(request, tmp_path_factory):
+    site = random_site(tmp_path_factory.mktemp("site"), request.param, SENSORS, degree=12)
+    return Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+
+
+def draft(graph, wear=None, dead=(), seed=0):
+    alive = ~np.isin(graph.nodes, dead)
+    givens = schedule.Givens(Estimates(graph).tries(), alive, np.zeros_like(alive), Traffic(), {}, seed)
+    return schedule.finish(schedule.draft(graph, wear or Wear(graph), givens))
+
+
+def test_no_sensor_is_in_two_clusters_and_its_seats_lead_to_its_own(graph):
+    routes = draft(graph).routes
+    homes = [
+        (member, node) for node, route in routes.items() if route.cluster for member in route.cluster.members
+    ]
+    assert homes
+    assert len(dict(homes)) == len(homes)
+    for node in range(SENSORS):
+        top = node
+        while routes[top].seat:
+            top = routes[top].seat.parent
+        assert top == dict(homes).get(node, SENSORS)
+
+
+def test_no_two_children_share_a_cell_and_a_parent_sends_after_its_last_confirmation(graph):
+    routes = draft(graph).routes
+    seats = [route.seat for route in routes.values() if route.seat]
+    cells = Counter(
+        (seat.parent, seat.family.start + seat.first + each) for seat in seats for each in range(seat.cells)
+    )
+    assert set(cells.values()) == {1}
+    for route in routes.values():
+        end = route.seat.family.start if route.seat else graph.timetable.backups.start
+        assert all(family.confirmation(family.tries - 1) < end for family in route.families)
+
+
+def test_the_first_backup_is_seldom_the_parent(graph):
+    routes = [route for route in draft(graph).routes.values() if route.seat]
+    assert sum(route.backups[0].parent in (-1, route.seat.parent) for route in routes) < 0.05 * len(routes)
+
+
+def test_nobody_depends_on_a_dead_sensor(graph):
+    dead = list(range(0, SENSORS, 10))
+    for node, route in draft(graph, dead=dead).routes.items():
+        above = [each.parent for each in (route.seat, route.role, *route.backups) if each]
+        assert node in dead or set(above).isdisjoint(dead)
+
+
+def test_pricing_wear_spares_the_worst_off_sensor(graph):
+    def worst_uc(remembers):
+        wear, total = Wear(graph), 0
+        for seed in range(6):
+            load_uc = draft(graph, wear, seed=seed).load_uc
+            wear.serve(load_uc, schedule.SHIFT_ROUNDS * remembers)
+            total += load_uc
+        return total[:-1].max()
+
+    assert worst_uc(True) < 0.8 * worst_uc(False)
+
+
+def test_a_sensor_that_lacks_its_route_harms_all_below_it(graph):
+    planned = Schedule.of(draft(graph), (0, 20), 40)
+    leaf = next(node for node, route in planned.routes.items() if route.seat and not route.families)
+    assert planned.harm([leaf]) == 1
+    assert planned.harm([SENSORS]) == SENSORS + 1

@@ -1,0 +1,173 @@
+"""The planned mesh on small sites. `played` holds every verdict against a centralized computation."""
+
+from functools import partial
+from unittest.mock import patch
+
+import msgspec
+import numpy as np
+import pytest
+
+from harness import scenes
+from harness.scenes import event, power, unreached
+from harness.sites import random_site
+from oddspan.errors import UserError
+from oddspan.mesh.planned.gateway import shifts
+from oddspan.mesh.planned.gateway.shifts import Ledger
+from oddspan.mesh.planned.routes import UNDECIDED
+from oddspan.sim.installer import Installer
+from oddspan.station.setup import settings_for
+
+played = partial(scenes.played, protocol="planned")
+SENSORS = 400
+
+
+def long_strip(folder, rounds, **more):
+    """Deep enough for a trunk."""
+    return random_site(folder, "strip", SENSORS, rounds=rounds, degree=12, **more)
+
+
+def installed(site):
+    installer = Installer(site, settings_for(site, "planned"), np.arange(site.sensors + 1))
+    return msgspec.msgpack.decode(installer.commission()[site.sensors], type=Ledger).current.routes
+
+
+def schedule_of(firmware):
+    return firmware[SENSORS].shifts.ledger.current
+
+
+def cut(site, number, a, b):
+    return event(site, number, 0, "link_loss", a, b, 1.0)
+
+
+def busiest_parent(routes):
+    """That is no aggregator."""
+    parents = [node for node, route in routes.items() if route.families and not route.role]
+    return max(parents, key=lambda node: routes[node].families[0].cells)
+
+
+def busiest_aggregator(routes):
+    """That is not the gateway's neighbour."""
+    inner = [node for node, route in routes.items() if route.cluster and route.role.parent != SENSORS]
+    return min(inner, key=lambda node: routes[node].role.lead)
+
+
+@pytest.mark.parametrize(
+    ("shape", "sensors", "gateways"),
+    [
+        ("chain", 3, 1),
+        ("chain", 60, 1),
+        ("star", 50, 1),
+        ("disc", 300, 1),
+        ("strip", 400, 1),
+        ("strip", 400, 2),
+    ],
+)
+def test_a_healthy_mesh_is_whole_from_the_first_round(tmp_path, shape, sensors, gateways):
+    site = random_site(tmp_path, shape, sensors, gateways=gateways, rounds=30, degree=12)
+    assert {decision.status for decision in played(site).decisions} == {"complete"}
+
+
+@pytest.mark.parametrize("round_seconds", [10, 15, 45])
+def test_it_serves_rounds_of_other_lengths(tmp_path, round_seconds):
+    site = random_site(tmp_path, "disc", 200, rounds=30, degree=12, round_seconds=round_seconds)
+    assert {decision.status for decision in played(site).decisions} == {"complete"}
+
+
+def test_a_round_too_long_for_its_clocks_is_refused(tmp_path):
+    with pytest.raises(UserError, match="up to 45 s"):
+        played(random_site(tmp_path, "disc", 20, round_seconds=60))
+
+
+def test_one_schedule_after_another_reaches_every_sensor_and_costs_no_reading(tmp_path, firmware):
+    seen = set()
+    with patch.object(shifts, "SHIFT_ROUNDS", 25):
+        result = played(long_strip(tmp_path, 100), on_decision=lambda _: seen.add(schedule_of(firmware).name))
+    assert len(seen) >= 4
+    assert {decision.status for decision in result.decisions} == {"complete"}
+    assert {firmware[node].held.route.schedule for node in range(SENSORS)} == {schedule_of(firmware).name}
+
+
+def test_links_that_the_survey_got_wrong_are_left_out_after_the_census(tmp_path, firmware):
+    site = long_strip(tmp_path, 50)
+    routes = installed(site)
+    dead = {
+        frozenset((node, routes[node].seat.parent)) for node in range(0, SENSORS, 12) if routes[node].seat
+    }
+    result = played(site, *(cut(site, 0, *link) for link in dead))
+    seats = {node: route.seat for node, route in schedule_of(firmware).routes.items() if route.seat}
+    assert dead.isdisjoint(frozenset((node, seat.parent)) for node, seat in seats.items())
+    assert {decision.status for decision in result.decisions[40:]} == {"complete"}
+
+
+def test_a_dead_parent_costs_only_its_own_reading(tmp_path):
+    site = long_strip(tmp_path, 12)
+    parent = busiest_parent(installed(site))
+    decisions = played(site, *power(site, [parent], 6, 0, "off")).decisions
+    assert [unreached(decision) for decision in decisions[6:]] == [{parent}] * 6
+
+
+def test_values_whose_acknowledgements_are_lost_are_counted_once(tmp_path):
+    site = long_strip(tmp_path, 12)
+    routes = installed(site)
+    deaf = [node for node in range(0, SENSORS, 9) if routes[node].seat and not routes[node].families]
+    events = [event(site, 5, 0, "one_way_loss", routes[node].seat.parent, node, 1.0) for node in deaf]
+    assert {decision.covered for decision in played(site, *events).decisions} == {SENSORS}
+
+
+def test_a_cut_trunk_costs_no_reading_and_is_mended(tmp_path, firmware):
+    site = long_strip(tmp_path, 14)
+    routes = installed(site)
+    node = busiest_aggregator(routes)
+    result = played(site, cut(site, 5, node, routes[node].role.parent))
+    assert {decision.status for decision in result.decisions} == {"complete"}
+    assert schedule_of(firmware).name == routes[node].schedule
+    assert firmware[node].held.route.role.parent != routes[node].role.parent
+
+
+def test_a_dead_aggregator_s_members_come_by_name(tmp_path):
+    site = long_strip(tmp_path, 16)
+    node = busiest_aggregator(installed(site))
+    decisions = played(site, *power(site, [node], 6, 0, "off")).decisions
+    assert [unreached(decision) for decision in decisions[8:]] == [{node}] * 8
+
+
+def test_a_rebooted_sensor_is_back_within_four_rounds(tmp_path):
+    site = long_strip(tmp_path, 16)
+    events = [*power(site, [17], 8, 1, "off"), *power(site, [17], 8, 3, "on")]
+    assert {decision.status for decision in played(site, *events).decisions[12:]} == {"complete"}
+
+
+def test_the_mesh_rests_without_its_gateway_and_wakes_with_it(tmp_path):
+    site = long_strip(tmp_path, 75)
+    result = played(site, *power(site, [SENSORS], 30, 0, "off"), *power(site, [SENSORS], 60, 0, "on"))
+    assert result.radio[55].air_bytes < 0.6 * result.radio[28].air_bytes
+    assert {decision.status for decision in result.decisions[66:]} == {"complete"}
+
+
+@pytest.mark.xfail(strict=True, reason="0.97: so deep a mesh has no time to ask again for a lost report")
+def test_fades_of_which_it_is_told_nothing_cost_few_readings(tmp_path):
+    decisions = played(long_strip(tmp_path, 40, loss=0.1, burst_slots=200)).decisions[5:]
+    exact = [decision for decision in decisions if decision.status in ("complete", "partial")]
+    assert sum(decision.covered for decision in exact) > 0.99 * SENSORS * len(decisions)
+
+
+def test_a_cut_between_the_trunk_and_the_gateway_costs_no_reading(tmp_path):
+    """Its neighbours' ways lead to the top of the trunk, which must not take the cargo back."""
+    site = long_strip(tmp_path, 12)
+    tops = installed(site)[SENSORS].role.children
+    result = played(site, *(cut(site, 5, top.node, SENSORS) for top in tops))
+    assert {decision.status for decision in result.decisions} == {"complete"}
+
+
+def test_a_gateway_that_comes_back_after_its_schedule_was_due_starts_it(tmp_path, firmware):
+    site = long_strip(tmp_path, 50)
+    starts = []
+
+    def note(decision):
+        if (coming := firmware[SENSORS].shifts.ledger.coming) and coming.start != UNDECIDED:
+            starts.append(coming.start)
+
+    played(site, rounds=30, on_decision=note)
+    off, on = power(site, [SENSORS], starts[0] - 2, 1, "off"), power(site, [SENSORS], starts[0] + 2, 1, "on")
+    assert {decision.status for decision in played(site, *off, *on).decisions[45:]} == {"complete"}
+    assert schedule_of(firmware).start == starts[0]
