@@ -78,7 +78,7 @@ class Absences:
         self, number: int, tries: Floats, excess: Floats, busy: Container[int]
     ) -> list[tuple[int, Hail]]:
         """Each with its helper, which may be the gateway."""
-        graph, hails, spread = self._graph, list[tuple[int, Hail]](), self.lacks_a_region(number)
+        hails, spread = list[tuple[int, Hail]](), self.lacks_a_region(number)
         flurry = sum(since == number for since in self.since.values()) > _FLURRY
         served = [sum(held[1] == row for held in self._served.values()) for row in range(len(_EFFORTS))]
         for sensor in sorted(
