@@ -26,33 +26,33 @@ from harness.soak.scenario import Scenario  # noqa: E402
 from harness.soak.simulation import simulate  # noqa: E402
 
 
-def attempt(seed, revisions=0):
+def attempt(seed, **fixed):
     """A Result, or what went wrong and where."""
     try:
-        return simulate(seed, revisions=revisions)
+        return simulate(seed, **fixed)
     except Exception as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         return f"{type(error).__name__} in {Path(place.filename).name}:{place.lineno}: {error}"
 
 
-def results(pool, jobs, first_seed, revisions):
+def results(pool, jobs, first_seed, fixed):
     """In the order of the seeds, so that a run covers the same ones whatever the number of jobs."""
     running = deque()
     for seed in count(first_seed):
-        running.append((seed, pool.submit(attempt, seed, revisions)))
+        running.append((seed, pool.submit(attempt, seed, **fixed)))
         if len(running) > 8 * jobs:
             oldest, future = running.popleft()
             yield oldest, future.result()
 
 
-def soak(rounds, first_seed, jobs, revisions):
+def soak(rounds, first_seed, jobs, fixed):
     started_s, passed, failed, played = time.monotonic(), [], [], 0
     with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
-        for seed, result in results(pool, jobs, first_seed, revisions):
+        for seed, result in results(pool, jobs, first_seed, fixed):
             if isinstance(result, str):
                 failed.append(seed)
                 played += Scenario(seed).stormy_rounds
-                print(f"FAILED {Scenario(seed, revisions=revisions)}\n    {result[:500]}", flush=True)
+                print(f"FAILED {Scenario(seed, **fixed)}\n    {result[:500]}", flush=True)
             else:
                 passed.append(result)
                 played += result.statuses.total()
@@ -104,10 +104,12 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int)
     parser.add_argument("--planted", type=int, metavar="SEEDS")
     parser.add_argument("--revisions", type=int, default=0, help="of each site, during its faults")
+    parser.add_argument("--protocol", help="in place of the one that each seed draws")
     options = parser.parse_args()
+    fixed = {"revisions": options.revisions} | ({"protocol": options.protocol} if options.protocol else {})
     if options.seed is not None:
-        describe([simulate(options.seed, tell=print, revisions=options.revisions)])
+        describe([simulate(options.seed, tell=print, **fixed)])
     elif options.planted:
         planted(range(options.first_seed, options.first_seed + options.planted), options.jobs)
     else:
-        sys.exit(soak(options.rounds, options.first_seed, options.jobs, options.revisions))
+        sys.exit(soak(options.rounds, options.first_seed, options.jobs, fixed))

@@ -20,10 +20,3 @@ FRAGMENT: Final = 7 << 5
 """Of a longer message. Its index and the number of fragments follow."""
 KIND: Final = 7 << 5
 DETAIL: Final = 31
-
-_PURPOSES: Final = ("cells", "cells", "confirmations", "beacons", "cargo", "calls", "parcels", "fragments")
-
-
-def purpose(payload: bytes) -> str:
-    """For the accounts of air bytes."""
-    return _PURPOSES[payload[0] >> 5] if len(payload) > 1 else "cells" if payload else "confirmations"
