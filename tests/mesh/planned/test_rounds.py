@@ -1,5 +1,6 @@
 """The planned mesh on small sites. `played` holds every verdict against a centralized computation."""
 
+from collections import deque
 from functools import partial
 from unittest.mock import patch
 
@@ -11,8 +12,12 @@ from harness import scenes
 from harness.scenes import event, power, unreached
 from harness.sites import random_site
 from oddspan.errors import UserError
+from oddspan.mesh.planned import sensor
+from oddspan.mesh.planned.collect.reports import NO_PLAN
 from oddspan.mesh.planned.gateway import shifts
 from oddspan.mesh.planned.gateway.shifts import Ledger
+from oddspan.mesh.planned.mac import frames
+from oddspan.mesh.planned.mac.link import Link
 from oddspan.mesh.planned.routes import UNDECIDED
 from oddspan.sim.installer import Installer
 from oddspan.station.setup import settings_for
@@ -144,7 +149,6 @@ def test_the_mesh_rests_without_its_gateway_and_wakes_with_it(tmp_path):
     assert {decision.status for decision in result.decisions[66:]} == {"complete"}
 
 
-@pytest.mark.xfail(strict=True, reason="0.97: so deep a mesh has no time to ask again for a lost report")
 def test_fades_of_which_it_is_told_nothing_cost_few_readings(tmp_path):
     decisions = played(long_strip(tmp_path, 40, loss=0.1, burst_slots=200)).decisions[5:]
     exact = [decision for decision in decisions if decision.status in ("complete", "partial")]
@@ -171,3 +175,23 @@ def test_a_gateway_that_comes_back_after_its_schedule_was_due_starts_it(tmp_path
     off, on = power(site, [SENSORS], starts[0] - 2, 1, "off"), power(site, [SENSORS], starts[0] + 2, 1, "on")
     assert {decision.status for decision in played(site, *off, *on).decisions[45:]} == {"complete"}
     assert schedule_of(firmware).start == starts[0]
+
+
+def test_a_reply_is_heard_though_the_call_s_acknowledgement_never_was(tmp_path):
+    """Without a standing plan, round 0 needs a call. Its sender must not go on offering it, deaf."""
+    site = long_strip(tmp_path, 1)
+    top, start = installed(site)[SENSORS].role.children[0].node, Link.start
+
+    def unacknowledged(link, message, slot, for_time=False):
+        payloads = list(message.unacknowledged)
+        yield from start(link, message, slot, for_time)
+        if message.to == top and payloads[0][0] & frames.KIND == frames.CALL:
+            calls.append(slot)
+            message.unacknowledged = deque(payloads)
+
+    calls = []
+    with patch.object(Link, "start", unacknowledged), patch.object(sensor, "FIRST_PLAN", NO_PLAN):
+        (decision,) = played(site).decisions
+    assert len(calls) > 1
+    assert decision.status == "complete"
+    assert decision.decided_slot < 2400

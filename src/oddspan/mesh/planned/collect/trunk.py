@@ -5,14 +5,14 @@ costs time and some listening, and nothing else. Each node gives up a little bef
 leaves time for what it has to get to the top.
 """
 
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.planned.collect.reports import Question, read_question, write_question
 from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw
-from oddspan.mesh.planned.mac.link import Link, Message
+from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice, Role
 from oddspan.mesh.radio import Steps
 
@@ -166,6 +166,7 @@ def gather(
     times: Pass,
     unpack: Callable[[list[Message]], object],
     doubtful: Container[int] = (),
+    offers: Sequence[Outgoing] = (),
 ) -> Steps[set[int]]:
     """Returns the children that have not reported. For `doubtful` ones it hardly waits."""
     awaited, beat = {node: times.due(lead + gap) for node, gap in children}, link.timetable.beat
@@ -174,9 +175,8 @@ def gather(
             due + _DOUBTFUL_BEATS * beat if node in doubtful else link.end for node, due in awaited.items()
         )
         limit = min(link.end, times.limit(lead), max(patience))
-        if not (
-            messages := (yield from link.receive(beats_of(link.node, beat, min(awaited.values()), limit)))
-        ):
+        beats = beats_of(link.node, beat, min(awaited.values()), limit)
+        if not (messages := (yield from await_replies(link, beats, offers))):
             break
         for message in messages:
             awaited.pop(message.sender, None)
@@ -184,26 +184,44 @@ def gather(
     return set(awaited)
 
 
+def await_replies(link: Link, slots: range, offers: Sequence[Outgoing]) -> Steps[list[Message]]:
+    """It listens between its offers of a call. A child whose acknowledgement was lost is already replying."""
+    while True:
+        chance = link.next_chance(offers)
+        if messages := (
+            yield from link.receive(range(slots.start, chance[0], slots.step) if chance else slots)
+        ):
+            for offer in offers:
+                if any(message.sender == offer.to for message in messages):
+                    offer.unacknowledged.clear()
+            return messages
+        if not chance:
+            return []
+        if chance[0] >= link.now:
+            yield from link.start(chance[1], chance[0])
+
+
+def _thinned(link: Link, beats: Iterable[int]) -> list[int]:
+    """Two that keep sending in the same slots part, as each leaves out a beat now and then."""
+    return [each for at, each in enumerate(beats) if at < 2 or draw(5, link.node, link.base + each)]
+
+
 def deliver(link: Link, parent: int, lead: int, gap: int, times: Pass, body: bytes) -> Steps[bool]:
-    """Siblings that have collided part, as each leaves out a beat now and then."""
-    slots = list(
-        beats_of(
-            parent,
-            link.timetable.beat,
-            max(link.now, times.due(lead)),
-            min(link.end, times.limit(lead - gap)),
-        )
-    )
-    slots = [each for at, each in enumerate(slots) if at < 2 or draw(5, link.node, link.base + each)]
+    start, end = max(link.now, times.due(lead)), min(link.end, times.limit(lead - gap))
+    slots = _thinned(link, beats_of(parent, link.timetable.beat, start, end))
     return (yield from link.send(link.prepare(parent, frames.CARGO, body, slots), for_time=True))
 
 
-def pass_on(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until: int) -> Steps[None]:
+def offers_of(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until: int) -> list[Outgoing]:
     """`start` is when the call was due to leave the gateway."""
-    outgoing = []
+    offers = []
     for (node, gap), children in forks:
         own = call._replace(lead=call.lead + gap, gap=gap, forks=children)
-        due = call_due(start, own.lead)
-        slots = call_beats(link, node, due, until)
-        outgoing.append(link.prepare(node, frames.CALL, own.encode(node, link.round), slots))
-    yield from link.send(*outgoing)
+        slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until))
+        offers.append(link.prepare(node, frames.CALL, own.encode(node, link.round), slots))
+    return offers
+
+
+def pass_on(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until: int) -> Steps[None]:
+    """For a call that gets no reply."""
+    yield from link.send(*offers_of(link, call, forks, start, until))

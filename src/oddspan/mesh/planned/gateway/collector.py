@@ -180,9 +180,9 @@ class Collector:
         self.questions[question.name], self._asked = queries, {question.name}
         self.cargo.reports, self._longest = [], 0
         call = Call(question, False, times, self.files.excluded, only)
-        yield from trunk.pass_on(link, call, forks, self.call_due, times.limit(0))
+        offers = trunk.offers_of(link, call, forks, self.call_due, times.limit(0))
         awaited = {fork.branch.node for fork in forks}
-        while awaited and (messages := (yield from link.receive(range(link.now, end)))):
+        while awaited and (messages := (yield from trunk.await_replies(link, range(link.now, end), offers))):
             awaited -= {message.sender for message in messages}
             self._unpack(messages)
         self.call_due, self._call_stretch = times.top, self._stretch(self._call_stretch)
