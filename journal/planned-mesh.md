@@ -1,0 +1,74 @@
+# The planned mesh, and why it is not yet the default
+
+## The problem
+[Grown trees fail](mesh-diagnosis.md) where links follow distance: on `steel` they cover half of the sensors, at two to three times the bytes of raw
+collection. The first release's planned tree was cheap on any shape, but trusted the survey and had no second way.
+
+## The options
+| design | evidence | verdict |
+|---|---|---|
+| Mend the grown tree | Three patches changed nothing. Hubs lose 97% of the offers that they could hear | no |
+| Local prices, as in RPL | 0.62 to 0.76 of `steel`, in a model | not built |
+| **The gateway plans from a census, and sensors fall back without it** | 0.9995 and better, in a model | built: [the rules](../docs/mesh-planned.md) |
+
+I left the model in three places.
+
+| the model | built instead | because |
+|---|---|---|
+| A value counts only on the first way tried | It counts only at the aggregator whose list has it | A copy may then take any way, and a label is a few cluster numbers |
+| Each aggregator has a planned detour, which a gap switches on | A report takes the fallback in the same round, and the gateway mends the trunk | No second pass is needed, and no plan has to be right about the detour |
+| Each cell keeps a good frequency | Every cell hops | Not tried yet. The model puts it at over a year on `field` |
+
+Three parts have entries of their own: [second ways](planned-backups.md), [delivering a schedule](planned-delivery.md) and
+[the planner's prices](planned-prices.md).
+
+## Scores
+Settled coverage, share of raw and years, in the short runs that [the manual](../docs/mesh-planned.md#figures) describes. No verdict was wrong.
+Traces of 130 rounds of `field` and of `steel` at 67af683, on a fresh seed, passed an independent audit of the radio's rules.
+
+| site, seed | 5b05740 | 67af683 | 9a225f8 |
+|---|---|---|---|
+| `steel`, 1 | 0.455, 292.9%, 0.5 | 0.9978, 16.5%, 2.1 |  |
+| `steel`, 2 | 0.487, 233.7%, 0.5 | 0.9979, 15.2%, 2.1 |  |
+| `steel`, 3 | 0.516, 188.5%, 0.5 | 0.9983, 13.5%, 2.1 |  |
+| `steel-fades`, 1 | 0.360, 273.6%, 0.5 | 0.918, 37.9%, 1.3 |  |
+| `field`, 1 | 0.99996, 15.8%, 6.5 | 0.99953, 14.4%, 2.9 |  |
+| `field`, 2 | 0.9982, 17.2%, 4.3 | 0.99989, 14.9%, 2.9 |  |
+| `field`, 3 | 0.99992, 16.9%, 4.0 | 0.99995, 14.3%, 2.8 |  |
+| `steady`, 1 | 1, 11.9%, 8.5 | 1, 11.3%, 4.8 |  |
+| `drift`, 1 | 1, 13.4%, 6.4 | 0.9983, 12.8%, 2.9 |  |
+| `faults`, 1 | 0.99997, 14.1%, 6.3 | 0.9933, 13.2%, 3.3 |  |
+| `fades`, 1 | 0.99946, 16.2%, 2.2 | 0.954, 23.2%, 1.5 |  |
+| `field-fades`, 1 | 0.922, 42.5%, 1.0 | 0.9960, 21.8%, 1.4 |  |
+| `decay`, 1 | 1, 12.6%, 5.8 | 0.816, 62.7%, 0.7 |  |
+| `outage`, 1 | 0.990, 16.3%, 4.6 | 0.99974, 19.6%, 5.4 |  |
+| `outage-2`, 1 | 0.9954, 15.2%, 1.4 | 0.626, 16.6%, 2.5 |  |
+
+At 67af683 each `steel` run lost one whole verdict, which was nearly all that it lost. Forcing a call in each of 2,052 rounds, on small
+meshes with 10% loss, showed why. A sender whose call had arrived, but not its acknowledgement, went on offering it, and was deaf to the
+reply. Listening between offers cut the late passes from 83 to 3, and those that lost sensors from 98 to 65. In the two of those that I
+read, the child was still busy in the fallback when its call came.
+
+Fresh seeds were played in one process, with a sample of the verdicts checked, and rounds 240 to 960 counted. At 67af683, three of `steel` gave
+0.9995 to 0.9998, 14.8 to 17.3% and 2.6 to 2.9 years. Three of `field` gave 0.9970, 0.9998 and 0.99998, 13.6 to 14.3% and 3.0 to 3.3 years.
+`steady`'s life was 4.2 years up to round 720, and 6.6 up to round 1,200, as the trunk moved on.
+
+## Why it is off
+The worst rows decide, and `decay`, `fades` and `outage-2` are far worse than with grown trees. It also follows no revisions.
+
+| what is lacking | the likely way |
+|---|---|
+| `decay`: seats under dead parents overrun the fallback, and a schedule takes too long | Mend seats one by one, as the trunk is mended |
+| `field` before the census: 0.999 is reached in about round 90, not 60 | The same |
+| Fades: a report that has left the trunk is lost, and so are calls | Send it by two ways. Listen for calls during the fallback |
+| `outage-2`: no gateway takes over | A standby role for each aggregator, towards the next gateway |
+| Life has not been measured over a day, and the planner ignores the fallback's cost | Correct its reckoning by the battery reports, and then tune the shift's length |
+| Revisions, rounds of over 45 s, `packed`, and a bound of 16 KiB on all buffers together | |
+
+It should become the default when those are built, and whole days on fresh seeds are no worse than the default mesh in any row. It has about
+5,100 lines, planner included, and shares the codecs of values and the gateway's files with the default mesh.
+
+## Wrong guesses
+- That steady running would be the hard part. It worked almost at once. Nearly every large loss came at a change: of schedule, of trunk or of plan.
+- That a schedule from measured links must beat one from the survey. On `steel` it was far worse until it was delivered whole, and priced with a floor.
+- That a sensor whose cargo was acknowledged is attached.
