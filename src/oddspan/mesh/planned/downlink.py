@@ -18,6 +18,7 @@ from oddspan.mesh.planned.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Noti
 from oddspan.mesh.radio import BROADCAST, Steps
 
 _TRIES: Final = 4
+"""In so many further rounds. By then the gateway sends a parcel again."""
 _BLAMING_AGES: Final = (1, _TRIES)
 """In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
 LONG_BYTES: Final = 200
@@ -113,10 +114,8 @@ class Porter:
     def serve(self, rank: int, take: Callable[[bytes, Heading], None]) -> Steps[None]:
         """Listen at the time of this rank, unless it is a gateway's, and hand on what it holds."""
         link, waiting, self._held = self._link, self._held, []
-        own, due = (
-            _slots(link, rank, link.round <= self._busy) if rank else range(0),
-            list[tuple[_Held, Outgoing]](),
-        )
+        own = _slots(link, rank, link.round <= self._busy) if rank else range(0)
+        due: list[tuple[_Held, Outgoing]] = []
         while True:
             due, waiting = due + self._prepare(waiting, due) if waiting else due, []
             chance = link.next_chance(each for _, each in due) if due else None

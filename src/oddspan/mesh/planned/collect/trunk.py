@@ -19,6 +19,7 @@ from oddspan.mesh.radio import Steps
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
 QUICK_BEATS: Final = 24
+"""Long enough for the stations to answer."""
 SLOW_BEAT: Final = 3
 """A node that has awaited a call for the quick beats listens in one of so many, which makes a long wait
 cheaper."""

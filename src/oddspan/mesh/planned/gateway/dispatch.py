@@ -17,6 +17,7 @@ from oddspan.mesh.planned.routes import Neighbour
 _PARCEL_BYTES: Final = 1250
 """A longer parcel would not be handed on within the round."""
 _PARCEL_SLOTS: Final = 12
+"""To hand on such a parcel."""
 _TURNS: Final = 2
 """So many parcels may be due in one slot. Each but the first loses a round."""
 _NAME_BYTES: Final = 3
@@ -30,6 +31,7 @@ _BUSY_COST: Final = 0.4
 """A hop to a sensor that is busy anyway counts for so much of another, which keeps long parcels to the
 same ways."""
 _STEADY_ROUNDS: Final = 6
+"""The length of a spell."""
 _DETOUR_HOPS: Final = 8
 """A further parcel in a round may go so much further than the first would."""
 _BYTE_UC: Final = 0.66 + 83 / FRAGMENT_BYTES

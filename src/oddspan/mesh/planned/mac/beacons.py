@@ -25,6 +25,7 @@ _RANK_BYTES: Final = 2
 SPREAD: Final = 1
 _HAIL: Final = 2
 _EAGER_ROUNDS: Final = 64
+"""A blind sensor scans all the time for so long, which is as long as its hails are frequent."""
 _RESTING_ROUNDS: Final = 6
 """After its eager rounds, a blind sensor sleeps for so many between two of scanning."""
 _MOST_SCANS: Final = 32
