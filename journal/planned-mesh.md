@@ -28,33 +28,43 @@ Traces of 130 rounds of `field` and of `steel` at 67af683, on a fresh seed, pass
 
 | site, seed | 5b05740 | 67af683 | 9a225f8 |
 |---|---|---|---|
-| `steel`, 1 | 0.455, 292.9%, 0.5 | 0.9978, 16.5%, 2.1 |  |
-| `steel`, 2 | 0.487, 233.7%, 0.5 | 0.9979, 15.2%, 2.1 |  |
-| `steel`, 3 | 0.516, 188.5%, 0.5 | 0.9983, 13.5%, 2.1 |  |
-| `steel-fades`, 1 | 0.360, 273.6%, 0.5 | 0.918, 37.9%, 1.3 |  |
-| `field`, 1 | 0.99996, 15.8%, 6.5 | 0.99953, 14.4%, 2.9 |  |
-| `field`, 2 | 0.9982, 17.2%, 4.3 | 0.99989, 14.9%, 2.9 |  |
-| `field`, 3 | 0.99992, 16.9%, 4.0 | 0.99995, 14.3%, 2.8 |  |
-| `steady`, 1 | 1, 11.9%, 8.5 | 1, 11.3%, 4.8 |  |
-| `drift`, 1 | 1, 13.4%, 6.4 | 0.9983, 12.8%, 2.9 |  |
-| `faults`, 1 | 0.99997, 14.1%, 6.3 | 0.9933, 13.2%, 3.3 |  |
-| `fades`, 1 | 0.99946, 16.2%, 2.2 | 0.954, 23.2%, 1.5 |  |
-| `field-fades`, 1 | 0.922, 42.5%, 1.0 | 0.9960, 21.8%, 1.4 |  |
-| `decay`, 1 | 1, 12.6%, 5.8 | 0.816, 62.7%, 0.7 |  |
-| `outage`, 1 | 0.990, 16.3%, 4.6 | 0.99974, 19.6%, 5.4 |  |
-| `outage-2`, 1 | 0.9954, 15.2%, 1.4 | 0.626, 16.6%, 2.5 |  |
+| `steel`, 1 | 0.455, 292.9%, 0.5 | 0.9978, 16.5%, 2.1 | 0.99972, 16.5%, 2.1 |
+| `steel`, 2 | 0.487, 233.7%, 0.5 | 0.9979, 15.2%, 2.1 | 0.99955, 15.0%, 2.2 |
+| `steel`, 3 | 0.516, 188.5%, 0.5 | 0.9983, 13.5%, 2.1 | 0.989, 13.6%, 2.4 |
+| `steel-fades`, 1 | 0.360, 273.6%, 0.5 | 0.918, 37.9%, 1.3 | 0.912, 40.8%, 1.2 |
+| `field`, 1 | 0.99996, 15.8%, 6.5 | 0.99953, 14.4%, 2.9 | 0.9983, 14.4%, 2.9 |
+| `field`, 2 | 0.9982, 17.2%, 4.3 | 0.99989, 14.9%, 2.9 | 0.99994, 14.9%, 2.5 |
+| `field`, 3 | 0.99992, 16.9%, 4.0 | 0.99995, 14.3%, 2.8 | 0.99995, 14.4%, 2.8 |
+| `steady`, 1 | 1, 11.9%, 8.5 | 1, 11.3%, 4.8 | 1, 11.3%, 4.8 |
+| `drift`, 1 | 1, 13.4%, 6.4 | 0.9983, 12.8%, 2.9 | 1, 12.8%, 3.0 |
+| `faults`, 1 | 0.99997, 14.1%, 6.3 | 0.9933, 13.2%, 3.3 | 0.9907, 13.7%, 2.4 |
+| `fades`, 1 | 0.99946, 16.2%, 2.2 | 0.954, 23.2%, 1.5 | 0.937, 24.1%, 1.3 |
+| `field-fades`, 1 | 0.922, 42.5%, 1.0 | 0.9960, 21.8%, 1.4 | 0.9930, 21.6%, 1.5 |
+| `decay`, 1 | 1, 12.6%, 5.8 | 0.816, 62.7%, 0.7 | 0.854, 58.8%, 0.7 |
+| `outage`, 1 | 0.990, 16.3%, 4.6 | 0.99974, 19.6%, 5.4 | 0.99974, 19.6%, 5.4 |
+| `outage-2`, 1 | 0.9954, 15.2%, 1.4 | 0.626, 16.6%, 2.5 | 0.626, 16.6%, 2.5 |
 
 At 67af683 each `steel` run lost one whole verdict, which was nearly all that it lost. Forcing a call in each of 2,052 rounds, on small
 meshes with 10% loss, showed why. A sender whose call had arrived, but not its acknowledgement, went on offering it, and was deaf to the
 reply. Listening between offers cut the late passes from 83 to 3, and those that lost sensors from 98 to 65. In the two of those that I
 read, the child was still busy in the fallback when its call came.
 
-Fresh seeds were played in one process, with a sample of the verdicts checked, and rounds 240 to 960 counted. At 67af683, three of `steel` gave
-0.9995 to 0.9998, 14.8 to 17.3% and 2.6 to 2.9 years. Three of `field` gave 0.9970, 0.9998 and 0.99998, 13.6 to 14.3% and 3.0 to 3.3 years.
-`steady`'s life was 4.2 years up to round 720, and 6.6 up to round 1,200, as the trunk moved on.
+That fix did not make the table better throughout. Two `steel` seeds and `drift` gained. `steel` 3, `field` 1, `faults` and the three sites with
+fades lost, and I have not traced why. A few bad rounds decide each row, and any change reshuffles them. I kept the fix, as the deadlock is certain.
+
+Fresh seeds were played in one process, with a sample of the verdicts checked. These leave out 240 rounds of warm-up:
+
+| three seeds of | 67af683, to round 960 | 9a225f8, to round 720 |
+|---|---|---|
+| `steel` | 0.99950, 0.99979, 0.99983; 14.8 to 17.3%; 2.6 to 2.9 years | 0.99974, 0.99992, 0.99998; 15.0 to 17.2%; 2.5 to 3.0 years |
+| `field` | 0.9970, 0.99980, 0.99998; 13.6 to 14.3%; 3.0 to 3.3 years | 0.99993, 0.99999, 0.99999; 13.3 to 14.3%; 3.1 to 3.2 years |
+
+At 67af683, `steady`'s life was 4.2 years up to round 720, and 6.6 up to round 1,200, as the trunk moved on.
+
+In 600 seeds of the fault simulation at 9a225f8, no verdict was wrong and nothing crashed. Thirty-five were not whole again within 150 rounds.
 
 ## Why it is off
-The worst rows decide, and `decay`, `fades` and `outage-2` are far worse than with grown trees. It also follows no revisions.
+The worst rows decide, and `decay`, `fades`, `faults` and `outage-2` are far worse than with grown trees. So is life in these short runs. It also follows no revisions.
 
 | what is lacking | the likely way |
 |---|---|
