@@ -14,7 +14,17 @@ from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 import httpx
 import msgspec
 
-from oddspan.api.models import AlarmList, MeshHealth, Overview, Problem, Round, SensorValue, SiteInfo, Status
+from oddspan.api.models import (
+    Alarm,
+    AlarmList,
+    MeshHealth,
+    Overview,
+    Problem,
+    Round,
+    SensorValue,
+    SiteInfo,
+    Status,
+)
 from oddspan.errors import UserError
 from oddspan.net.outbound import UNUSABLE, route_to
 
@@ -29,6 +39,7 @@ SILENCE_S: Final = 5.0
 _PAGE_TIMEOUT_S: Final = 60.0
 _RETRY_S: Final = 0.5
 _PAGE: Final = 1000
+_LISTED_STATES: Final = ("new", "standing", "shelved", "returned")
 _ANOTHER_LOG: Final = "it holds another log, which `after` = -1 follows from its start"
 
 
@@ -183,12 +194,17 @@ class StationSource:
         return self._pages("events", 0, sys.maxsize)
 
     def alarms(self) -> Iterator[bytes]:
-        """Alarms that change between two pages may be missed or repeated."""
-        offset = 0
+        """They are fetched by id, as an action between two pages would shift the list's own order."""
+        found: list[Alarm] = []
         with self._reading() as client:
-            while page := self._page(client, "alarms", AlarmList, offset=offset, limit=_PAGE).alarms:
-                yield from map(msgspec.json.encode, page)
-                offset += len(page)
+            while page := self._page(
+                client, "alarms", AlarmList, after=found[-1].id if found else "", limit=_PAGE
+            ).alarms:
+                if found and page[0].id <= found[-1].id:
+                    raise httpx.HTTPError("it runs an earlier version; export the alarms from its folder")
+                found += page
+        found.sort(key=lambda each: (_LISTED_STATES.index(each.state), -each.raised_round))
+        return map(msgspec.json.encode, found)
 
     def revisions(self) -> Iterator[bytes]:
         with self._reading() as client:
@@ -201,6 +217,10 @@ class StationSource:
             if (batteries := self._page(client, "health", MeshHealth).batteries) is None:
                 raise httpx.HTTPError("its alarms are behind its log")
             return msgspec.json.encode(Overview.of(self._page(client, "site", SiteInfo), batteries))
+
+    def layout(self, revision: int) -> bytes:
+        with self._reading() as client:
+            return bytes(self._page(client, "layout", msgspec.Raw, revision=revision))
 
     def _pages(self, path: str, after: int, count: int) -> Iterator[bytes]:
         with self._reading() as client:

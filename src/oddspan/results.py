@@ -12,7 +12,17 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
-from oddspan.api.models import Alarm, Event, Overview, Revision, Round, RoundValues, SensorValue, Status
+from oddspan.api.models import (
+    Alarm,
+    Event,
+    Layout,
+    Overview,
+    Revision,
+    Round,
+    RoundValues,
+    SensorValue,
+    Status,
+)
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
 from oddspan.log import store
@@ -114,6 +124,11 @@ class Results:
     def overview(self) -> Overview:
         """The site's name and channels, and its batteries."""
         return decode(self._source.overview(), Overview)
+
+    def layout(self, revision: int) -> Layout | None:
+        """The roster and its places under that revision. None for an earlier version's run."""
+        body = self._source.layout(revision)
+        return None if body is None else decode(body, Layout)
 
     def status(self) -> Status | None:
         """What a station says of itself now. None for any other source."""

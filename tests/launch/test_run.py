@@ -12,6 +12,7 @@ from harness.sites import random_site
 FILES = [
     "alarms.jsonl",
     "events.jsonl",
+    "layouts.jsonl",
     "meters.csv",
     "radio.csv",
     "revisions.jsonl",

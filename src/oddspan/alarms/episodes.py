@@ -19,7 +19,6 @@ from oddspan.site.model import Site
 FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
 SHOWN_ACTIONS: Final = 20
-SHOWN_ENDINGS: Final = 1000
 VALUE_BLOCK: Final = 256
 """Rounds. A longer block makes the file smaller, and a sensor's scattered values slower to find."""
 STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
@@ -68,7 +67,12 @@ CREATE TABLE runs (
     block INTEGER, first INTEGER, kind INTEGER, more INTEGER, PRIMARY KEY (block, first, kind)
 ) WITHOUT ROWID;
 CREATE TABLE valued (sensor INTEGER, block INTEGER, PRIMARY KEY (sensor, block)) WITHOUT ROWID;
-CREATE TABLE works (id INTEGER PRIMARY KEY, planned INTEGER, booking BLOB, ended INTEGER);  -- by these acts
+CREATE TABLE works (
+    id INTEGER PRIMARY KEY,
+    planned INTEGER, ended INTEGER,  -- by these acts
+    booking BLOB,          -- as it was planned
+    placed BLOB            -- the same, under the last revision that it met
+);
 CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);  -- the latest reports
 CREATE INDEX by_parts ON charges (parts DESC);
 """
@@ -216,20 +220,29 @@ class Episodes:
         return row
 
     def ended_by(self, revision: int) -> list[str]:
-        query = "SELECT id FROM alarms WHERE ended_by = ? ORDER BY cleared, rowid LIMIT ?"
-        return [alarm for (alarm,) in self._db.execute(query, (revision, SHOWN_ENDINGS))]
+        query = "SELECT id FROM alarms WHERE ended_by = ? ORDER BY cleared, rowid"
+        return [alarm for (alarm,) in self._db.execute(query, (revision,))]
 
     def has_alarm(self, alarm: str) -> bool:
         return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
+
+    def shelved_since(self, alarm: str, notes: int) -> bool:
+        """Whether its tag has a shelf that is not among the log's first so many notes."""
+        shelf = self.progress.shelves.get(self._value("SELECT tag FROM alarms WHERE id = ?", alarm))
+        return shelf is not None and shelf.act >= notes
 
     def counts(self) -> dict[str, int]:
         counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
         return {state: counts.get(place, 0) for place, state in enumerate(STATES[:-1])}
 
-    def listed(self, state: AlarmState | None, offset: int, limit: int) -> list[Episode]:
+    def listed(
+        self, state: AlarmState | None, offset: int, limit: int, after: str | None = None
+    ) -> list[Episode]:
+        """With `after` they go by id, an order in which no action moves an alarm from one page to another."""
+        order = "ORDER BY state, raised DESC, tag" if after is None else "AND id > :after ORDER BY id"
         wanted = "" if state is None else f"AND state = {STATES.index(state)}"
-        clauses = f"state < 4 {wanted} ORDER BY state, raised DESC, tag LIMIT :limit OFFSET :offset"
-        return list(self._episodes(clauses, limit=limit, offset=offset))
+        clauses = f"state < 4 {wanted} {order} LIMIT :limit OFFSET :offset"
+        return list(self._episodes(clauses, limit=limit, offset=offset, after=after))
 
     def alarms_of(self, sensor: int, limit: int) -> list[Episode]:
         """Up to `limit` of its own, and as many that it shared: the active ones, then the newest first."""
@@ -368,7 +381,8 @@ class Episodes:
         for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
             number, round, change, shelved, severity, act, remarks, works, rise, ending = row
             if works:
-                booking = _BOOKING.decode(self._value("SELECT booking FROM works WHERE id = ?", works))
+                bookings = "SELECT iif(planned = ?, booking, placed) FROM works WHERE id = ?"
+                booking = _BOOKING.decode(self._value(bookings, act, works))
                 yield WorksHappening(number, round, works, booking, self._deed(act))
                 continue
             deed = None if act is None else self._deed(act)
@@ -376,16 +390,15 @@ class Episodes:
             yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed, *more)
 
     def _works(self, clauses: str, *bindings: Any) -> list[Planned]:
-        live = self.progress.tracker.schedule.bookings
         return [
             Planned(
                 works_id,
-                live.get(works_id) or _BOOKING.decode(booking),
+                _BOOKING.decode(booking),
                 self._deed(planned),
                 None if ended is None else self._deed(ended),
             )
             for works_id, planned, booking, ended in self._db.execute(
-                f"SELECT * FROM works {clauses}", bindings
+                f"SELECT id, planned, placed, ended FROM works {clauses}", bindings
             )
         ]
 

@@ -46,7 +46,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 9
+_VERSION: Final = 10
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -134,9 +134,12 @@ class AlarmIndex(Episodes):
         decision = Decision.decode(body, explained=False)
         round, tracker = decision.round, self.progress.tracker
         site = self._history.sites[decision.revision]
-        if decision.revision != self.progress.tracker.revision:
+        if revised := decision.revision != tracker.revision:
             self._drop_charges_beyond(site.roster)
         step = tracker.take(decision, site, lambda: Decision.decode(body).explanation)
+        for works_id, booking in tracker.schedule.bookings.items() if revised else ():
+            self._db.execute("UPDATE works SET placed = ? WHERE id = ?", (_encoded(booking), works_id))
+            self._file_members(works_name(works_id), booking.sensors)
         for alarm in step.cleared:
             ending, remarks = step.endings.get(str(alarm)), step.remarks.get(alarm)
             self._db.execute(
@@ -309,7 +312,7 @@ class AlarmIndex(Episodes):
         if isinstance(act, Works):
             works_id = self._value("SELECT coalesce(max(id), 0) + 1 FROM works")
             booking = schedule.book(works_id, act, self.rounds, self.site)
-            db.execute("INSERT INTO works VALUES (?, ?, ?, NULL)", (works_id, note, _encoded(booking)))
+            db.execute("INSERT INTO works VALUES (?, ?, NULL, ?3, ?3)", (works_id, note, _encoded(booking)))
             self._file_members(works_name(works_id), booking.sensors)
         else:
             del schedule.bookings[works_id := act.id]

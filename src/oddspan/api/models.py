@@ -131,7 +131,11 @@ class ChannelInfo:
 
 @dataclass(frozen=True)
 class SiteInfo:
-    """The site under one `revision`. `stations` gives each station's URL by name."""
+    """The site under one `revision`. `stations` gives each station's URL by name.
+
+    `interval_seconds` is the site's time from one round to the next. Records that were logged by the hour are
+    played one a round, so it may exceed `round_seconds`.
+    """
 
     name: str
     round_seconds: float
@@ -140,6 +144,7 @@ class SiteInfo:
     gateways: list[Place]
     stations: dict[str, str]
     revision: int = 0
+    interval_seconds: float | None = None
 
 
 @dataclass(frozen=True)
@@ -147,8 +152,9 @@ class Revision:
     """A saved state of the site, with its `changes` from the one before in plain words.
 
     `round` is the first that was judged under it, and `time` is that round's. Both are null until there is
-    one, and stay so if the next revision came first. `operator` saved it. `ended_alarms` has the ids of those
-    that it has ended so far, and is null while the station works out its alarms.
+    one, and stay so if the next revision came first. `operator` saved it. `ended_alarms` has the ids of the
+    first 1,000 of the `ended_count` that it has ended so far. Both are null while the station works out its
+    alarms. `ended_sensors` names the sensor of each outlier among those ids.
     """
 
     revision: int
@@ -160,6 +166,8 @@ class Revision:
     channels: list[ChannelInfo]
     operator: str = ""
     ended_alarms: list[str] | None = None
+    ended_count: int | None = None
+    ended_sensors: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -527,13 +535,17 @@ class Series:
 
 @dataclass(frozen=True)
 class Trend:
-    """One round in every `step`, and the last. The first series is the sensor's; its neighbours' follow."""
+    """One round in every `step`, and the last. The first series is the sensor's; its neighbours' follow.
+
+    `thresholds` has the channel's d in each of these rounds.
+    """
 
     channel: str
     step: int
     rounds: list[int]
     times: list[str]
     series: list[Series]
+    thresholds: list[float | None] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -650,7 +662,10 @@ class Overview:
     sensors: int
     channels: list[ChannelInfo]
     batteries: Batteries
+    interval_seconds: float | None = None
 
     @classmethod
     def of(cls, site: SiteInfo, batteries: Batteries) -> "Overview":
-        return cls(site.name, site.round_seconds, site.sensors, site.channels, batteries)
+        return cls(
+            site.name, site.round_seconds, site.sensors, site.channels, batteries, site.interval_seconds
+        )

@@ -1,6 +1,7 @@
 """The revisions of a log, and when each took effect."""
 
 from collections.abc import Callable, Sequence
+from typing import Final
 
 from oddspan.api import models
 from oddspan.api.backend import Unavailable
@@ -8,6 +9,8 @@ from oddspan.api.views import Views
 from oddspan.log.record import Entry
 from oddspan.log.revisions import first_round
 from oddspan.site.history import Revision
+
+SHOWN_ENDINGS: Final = 1000
 
 
 class RevisionViews:
@@ -21,6 +24,9 @@ class RevisionViews:
         self, revision: Revision, saved_rounds: int, ended: list[str] | None = None
     ) -> models.Revision:
         first, site = self._first(revision.number, saved_rounds), self._views.under(revision.number)
+        shown = (ended or [])[:SHOWN_ENDINGS]
+        outliers = [each for each in shown if each.startswith("outlier-")]
+        places = site.places([int(each.split("-")[1]) for each in outliers])
         return models.Revision(
             revision=revision.number,
             round=first,
@@ -30,7 +36,9 @@ class RevisionViews:
             sensors=site.sensors,
             channels=site.channels,
             operator=revision.operator,
-            ended_alarms=ended,
+            ended_alarms=None if ended is None else shown,
+            ended_count=None if ended is None else len(ended),
+            ended_sensors={alarm: place.name for alarm, place in zip(outliers, places, strict=True)},
         )
 
     def _first(self, revision: int, saved_rounds: int) -> int | None:

@@ -142,6 +142,7 @@ class Views:
             gateways,
             dict(stations),
             site.revision,
+            site.interval_s,
         )
 
     @cached_property

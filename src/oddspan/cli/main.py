@@ -10,6 +10,7 @@ from typing import Annotated, Final
 import typer
 
 from oddspan.cli import client, cluster, host, operate, sites, store
+from oddspan.cli.text import printable
 from oddspan.errors import UserError
 from oddspan.launch import lifeline
 
@@ -65,5 +66,5 @@ def main() -> None:
 
 
 def _refuse(message: str) -> None:
-    print(f"oddspan: {message}", file=sys.stderr)
+    print(f"oddspan: {printable(message)}", file=sys.stderr)
     sys.exit(2)

@@ -1,7 +1,12 @@
 """What is wrong with a request, in a few plain words."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any, Final
+from contextlib import suppress
+from datetime import datetime
+from typing import Annotated, Any, Final
+
+from pydantic import BeforeValidator
+from pydantic_core import PydanticKnownError
 
 MOST_TOLD: Final = 3
 _LONGEST_NAME: Final = 60
@@ -19,8 +24,6 @@ _WORDS: Final = {
     "string_type": "must be text",
     "list_type": "must be a list",
     "tuple_type": "must be a list",
-    "datetime_from_date_parsing": _A_TIME,
-    "datetime_parsing": _A_TIME,
     "datetime_type": _A_TIME,
     "greater_than": "must be more than {gt:,.15g}",
     "greater_than_equal": "must be at least {ge:,.15g}",
@@ -31,6 +34,17 @@ _WORDS: Final = {
     "literal_error": "must be {expected}",
     "value_error": "is wrong: {error}",
 }
+
+
+def _from_iso(given: object) -> datetime:
+    """Left to itself, pydantic takes any number for Unix seconds, even the date 20270308."""
+    if isinstance(given, str) and not (given.isdigit() and len(given) != len("20270308")):
+        with suppress(ValueError):
+            return datetime.fromisoformat(given.upper())
+    raise PydanticKnownError("datetime_type")
+
+
+Moment = Annotated[datetime, BeforeValidator(_from_iso)]
 
 
 def in_words(errors: Sequence[Mapping[str, Any]]) -> str:

@@ -2,7 +2,6 @@
 
 import math
 from bisect import bisect_left
-from datetime import datetime
 from typing import Annotated, Final, Literal
 
 from fastapi import APIRouter, HTTPException, Query, Response
@@ -14,6 +13,7 @@ from oddspan.alarms.notes import Act
 from oddspan.api.models import AlarmList, AlarmState, Change, Event, SensorHistory
 from oddspan.api.times import unix_ms
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
+from oddspan.web.mistakes import Moment
 from oddspan.web.routes_rounds import MAX_PAGE
 from oddspan.web.service import Service, Station, answer
 
@@ -38,6 +38,9 @@ class Acknowledgement(Signed):
 
 class Shelving(Acknowledgement):
     seconds: float = Field(ge=0, le=MAX_SHELVE_S, description="In the site's time; 0 ends a shelving")
+    notes: int | None = Field(
+        None, ge=0, le=2**62, description="That of the list in which they were seen. A newer shelf is refused"
+    )
 
 
 @router.get("/alarms", response_model=AlarmList)
@@ -46,9 +49,12 @@ async def alarms(
     state: Literal["new", "returned", "standing", "shelved"] | None = None,
     offset: Number = 0,
     limit: Limit = LISTED,
+    after: Annotated[
+        str | None, Query(description="Lists by id, from after this one, or from the first if it is empty")
+    ] = None,
 ) -> Response:
     """The alarms that are active, or that nobody has acknowledged."""
-    return await _list(station, state, offset, limit)
+    return await _list(station, state, offset, limit, after)
 
 
 @router.post("/alarms/acknowledge", response_model=AlarmList, responses=OUTDATED)
@@ -69,8 +75,8 @@ async def events(
     after: Annotated[int, Query(ge=-1, le=2**62, description="The last event that the client has")] = 0,
     limit: Annotated[int, Query(ge=0, description="At most 1,000 are given")] = 100,
     before: Annotated[int | None, Query(ge=0, description="Gives the last events before this one")] = None,
-    since: datetime | None = None,
-    until: Annotated[datetime | None, Query(description="Not included")] = None,
+    since: Moment | None = None,
+    until: Annotated[Moment | None, Query(description="Not included")] = None,
     sensor: str | None = None,
     alarm: str | None = None,
 ) -> Response:
@@ -123,9 +129,11 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
     return await station.ask(history)
 
 
-async def _list(station: Service, state: AlarmState | None, offset: int, limit: int) -> Response:
+async def _list(
+    station: Service, state: AlarmState | None, offset: int, limit: int, after: str | None = None
+) -> Response:
     def listing(index: AlarmIndex) -> Response:
-        listed = [station.views.alarm(episode) for episode in index.listed(state, offset, limit)]
+        listed = [station.views.alarm(episode) for episode in index.listed(state, offset, limit, after)]
         return answer(AlarmList(_last_round(index), index.progress.notes, index.counts(), listed))
 
     return await station.ask(listing)
@@ -134,7 +142,13 @@ async def _list(station: Service, state: AlarmState | None, offset: int, limit: 
 async def _act(station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None) -> Response:
     alarms, signed = tuple(dict.fromkeys(request.alarms)), (request.operator, request.comment)
     act = Act(nonce_for(key), alarms, *signed, lasts_ms=lasts_ms, seen_round=request.round)
-    await save_once(station, act, lambda: _require_alarms(station, act.alarms))
+
+    async def check() -> None:
+        await _require_alarms(station, act.alarms)
+        if isinstance(request, Shelving) and request.notes is not None:
+            await _require_seen_shelves(station, act.alarms, request.notes)
+
+    await save_once(station, act, check)
     return await _list(station, None, 0, LISTED)
 
 
@@ -147,6 +161,13 @@ async def _require_alarms(station: Service, alarms: tuple[str, ...]) -> None:
     await station.catch_up()
     if (unknown := await station.ask(first_unknown)) is not None:
         raise HTTPException(404, f"no alarm has the id {unknown!r}")
+
+
+async def _require_seen_shelves(station: Service, alarms: tuple[str, ...], notes: int) -> None:
+    if newer := await station.ask(
+        lambda index: [each for each in alarms if index.shelved_since(each, notes)]
+    ):
+        raise HTTPException(409, f"nothing was changed, because {newer[0]} was shelved after you saw it")
 
 
 def _last_round(index: AlarmIndex) -> int | None:

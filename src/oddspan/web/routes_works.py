@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from datetime import datetime
 from typing import Annotated, Final
 
 from fastapi import APIRouter, HTTPException, Response
@@ -14,8 +13,9 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.works import sensors_in
 from oddspan.api.models import Region, Works
 from oddspan.api.times import unix_ms
-from oddspan.log.decision import ranges
+from oddspan.log.decision import members, ranges
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
+from oddspan.web.mistakes import Moment
 from oddspan.web.routes_alarms import LISTED, Limit, Number
 from oddspan.web.service import Station, answer
 
@@ -39,8 +39,8 @@ class Box(BaseModel):
 class Planning(Signed):
     sensors: list[str] = Field([], description="By name. Those in the `region` are added")
     region: Box | None = None
-    start: datetime | None = Field(None, description="In the site's time; by default the next round")
-    end: datetime | None = None
+    start: Moment | None = Field(None, description="In the site's time; by default the next round")
+    end: Moment | None = None
     seconds: float | None = Field(None, gt=0, le=_MOST_S, description="In place of `end`")
 
     def lack(self) -> str | None:
@@ -87,7 +87,10 @@ async def plan_works(station: Station, request: Planning, idempotency_key: Key =
         next_ms = station.views.time_ms(station.watch.rounds)
         now = station.views.moment(now_ms := max(next_ms, station.now_ms() or next_ms))
         start_ms, end_ms = note.period(now_ms)
-        if note.region and not sensors_in(note.region, station.backend.site):
+        site, listed = station.backend.site, list(members(note.sensors))
+        if retired := [each for each, used in zip(listed, site.in_use(listed), strict=True) if not used]:
+            return f"{site.names[retired[0]]} is retired"
+        if note.region and not sensors_in(note.region, site):
             return "no sensor is in that region"
         if end_ms <= now_ms:
             return f"the end has passed: the site's time is {now}"

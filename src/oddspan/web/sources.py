@@ -1,7 +1,8 @@
 """Where saved rounds, values, events and alarms are read from, each as the JSON that a station serves."""
 
+from collections import deque
 from collections.abc import Iterator
-from itertools import islice
+from itertools import groupby, islice
 from pathlib import Path
 from typing import Final, Protocol
 
@@ -13,7 +14,9 @@ from oddspan.site.write import written_whole
 from oddspan.web.export import write_lines
 
 RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
-RUN_FILES["site"] = "site.json"
+RUN_FILES.update(site="site.json", layouts="layouts.jsonl")
+_AS_BEFORE: Final = b"null"
+"""In place of a layout that its revision has not changed."""
 
 
 class Source(Protocol):
@@ -36,6 +39,9 @@ class Source(Protocol):
 
     def overview(self) -> bytes:
         """An `Overview`."""
+
+    def layout(self, revision: int) -> bytes | None:
+        """None if it was not kept."""
 
 
 class RunSource:
@@ -64,6 +70,12 @@ class RunSource:
 
     def overview(self) -> bytes:
         return b"".join(self._lines("site"))
+
+    def layout(self, revision: int) -> bytes | None:
+        if not (self._folder / RUN_FILES["layouts"]).exists():
+            return None
+        kept = (line for line in islice(self._lines("layouts"), revision + 1) if line != _AS_BEFORE)
+        return b"".join(deque(kept, maxlen=1))
 
     def _lines(self, what: str) -> Iterator[bytes]:
         path = self._folder / RUN_FILES[what]
@@ -112,12 +124,17 @@ def run_source(folder: Path) -> RunSource:
 
 
 def write_run(source: Source, folder: Path) -> None:
+    revisions = list(source.revisions())
+    alike = groupby(map(source.layout, range(len(revisions))))
     items = {
         "rounds": source.rounds(range(source.saved())),
         "values": source.values(range(source.saved())),
         "events": source.events(),
         "alarms": source.alarms(),
-        "revisions": source.revisions(),
+        "revisions": iter(revisions),
+        "layouts": (
+            each if each and not at else _AS_BEFORE for _, run in alike for at, each in enumerate(run)
+        ),
         "site": iter([source.overview()]),
     }
     for what, lines in items.items():
