@@ -13,7 +13,7 @@ import numpy as np
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import UserError
-from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
 from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
 from oddspan.net.revisions import Follower
@@ -23,7 +23,7 @@ from oddspan.site.load import load_site
 from oddspan.site.model import Site, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
 
-__all__ = ["Answer", "Ask", "Finish", "Port"]
+__all__ = ["Answer", "Ask", "Finish", "Port", "roll_of"]
 
 
 class Port:
@@ -107,6 +107,7 @@ class Port:
             branches=0,
             pass_slots=0,
             revision=site.revision,
+            roll=roll_of(heard),
         )
 
     def tell(self, answer: Answer) -> None:

@@ -5,7 +5,25 @@ decide, then a Finish. Every Answer goes to every station and stands alone, so a
 over at any point.
 """
 
+from collections.abc import Collection
+
+import numpy as np
 from msgspec import Struct
+from numpy.typing import ArrayLike, NDArray
+
+
+def rolls_of_ranges(starts: ArrayLike, stops: ArrayLike) -> NDArray[np.uint64]:
+    """The roll of each range of sensors. Rolls add up modulo 2**64, so a long range costs no more work."""
+    mixed = (np.array([starts, stops]).astype(np.uint64) + 1) * 0x9E3779B97F4A7C15
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):
+        mixed = (mixed ^ mixed >> shift) * factor
+    return np.asarray(mixed[1] - mixed[0])
+
+
+def roll_of(sensors: Collection[int]) -> int:
+    """A checksum of a set of sensors."""
+    numbers = np.fromiter(sensors, np.int64, len(sensors))
+    return int(rolls_of_ranges(numbers, numbers + 1).sum())
 
 
 class Answer(Struct, frozen=True, tag="answer"):
@@ -39,6 +57,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """Of the site. Every reading that it counts was taken under the zero and channel which that gives."""
     outdated: int = 0
     """How many sensors it heard whose readings were not. It lists them as not heard."""
+    roll: int | None = None
+    """`roll_of` all that it heard, which shows that a station reads its lists as they were meant."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

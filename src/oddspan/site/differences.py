@@ -92,7 +92,11 @@ def _sensors(old: Site, new: Site, both: Ints) -> Iterator[str]:
     def zeros(site: Site, sensors: Ints) -> NDArray[np.float64]:
         return site.zeros(sensors)
 
-    for change, column in ("with a new zero", zeros), ("in another channel", channels):
+    def homes(site: Site, sensors: Ints) -> NDArray[np.str_]:
+        return np.array([*site.names[site.sensors :], ""])[site.home_of(sensors)]
+
+    columns = {"with a new zero": zeros, "in another channel": channels, "with another gateway": homes}
+    for change, column in columns.items():
 
         def describe(sensor: int, column: Callable[[Site, Ints], Any] = column) -> str:
             before, after = (_shown(column(site, np.array([sensor])).item()) for site in (old, new))

@@ -109,7 +109,7 @@ class RevisedSite(Site):
             if settings.bridge:
                 return [*found, sample_uc, site.lanes]
             nodes = np.arange(len(site.names))
-            tables = site.in_use(nodes), np.array(sample_uc)[site.channel_of]
+            tables = site.in_use(nodes), site.home, np.array(sample_uc)[site.channel_of]
             return found + [
                 each.tobytes() for each in (*tables, site.positions(nodes[: 0 if found[2] else None]))
             ]

@@ -33,7 +33,7 @@ from oddspan.mesh.radio import (
     Steps,
 )
 from oddspan.mesh.settings import Settings
-from oddspan.mesh.wire import Answer, Ask
+from oddspan.mesh.wire import Answer, Ask, roll_of
 from oddspan.site.model import hop_bytes
 from oddspan.site.survey import Survey
 
@@ -257,6 +257,7 @@ class _Gateway(_Node):
             no_reading=sorted(sensor for sensor, _, value in heard if value is None),
             branches=0,
             pass_slots=0,
+            roll=roll_of([sensor for sensor, _, _ in heard]),
         )
 
 

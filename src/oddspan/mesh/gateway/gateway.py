@@ -41,7 +41,7 @@ from oddspan.mesh.routing import beacons
 from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.timeline import WAVE_REPEATS, Timeline
-from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 
 _WORTH_A_WINDOW: Final = (1, 3, 12, 40)
 """How many newly missing sensors justify holding the verdict for each rescue of a round, in order."""
@@ -348,6 +348,7 @@ class Gateway:
             charges=[each for each in self.relay.kinds.charges(files.named) if each[0] not in files.outdated],
             revision=self._post.edition.revision,
             outdated=len(files.outdated),
+            roll=roll_of(heard),
         )
 
     def _close(self, finish: Finish | None) -> None:
