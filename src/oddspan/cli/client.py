@@ -96,17 +96,16 @@ def export(
     from rich.console import Console
     from rich.progress import track
 
+    from oddspan.cli.target import target
     from oddspan.results import Results
     from oddspan.web import export as files
-    from oddspan.web.sources import RUN_FILES
 
     kind = format or out.suffix.lower().removeprefix(".")
     if kind not in list(Format):
         raise UserError(f"{out} must end in .csv, .jsonl or .parquet, or have a --format")
     if last is not None and last < first:
         raise UserError(f"--last {last} comes before --first {first}")
-    if out.resolve() in (Path(source, name).resolve() for name in RUN_FILES.values()):
-        raise UserError(f"{out} is a file that the run wrote; choose another name")
+    file = target(out, source)
     results = Results(source, token=token, site=site)
     wanted = results.select(first, last, start, end)
     name: files.Table = table.value if table else "flags"
@@ -126,7 +125,7 @@ def export(
         else:
             files.write_lines(path, map(msgspec.json.encode, shown(results.rounds(wanted))))
 
-    files.write_whole(out, write)
+    files.write_whole(file, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)
 
 
@@ -139,14 +138,16 @@ def report(
     token: Token = None,
 ) -> None:
     """Write one page for the owner: availability, coverage, alarms and trends, revisions, batteries."""
+    from oddspan.cli.target import target
     from oddspan.report import page
     from oddspan.results import Results
     from oddspan.web.export import write_whole
 
     if out.suffix.lower() not in (".html", ".htm"):
         raise UserError(f"{out} must end in .html")
+    file = target(out, source)
     results = Results(source, token=token, site=site)
-    write_whole(out, lambda path: path.write_text(page.report(results, start, end), "utf-8"))
+    write_whole(file, lambda path: path.write_text(page.report(results, start, end), "utf-8"))
     print(printable(f"Wrote {out}"), file=sys.stderr)
 
 

@@ -324,7 +324,7 @@ def readings_settings(where: str, table: Any) -> ReadingsSettings:
         date_order=order or None,
         interval_seconds=section.number("interval_seconds", 0.001, 10**9),
         header_row=header_row,
-        first_row=section.whole("first_row", (header_row or 1) + 1, limits.MAX_HEAD_ROWS + 1),
+        first_row=section.whole("first_row", header_row or 1, limits.MAX_HEAD_ROWS + 1),
         headings={int(column): text.strip() for column, text in headings.items()} or None,
         time_column=section.listed("time_column", "headings or the numbers of columns", str, int) or None,
         am_pm=am_pm or None,

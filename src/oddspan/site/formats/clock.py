@@ -49,12 +49,12 @@ def read_stamps(
 ) -> Stamps:
     """`label` is the column's heading and unit, which may name a zone or a unit of time. Raises BadStamp.
 
-    `step_us` is the time from round to round. In a file without times, the cells are the numbers of its rows.
+    `step_us` is the time from round to round. In a file without times, the cells count its rows from 0.
     """
     form = settings.time_format or ""
     if settings.time_column == [NO_TIMES]:
-        following = np.array(cells, np.int64) - int(cells[0]) == np.arange(len(cells))
-        require(following, "the row above is no whole record, so this one's time is not known")
+        cause = "the row above is no whole record, so this one's time is not known; delete it, or write NaN"
+        require(np.array(cells, np.int64) == np.arange(len(cells)), cause)
         return _elapsed(np.arange(len(cells)) * step_us, label, settings)
     if "%" in form or not (form or is_number(cells[0])):
         if settings.start_time:

@@ -8,7 +8,7 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.site.formats.roster import Index
-from oddspan.site.formats.table import heading, shown
+from oddspan.site.formats.table import Rank, heading, of_a_record, shown
 from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
 
 _ROLES: Final = {
@@ -35,11 +35,28 @@ def _sensor_and_unit(cell: str, sensors: Index) -> tuple[int | None, str]:
     return sensor, ""
 
 
-def is_header(cells: list[str], sensors: Index) -> bool:
-    """As against a title row such as `Date,2027-03-02`."""
-    return "sensor" in map(heading, cells) or any(
-        _sensor_and_unit(cell.strip(), sensors)[0] is not None for cell in cells
-    )
+def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> Rank:
+    """A header names the time and sensors, unlike a title such as `Date,2027-03-02`, and has no numbers."""
+    asked = [each.strip().casefold() for each in stated.time_column or [] if isinstance(each, str)]
+
+    def kind(cell: str) -> str:
+        if heading(cell) in ("round", "time") or cell.casefold() in asked:
+            return "time"
+        if _sensor_and_unit(cell, sensors)[0] is not None:
+            return "sensor"
+        return "time" if role(cell) in ("time", "date") else "number" if of_a_record(cell) else role(cell)
+
+    own, headings = [kind(cell.strip()) for cell in cells], stated.headings or {}
+    plain = "number" not in own
+    given = {kind(cell) for column, cell in headings.items() if column <= len(cells)}
+    timed = "time" in (*own, *given) or bool(stated.time_column)
+    # Each record of a long file names a sensor too.
+    named = "sensor" in given or ("sensor" in own and (plain or "time" in own))
+    if not named and "time" not in own:
+        return ()
+    wide_enough = max(headings, default=0) <= len(own)
+    known, filled = sum(map(own.count, ("time", "sensor", "value"))), len(own) - own.count("")
+    return "time" in own and "sensor" in own, named and timed, wide_enough, *(plain, known, filled) * plain
 
 
 def mixed_units(units: Iterable[tuple[str, str, str]]) -> list[str]:

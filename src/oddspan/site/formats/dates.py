@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from datetime import datetime, timedelta
 from typing import Final
 
+from oddspan.site.formats.table import MONTHS
 from oddspan.site.formats.times import (
     EPOCH,
     BadStamp,
@@ -87,7 +88,7 @@ def _days(first_cells: dict[str, int], stated: str | None) -> dict[str, timedelt
 
 def _date(text: str, order: str, stated: bool) -> datetime:
     numbers = re.findall(r"\d+", text)
-    if re.search(r"jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec", text) and len(numbers) == 2:
+    if re.search(MONTHS, text) and len(numbers) == 2:
         from dateutil import parser
 
         # Whatever the text leaves out is taken from the default, so two defaults show that nothing is.

@@ -63,6 +63,10 @@ class Numerals:
                 raise BadNumber(cells.index(cell), NOT_A_NUMBER)
         return np.array([found[cell] for cell in cells], np.float64)
 
+    def reads(self, cell: str) -> bool:
+        """As a number, or as no reading."""
+        return _tidy(cell) in self._empty or is_number(cell)
+
     def _as_python_reads(self, cells: Sequence[str]) -> NDArray[np.float64] | None:
         """The quick way, which looks closely only at cells that may show a new use of the point."""
         joined = " ".join(cells)

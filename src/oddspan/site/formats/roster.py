@@ -111,6 +111,7 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         positions.append(_positions(rows, rows.floats("x", "y", "z")))
     if len(listed) == count:
         raise UserError(f"{gateways_path} lists no gateway")
+    notices += [f"{table.path}: {notice}" for table in (sensors, gateways) for notice in table.notices]
     return Roster(
         list(listed),
         np.concatenate(channel_of).astype(np.int32),

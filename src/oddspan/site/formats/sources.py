@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.columns import Columns, is_header, role
+from oddspan.site.formats.columns import Columns, header_rank, role
 from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.roster import Index
-from oddspan.site.formats.table import Rows, Table, logger_format
+from oddspan.site.formats.table import Rows, Table, logger_format, of_a_record
 from oddspan.site.settings import ReadingsSettings
 
 
@@ -48,6 +48,8 @@ def _joined(*cells: str) -> str:
 
 
 class Source(ABC):
+    first_row = 1
+
     def __init__(self, path: Path, columns: Columns, numerals: Numerals) -> None:
         self.path, self.columns, self.numerals = path, columns, numerals
         self.notices = list(columns.notices)
@@ -71,7 +73,8 @@ class Source(ABC):
 class CsvSource(Source):
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
         if kind := logger_format(path):
-            raise UserError(f"{path} is a logger's {kind} file; `oddspan import-toa5` reads those")
+            cure = "move it out of the site, and give it to `oddspan import-toa5`"
+            raise UserError(f"{path} is a logger's {kind} file; {cure}")
         self._sensors = sensors
         self._table = table = Table(
             path,
@@ -79,10 +82,27 @@ class CsvSource(Source):
             stated.encoding,
             limits.MAX_READINGS_BYTES,
             name=role,
-            fits=lambda cells: is_header(cells, sensors),
+            rank=lambda cells: header_rank(cells, sensors, stated),
             logged=stated,
         )
+        self.columns = Columns(path, table.header, table.units, sensors, stated)
+        table.look_for_records(self._is_record)
         super().__init__(path, Columns(path, table.header, table.units, sensors, stated), table.numerals)
+        self.first_row = table.first_row
+
+    def _is_record(self, row: list[str]) -> bool:
+        columns, numerals = self.columns, self._table.numerals
+        cells = [cell.strip() for cell in row] + [""] * (len(self._table.header) - len(row))
+        values = [cells[n] for n in ([columns.value] if columns.long else columns.of_sensors.values())]
+        if not all(map(numerals.reads, values)):
+            return False
+        if not columns.by_rows:
+            clock = columns.clock[0] if columns.clock else columns.round or 0
+            return of_a_record(cells[clock]) and any(values)
+        # A title has a label before its numbers, and a sensor's name may be a number.
+        labelled = not (numerals.reads(cells[0]) or of_a_record(cells[0]))
+        names = row == self._table.own_header and all(self._sensors.get(cell) is not None for cell in values)
+        return max(len(row), 1) > max(columns.read) * (not any(values)) and not (labelled or names)
 
     def batches(self) -> Iterator[Batch]:
         columns = self.columns

@@ -17,26 +17,38 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.numerals import NOT_A_NUMBER, BadNumber, Numerals
-from oddspan.site.settings import ReadingsSettings, how_to_set, suggest
+from oddspan.site.formats.numerals import NOT_A_NUMBER, BadNumber, Numerals, is_number
+from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set, suggest
 
 BATCH_CELLS: Final = 60_000
 TITLE_ROWS: Final = 60
 """How far down the header may be."""
 SEPARATORS: Final = ",;\t|"
+MONTHS: Final = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
 COMPARED_ROWS: Final = 10
 """A last cell was cut if it is shorter than its like in each of so many rows above."""
-_OF_A_RECORD: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
-"""A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
+_A_TIME: Final = re.compile(
+    rf"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-−+\d])\d\d?:\d\d|^\d{{8}}|(?i:(\b|\d)({MONTHS})[a-z]*\W*\d\d?\W*\d)"
+)
 _SETTING: Final = re.compile(r"\s*[^\W\d][^=:]*(=|(?<!\d):)")
 """Such as `T0 =08:50:00` or `Zero: 08:50`, which catman writes for each column under the header."""
 _CUT: Final = "left out as unfinished"
 _SHORT: Final = "read, though short; delete what was cut off"
 _REMARK: Final = "left out as a remark"
+_ABOVE: Final = "left out, though it looks like a record, for lying above the header or first_row"
+_QUOTED: Final = "a quote that opens here takes in the records below it"
+
+Rank = tuple[int, ...]
+"""How much a row is like the header. The first that begins with True is taken, and an empty one never."""
 
 
 def shown(cell: str) -> str:
     return repr(cell if len(cell) <= 40 else cell[:40] + "…")
+
+
+def of_a_record(cell: str) -> bool:
+    """A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
+    return bool(_A_TIME.search(cell) and not _SETTING.match(cell)) or is_number(cell)
 
 
 def heading(cell: str) -> str:
@@ -80,11 +92,13 @@ def logger_format(path: Path) -> str | None:
     return found[1].decode() if found else None
 
 
-def _cells(line: str, separator: str) -> list[str]:
+def _row(lines: Sequence[str], separator: str) -> tuple[list[str], int]:
+    """The cells of the first row, and how many lines it takes."""
+    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
     try:
-        return next(csv.reader([line], delimiter=separator, skipinitialspace=True))
+        return next(reader, []), reader.line_num
     except csv.Error:
-        return []
+        return [], 1
 
 
 def check_size(path: Path, max_bytes: int) -> None:
@@ -95,9 +109,9 @@ def check_size(path: Path, max_bytes: int) -> None:
 class Table:
     """A file whose header is the first row that has one of the spellings of each `needed` column.
 
-    A row that also `fits` is preferred. A table of a logger's records is `logged` under some settings. There
-    any rows under the header that hold no number or time describe the columns; in others, only rows that
-    begin with an empty cell do.
+    A table of a logger's records is `logged` under some settings, and may `rank` its rows instead. There any
+    rows under the header that hold no number or time describe the columns; in others, only rows that begin
+    with an empty cell do. Every row is then a record, a blank or part of the head, or is named in a notice.
     """
 
     def __init__(
@@ -108,31 +122,63 @@ class Table:
         max_bytes: int = limits.MAX_TABLE_BYTES,
         *,
         name: Callable[[str], str] = heading,
-        fits: Callable[[list[str]], bool] = bool,
+        rank: Callable[[list[str]], Rank] | None = None,
         logged: ReadingsSettings | None = None,
     ) -> None:
         check_size(path, max_bytes)
-        self.path, self._encoding, self._name, self._fits = path, encoding, name, fits
-        self.logged, stated = logged is not None, logged or ReadingsSettings()
+        self.path, self._encoding, self._name, self._rank = path, encoding, name, rank
+        self._needed = [column.split("|") for column in needed]
+        self.logged, self._stated = logged is not None, logged or ReadingsSettings()
+        stated = self._stated
         with open_text(path, encoding) as file:
-            self.header_row, self.separator, header = (
-                self._header_at(file, stated.header_row)
-                if stated.header_row
-                else self._find_header(file, [column.split("|") for column in needed])
-            )
-            file.seek(0)
-            self._head = list(islice(file, max(self.header_row, (stated.first_row or 0) - 1)))
-            if not stated.first_row:
-                self._head += takewhile(self._describes_columns, islice(file, TITLE_ROWS))
-        self.header = headed(path, header, stated)
+            lines = list(islice(file, max(stated.header_row or 0, stated.first_row or 0) + 2 * TITLE_ROWS))
+        self.header_row, self.separator = self._find_header(lines)
+        header, height = _row(lines[self.header_row - 1 :], self.separator)
+        self._wrapped = height - 1
+        """The header's further lines, which a spreadsheet does not count as rows."""
+        self._head = lines[: max(self.header_row, (stated.first_row or 0) - 1) + self._wrapped]
+        if not stated.first_row:
+            self._head += takewhile(self._describes_columns, lines[len(self._head) :])
+        self.own_header, self.header = header, headed(path, header, stated)
         self.headings = [name(cell) for cell in self.header]
-        self.title = _cells(next(filter(str.strip, self._head)), self.separator)
-        under = _cells(next(filter(str.strip, self._head[self.header_row :]), ""), self.separator)
-        self.units = [cell.strip() for cell in under] + [""] * (len(header) - len(under))
+        self.title = self._cells(next(filter(str.strip, self._head)))
         self.numerals = Numerals(self.separator, stated.decimal_mark, stated.missing or ())
         self._odd_rows: dict[str, list[int]] = {}
+        self._is_record: Callable[[list[str]], bool] = self._fills_needed
         self._ended = True
         """The last line that was read has its end."""
+        if not rank:
+            self.look_for_records(self._fills_needed)
+
+    @property
+    def first_row(self) -> int:
+        return len(self._head) + 1 - self._wrapped
+
+    @property
+    def units(self) -> list[str]:
+        under = self._cells(next(filter(str.strip, self._head[self.header_row + self._wrapped :]), ""))
+        return [cell.strip() for cell in under] + [""] * (len(self.header) - len(under))
+
+    def look_for_records(self, is_record: Callable[[list[str]], bool]) -> None:
+        """No row of the head is passed over in silence if it could be read as a record."""
+        self._is_record, stated = is_record, self._stated
+        timeless = stated.time_column == [NO_TIMES] and not stated.first_row
+        for number, line in enumerate(self._head, 1):
+            if not is_record(self._cells(line)):
+                if timeless and number > self.header_row and line.strip():
+                    self._note("taken for units, so the times count from the row below", number)
+            elif number < self.header_row and self.logged and not stated.header_row:
+                cure = f"move the header to the top, or {how_to_set('header_row')} to leave such rows out"
+                raise self.error(number, f"a record above the header in row {self.header_row}; {cure}")
+            elif number < self.header_row or number < (stated.first_row or 0):
+                self._note(_ABOVE, number)
+            elif timeless and not re.search(r"\w", line):
+                raise self.error(number, f"this could be a record, or units; {how_to_set('first_row')}")
+            else:
+                if number == self.header_row:
+                    self._note("read as a record, not as a header; if it is none, set first_row", number)
+                self._wrapped = min(self._wrapped, max(number - 1 - self.header_row, 0))
+                del self._head[number - 1 :]
 
     @property
     def notices(self) -> list[str]:
@@ -142,49 +188,57 @@ class Table:
             for what, rows in self._odd_rows.items()
         ]
 
+    def _note(self, what: str, row: int) -> None:
+        self._odd_rows.setdefault(what, []).append(row)
+
+    def _cells(self, line: str) -> list[str]:
+        return _row([line], self.separator)[0]
+
+    def _fills_needed(self, row: list[str]) -> bool:
+        cells = dict(zip(self.headings, row, strict=False))
+        needed = ["".join(cells.get(name, "") for name in spellings) for spellings in self._needed]
+        return all(needed) and any(map(of_a_record, needed))
+
     def _describes_columns(self, line: str) -> bool:
-        cells = _cells(line, self.separator)
-        plain = (cell for cell in cells if not _SETTING.match(cell))
+        cells = self._cells(line)
         return (
             line.count('"') % 2 == 0
             and (self.logged or not cells or cells[0].strip() in ("", "-"))
-            and (cells[:1] == ["TS"] or not any(map(_OF_A_RECORD.search, plain)))  # TOA5 allows the unit 1
+            and (cells[:1] == ["TS"] or not any(map(of_a_record, cells)))  # TOA5 allows the unit 1
         )
 
-    def _header_at(self, file: TextIO, number: int) -> tuple[int, str, list[str]]:
-        line = next(islice(file, number - 1, None), "")
-        separator = max(
-            SEPARATORS, key=lambda mark: (self._fits(_cells(line, mark)), len(_cells(line, mark)))
-        )
-        if not line.strip():
-            raise self.error(number, "this is the header_row, and it is empty")
-        return number, separator, _cells(line, separator)
+    def _lacking(self, cells: list[str]) -> list[list[str]]:
+        headings = set(map(self._name, cells))
+        return [spellings for spellings in self._needed if headings.isdisjoint(spellings)]
 
-    def _find_header(self, file: TextIO, needed: list[list[str]]) -> tuple[int, str, list[str]]:
-        nearest: tuple[list[list[str]], int, list[str]] | None = None
-        unfit = None
-        for number, line in enumerate(islice(file, TITLE_ROWS), 1):
-            for separator in SEPARATORS:
-                cells = _cells(line, separator)
-                headings = set(map(self._name, cells))
-                missing = [spellings for spellings in needed if headings.isdisjoint(spellings)]
-                if not missing and len(cells) > 1:
-                    if self._fits(cells):
-                        return number, separator, cells
-                    unfit = number, separator, cells
-                elif self._fits is not bool and len(cells) > 1 and self._fits(cells):
-                    unfit = number, separator, cells
-                if len(missing) < len(nearest[0] if nearest else needed):
-                    nearest = missing, number, cells
-        if unfit:
-            return unfit
-        if nearest is None or not nearest[0]:
-            columns = ", ".join(" or ".join(spellings) for spellings in needed)
-            cure = f"; {how_to_set('header_row', 'headings')}" * (self._fits is not bool)
+    def _by_headings(self, cells: list[str]) -> Rank:
+        found = len(self._needed) - len(self._lacking(cells))
+        return (found == len(self._needed), found) if found else ()
+
+    def _find_header(self, lines: list[str]) -> tuple[int, str]:
+        """The first of the rows that are most like a header, and its separator."""
+        rank, stated = self._rank or self._by_headings, self._stated.header_row
+        if stated and not "".join(lines[stated - 1 : stated]).strip():
+            raise self.error(stated, "this is the header_row, and it is empty")
+        best: tuple[Rank, int, str] = (), 0, ""
+        for number in [stated] if stated else range(1, min(len(lines), TITLE_ROWS) + 1):
+            rows = {mark: _row(lines[number - 1 :], mark)[0] for mark in SEPARATORS}
+            ranks = {mark: rank(cells) if len(cells) > 1 else () for mark, cells in rows.items()}
+            mark = max(rows, key=lambda m: (ranks[m], sum(map(of_a_record, rows[m])), len(rows[m])))
+            if stated or ranks[mark][:1] == (True,):
+                return number, mark
+            if ranks[mark] > best[0]:
+                best = ranks[mark], number, mark
+        _, number, mark = best
+        if not number:
+            columns = ", ".join(" or ".join(spellings) for spellings in self._needed)
+            cure = f"; {how_to_set('header_row', 'headings')}" * bool(self._rank)
             raise UserError(f"{self.path} has no header row of two or more columns with {columns}{cure}")
-        missing, number, cells = nearest
-        found = ", ".join(map(shown, cells[:8]))
-        raise UserError(f"{self.path}, row {number}: no column {missing[0][0]!r}; the header has {found}")
+        if not self._rank:
+            cells = _row(lines[number - 1 :], mark)[0]
+            found = ", ".join(map(shown, cells[:8]))
+            raise self.error(number, f"no column {self._lacking(cells)[0][0]!r}; the header has {found}")
+        return number, mark
 
     def error(self, row: int, cause: str) -> UserError:
         return UserError(f"{self.path}, row {row}: {cause}")
@@ -215,11 +269,13 @@ class Table:
             # The added blank line comes out as a row of its own, unless an open quote has swallowed it.
             lines = chain(self._records(body, by_hand) if self.logged else body, ["\n"])
             reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True)
-            first, above = len(self._head) + 1, deque[list[str]](maxlen=COMPARED_ROWS)
+            first, above = self.first_row, deque[list[str]](maxlen=COMPARED_ROWS)
             try:
                 while rows := list(islice(reader, max(3, BATCH_CELLS // width))):
                     numbers: Sequence[int] = range(first, first + len(rows))
                     first, last = first + len(rows), rows[-1]
+                    if reader.line_num > first - self.first_row:
+                        self._look_within_quotes(numbers, rows)
                     filled = ("".join(row[1:]).strip() for row in rows)
                     if set(map(len, rows)) != {width} or not all(filled) or not self._ended:
                         found = list(zip(numbers, rows, strict=True))
@@ -234,19 +290,28 @@ class Table:
                     if rows:
                         yield Rows(self, numbers, list(chain.from_iterable(rows)))
             except csv.Error as error:
-                raise self.error(
-                    len(self._head) + reader.line_num, f"{error}; is a quote left open?"
-                ) from None
+                cause = f"{error}; is a quote left open?"
+                raise self.error(self.first_row - 1 + reader.line_num, cause) from None
         if last:
             raise self.error(first - 1, "a quote is left open")
 
+    def _look_within_quotes(self, numbers: Sequence[int], rows: list[list[str]]) -> None:
+        """A note may run over several lines, but not over other records."""
+        for number, row in zip(numbers, rows, strict=True):
+            lines = self.separator.join(row).splitlines()
+            if len(lines) > 1 and sum(self._is_record(line.split(self.separator)) for line in lines) > 1:
+                if self.logged:
+                    raise self.error(number, f"{_QUOTED}; delete the quote")
+                self._note(_QUOTED, number)
+
     def _records(self, lines: Iterator[str], by_hand: bool) -> Iterator[str]:
         """Downloads that were joined repeat the head of the file, which becomes blank lines."""
-        head = {*self._head, "\ufeff" + self._head[0]}
-        for number, line in enumerate(lines, len(self._head) + 1):
+        plain = [line for line in self._head if not self._is_record(self._cells(line))]
+        head = {*plain, *("\ufeff" + line for line in plain[:1])}
+        for number, line in enumerate(lines, self.first_row):
             self._ended = line[-1] in "\r\n"
             if torn := not by_hand and line.count('"') % 2:
-                self._odd_rows.setdefault(_CUT, []).append(number)
+                self._note(_CUT, number)
             yield "\n" if torn or line in head else line
 
     def _whole(
@@ -260,13 +325,13 @@ class Table:
             like = [len(other[end].strip()) for other in others if any(other[end : end + 1])]
             clipped = 0 < len(row[end].strip()) < min(like, default=0)
             short = len(row) < min(read, max(map(len, others), default=read))
-            if not re.match(r"\W*\d", row[0]) and not "".join(row[1:]).strip():
-                self._odd_rows.setdefault(_REMARK, []).append(number)
+            if not (re.match(r"\W*\d", row[0]) or "".join(row[1:]).strip() or self._is_record(row)):
+                self._note(_REMARK, number)
             elif (short and clipped) if by_hand else (short or (unended and (clipped or not row[end]))):
-                self._odd_rows.setdefault(_CUT, []).append(number)
+                self._note(_CUT, number)
             else:
                 if (short and row[end]) or (unended and like and len(row[end].strip()) < like[-1]):
-                    self._odd_rows.setdefault(_SHORT, []).append(number)
+                    self._note(_SHORT, number)
                 above.append(row)
                 yield number, row
 

@@ -52,7 +52,8 @@ class TimedReadings:
         with TemporaryFile() as scratch, self._naming_rows():
             for batch in self._source.batches():
                 if self._source.columns.by_rows:
-                    batch = batch._replace(stamps=self._source.numbered(list(map(str, batch.rows))))
+                    places = [str(row - self._source.first_row) for row in batch.rows]
+                    batch = batch._replace(stamps=self._source.numbered(places))
                 self._survey(batch)
                 pickle.dump(batch, scratch)
             if not self._first_rows:

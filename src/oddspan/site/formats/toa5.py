@@ -61,6 +61,9 @@ def import_toa5(
     """Write the folder's readings.csv, and the rest of a site if it has none. Returns a report."""
     files = find_files(folder) if folder.exists() else {}
     old = [files[name] for name in ("readings.csv", "readings.parquet") if name in files]
+    for path in (folder / "readings.csv", *old):
+        if path.exists() and any(each.exists() and path.samefile(each) for each in paths):
+            raise UserError(f"the import would overwrite {path}, which it reads; move that out of the site")
     if old and not replace:
         raise UserError(f"{old[0]} exists already; add --replace to overwrite it")
     stated, channels = _site(folder, files) if files else (ReadingsSettings(), {})
