@@ -113,6 +113,7 @@ class Columns:
         self.read = {column for column in (*used, *self.of_sensors.values()) if column is not None} or {0}
         unread = [column for column, cell in enumerate(header) if cell and column not in self.read]
         self._refuse_other_clocks(unread)
+        unread = [n for n in unread if not sensors.passes_over(_ANNOTATION.sub("", header[n]))]
         self.notices = [f"not read: the column {shown(header[column])}" for column in unread]
         if not self.long and len(self.of_sensors) < len(sensors.numbers):
             self._refuse_strangers(unread, sensors)
@@ -166,8 +167,7 @@ class Columns:
     def _refuse_strangers(self, unread: list[int], sensors: Index) -> None:
         """While a sensor lacks a column, one that has no known use is more likely that one, misspelt."""
         for column in unread:
-            known = self._roles[column] in ("aside", "time", "date")
-            if not (known or sensors.passes_over(_ANNOTATION.sub("", self._header[column]))):
+            if self._roles[column] not in ("aside", "time", "date"):
                 raise UserError(
                     f"{self._path}, column {column + 1}: {sensors.why_not(self._header[column])} (the "
                     "columns must be round or time, and then sensor and value, or one for each sensor); "

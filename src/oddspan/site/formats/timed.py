@@ -37,8 +37,14 @@ class TimedReadings:
     stamps: Stamps
 
     def __init__(
-        self, source: Source, sensors: int, settings: ReadingsSettings, round_seconds: float
+        self,
+        source: Source,
+        sensors: int,
+        settings: ReadingsSettings,
+        round_seconds: float,
+        grid: Timeline | None = None,
     ) -> None:
+        self._grid = grid
         self._source, self._settings, self._round_us = source, settings, round(round_seconds * SECOND_US)
         self._first_rows: list[int] = []
         self._rounds: list[int] = []
@@ -63,11 +69,14 @@ class TimedReadings:
             self.stamps = read_stamps(
                 list(source.stamps), source.columns.label, self._settings, source.numerals, step_us
             )
-            series = self._series(scratch)
-            self.timeline, notices = lay_out(self.stamps, series, self._interval_us(series))
-            self.notices += notices
+            self.timeline = self._grid or self._laid_out(self._series(scratch))
             for batch, times in self._replay(scratch):
                 yield batch._replace(rounds=self.timeline.rounds(times)), self.timeline.nearness(times)
+
+    def _laid_out(self, series: list[Times]) -> Timeline:
+        timeline, notices = lay_out(self.stamps, series, self._interval_us(series))
+        self.notices += notices
+        return timeline
 
     def written(self, stamp: int) -> str:
         return list(self._source.stamps)[stamp]
