@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import event, played, routes_of, unreached
 from harness.sites import random_site
 from oddspan.mesh.install import Kit
@@ -41,6 +42,22 @@ def test_the_worst_off_sensor_lasts_six_years_over_a_whole_rotation(tmp_path):
     assert (meters.total_uc / meters.rounds).max() < THREE_YEARS_UC / 2
 
 
+@known_issue("growing each tree takes the bridge to 12% of raw")
+def test_the_bridges_first_rounds_stay_under_a_tenth_of_raw(tmp_path):
+    write_generated(tmp_path / "site", Bridge(spans=1, rounds=14, seed=3))
+    radio = played(load_site(tmp_path / "site")).radio[6:]
+    assert np.mean([row.air_bytes / row.raw_bytes for row in radio]) < 0.1
+
+
+@known_issue("on a small bridge the worst-off sensor spends up to a fifth more")
+@pytest.mark.parametrize("sensors", [200, 600])
+def test_a_small_bridge_lasts_as_long_as_under_packed(tmp_path, sensors):
+    write_generated(tmp_path / "site", Bridge(1, sensors, 20, 5))
+    site = load_site(tmp_path / "site")
+    ours, rival = (played(site, protocol=each, warmup=4).meters.total_uc for each in ("detector", "packed"))
+    assert ours.max() < 1.02 * rival.max()
+
+
 def reboot(site, node, slot, seconds=2):
     off, on = slot / 100, slot / 100 + seconds
     return event(site, 0, off, "sensor_off", node), event(site, 0, on, "sensor_on", node)
@@ -63,12 +80,24 @@ class Metered:
             result = yield step
 
 
-def test_a_reboot_costs_under_10_000_uc_and_the_sensor_is_usually_covered_in_its_first_whole_round(tmp_path):
+def scattered_reboots(folder, rounds):
     """Each is off for up to eight rounds. Beacons come only once a round has missed it."""
-    site, rng = random_site(tmp_path, "strip", 700, rounds=38, degree=14), np.random.default_rng(0)
+    site, rng = random_site(folder, "strip", 700, rounds=rounds, degree=14), np.random.default_rng(0)
     nodes = rng.choice(site.sensors, 60, replace=False).tolist()
     slots = rng.integers(2 * site.round_slots, 22 * site.round_slots, len(nodes)).tolist()
     reboots = [reboot(site, node, slot, rng.uniform(3, 240)) for node, slot in zip(nodes, slots, strict=True)]
+    return site, nodes, reboots
+
+
+@known_issue("with the trains and repairs that follow, a reboot costs about 17,000 µC")
+def test_a_reboot_costs_under_10_000_uc_in_all(tmp_path):
+    site, nodes, reboots = scattered_reboots(tmp_path, 34)
+    meters = played(site, *(each for pair in reboots for each in pair), warmup=0).meters
+    assert (meters.total_uc - play(site, warmup=0).meters.total_uc)[nodes].mean() < 10_000
+
+
+def test_a_reboot_costs_under_10_000_uc_and_the_sensor_is_usually_covered_in_its_first_whole_round(tmp_path):
+    site, nodes, reboots = scattered_reboots(tmp_path, 38)
     costs = []
     with booted(lambda firmware: Metered(firmware, costs)):
         result = played(site, *(each for pair in reboots for each in pair))
@@ -119,6 +148,6 @@ def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed, burst_slots):
     for name in ("boot_sensor", "boot_gateway"):
         boot = getattr(Kit, name)
         monkeypatch.setattr(Kit, name, lambda *args, boot=boot: Garbled(boot(*args), rng))
-    protocol, rounds = ("classic", 12) if seed % 2 else ("detector", 28)
+    protocol, rounds = "classic" if seed % 2 else "detector", 32
     site = random_site(tmp_path, "strip", 200, rounds=rounds, degree=12, seed=seed, burst_slots=burst_slots)
     assert len(play(site, protocol, seed).decisions) == rounds

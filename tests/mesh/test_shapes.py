@@ -85,3 +85,8 @@ def test_a_mesh_that_reboots_finds_the_clock_in_rounds_of_any_length(tmp_path, r
 def test_any_shape_of_mesh_is_covered(tmp_path, shape, sensors, degree):
     site = random_site(tmp_path, shape, sensors, rounds=100, degree=degree)
     assert set(statuses(site)) == {"complete"}
+
+
+def test_a_chain_of_100_hops_decides_every_round(tmp_path):
+    site = random_site(tmp_path, "chain", 400, rounds=6, degree=8)
+    assert [decision.status for decision in played(site).decisions] == ["complete"] * 6

@@ -1,9 +1,11 @@
 """A sensor's whole state, packed, at its peak within a round."""
 
+import tomllib
 from functools import lru_cache
 from types import FunctionType, GeneratorType, MethodType
 
 import numpy as np
+import pytest
 
 from harness.scenes import event, played, routes_of, subtree
 from harness.sites import edit_site
@@ -128,18 +130,19 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
     assert 2000 < peak_bytes(site, *events, rounds=4) < LIMIT_BYTES
 
 
-def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):
+@pytest.mark.parametrize("steps", [1, 3])
+def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path, steps):
     def lowered(settings):
         lines = []
         for line in settings.splitlines():
             if not line.startswith("threshold"):
                 lines.append(line)
             if line.startswith("resolution"):
-                lines.append(f"threshold = {line.split('=')[1]}")
+                lines.append(f"threshold = {steps * tomllib.loads(line)['resolution']:.6g}")
         return "\n".join(lines)
 
     site = bridge(tmp_path / "site", lowered)
-    assert {channel.threshold_steps for channel in site.channels} == {1}
+    assert {channel.threshold_steps for channel in site.channels} == {steps}
     assert 2000 < peak_bytes(site, rounds=4) < LIMIT_BYTES
 
 

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer
@@ -15,6 +16,7 @@ from oddspan.site.write import write_generated
 from oddspan.station.turns import Turns
 
 AWAY_FROM = 3
+GUESTS_STAY = known_issue("guests go home only with a later tree")
 
 
 @pytest.fixture(scope="module")
@@ -46,10 +48,10 @@ def span(site, row):
     return set(site.share(3, row).tolist())
 
 
-def test_a_short_partition_moves_few_sensors_and_costs_nothing_once_it_is_over(site, wire):
+def test_a_short_partition_moves_no_sensor_and_costs_nothing_once_it_is_over(site, wire):
     wire.cut = range(AWAY_FROM, AWAY_FROM + 3)
     decisions = played(site, rounds=10).decisions
-    assert max(map(len, wire.guests.values())) <= site.sensors // 100
+    assert not any(wire.guests.values())
     assert [decision.status for decision in decisions[wire.cut.stop :]] == ["complete"] * 4
 
 
@@ -64,13 +66,33 @@ def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_gu
     assert unreached(decisions[-1]) == span(site, 2) - {site.sensors + 2}
 
 
-@pytest.mark.parametrize("fault", ["wire", "power"])
-def test_neighbours_cover_an_absent_gateways_sensors_and_lose_none_of_their_own(site, wire, fault):
+@pytest.mark.parametrize("away", [3, *(pytest.param(away, marks=GUESTS_STAY) for away in (5, 14))])
+def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_of_its_sensors(site, wire, away):
+    wire.cut = range(AWAY_FROM, AWAY_FROM + away)
+    death = wire.cut.stop + 3
+    decisions = played(site, *power(site, span(site, 2), death, 3, "off"), rounds=death + 3).decisions
+    assert all(unreached(decision) <= span(site, 2) for decision in decisions[death:])
+
+
+def long_absence(site, wire, fault):
+    """The round in which the middle gateway is back, and every round's decision."""
     back, gateway = AWAY_FROM + 18, site.sensors + 1
     events = [event(site, AWAY_FROM, 0, "gateway_off", gateway), event(site, back, 0, "gateway_on", gateway)]
     if fault == "wire":
         wire.cut, events = range(AWAY_FROM, back), []
-    decisions = played(site, *events).decisions
+    return back, played(site, *events).decisions
+
+
+@GUESTS_STAY
+@pytest.mark.parametrize("fault", ["wire", "power"])
+def test_a_gateway_gets_all_its_sensors_back_at_once(site, wire, fault):
+    back, decisions = long_absence(site, wire, fault)
+    assert not any(wire.guests[number] for number in range(back + 3, len(decisions)))
+
+
+@pytest.mark.parametrize("fault", ["wire", "power"])
+def test_neighbours_cover_an_absent_gateways_sensors_and_lose_none_of_their_own(site, wire, fault):
+    back, decisions = long_absence(site, wire, fault)
     assert len(wire.guests[back - 1]) > len(span(site, 1)) * 0.9
     assert all(unreached(decision) <= span(site, 1) for decision in decisions)
     assert {decision.status for decision in decisions} == {"complete", "partial"}
@@ -121,12 +143,24 @@ def test_a_relay_that_dies_soon_after_the_stations_return_costs_only_its_own_rea
     assert unreached(decisions[-1]) == {relay, *leaves}
 
 
-@pytest.mark.parametrize(("seed", "away"), [(603, 50), (641, 12), (630, 12), (644, 25), (620, 12), (707, 25)])
-def test_no_round_of_a_hand_back_loses_one_sensor_in_a_hundred(tmp_path, seed, away):
-    write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
-    site = load_site(tmp_path / "bridge")
+def return_of_a_gateway(folder, seed, away):
+    """On a bridge of three spans: the site, and who is unreached in each round from the return on."""
+    write_generated(folder / "bridge", Bridge(3, 2000, None, seed))
+    site = load_site(folder / "bridge")
     gateway, back = [site.sensors + 1], 4 + away
     events = *power(site, gateway, 4, 6, "off"), *power(site, gateway, back, 6, "on")
-    lost = [unreached(each) for each in played(site, *events, seed=seed, rounds=back + 12).decisions[back:]]
+    decisions = played(site, *events, seed=seed, rounds=back + 12).decisions
+    return site, [unreached(each) for each in decisions[back:]]
+
+
+@pytest.mark.parametrize(("seed", "away"), [(603, 50), (641, 12), (630, 12), (644, 25), (620, 12), (707, 25)])
+def test_no_round_of_a_hand_back_loses_one_sensor_in_a_hundred(tmp_path, seed, away):
+    site, lost = return_of_a_gateway(tmp_path, seed, away)
     assert max(len(now - before) for before, now in pairwise(lost[1:])) <= site.sensors // 100
     assert len(lost[-1]) <= site.sensors // 100
+
+
+@GUESTS_STAY
+def test_the_hand_back_on_a_bridge_is_over_within_twelve_rounds(tmp_path, wire):
+    return_of_a_gateway(tmp_path, 641, 12)
+    assert not wire.guests[max(wire.guests)]

@@ -1,9 +1,13 @@
-"""Relays that die one after another, so that the last repair leaves no time to refine."""
+"""A dead relay costs only its own reading, also where its repair is long or late."""
 
+from itertools import pairwise
+
+import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import event, played, routes_of, subtree, unreached
-from harness.sites import random_site
+from harness.sites import random_readings, random_site, write_site
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -36,3 +40,32 @@ def test_a_mesh_too_deep_for_a_repair_and_a_query_is_mended_once_the_round_is_de
     assert max(route.ring for route in routes.values()) > 30 and sizes[relay] > 100
     decision = played(deep, event(deep, 5, 25, "sensor_off", relay)).decisions[7]
     assert (decision.status, unreached(decision)) == ("partial", {relay})
+
+
+def test_a_chain_of_40_hops_gets_a_tree_that_can_be_repaired(tmp_path):
+    chain = random_site(tmp_path, "chain", 160, rounds=12, degree=8)
+    routes = routes_of(chain)
+    relay = min(range(chain.sensors), key=lambda node: abs(len(subtree(routes, node)) - 30))
+    assert unreached(played(chain, event(chain, 4, 29.9, "sensor_off", relay)).decisions[-1]) == {relay}
+
+
+@known_issue("a sensor that has just joined makes no offer, so a row of orphans takes three rounds")
+def test_a_row_of_orphans_is_back_in_the_round_after_their_parents_death(tmp_path):
+    """Only the first of sensor 0's children hears anyone else."""
+    row = range(3, 9)
+    links = [(9, 0), (9, 1), (1, 2), (2, 3), *((0, node) for node in row), *pairwise(row)]
+    small = write_site(tmp_path, random_readings(9, 4), links, events=[(2, 0, "sensor_off", 0)])
+    assert unreached(played(small).decisions[3]) == {0}
+
+
+@known_issue("the repair leaves no time for the queries")
+@pytest.mark.parametrize("second", [4.5, 5.5, 6.5])
+def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report(tmp_path, second):
+    rng = np.random.default_rng(0)
+    readings = np.rint(rng.uniform(0, 5 * 700, 700) + rng.normal(0, 20, (7, 700)))
+    channels = {"strain": {"k": 10, "threshold": 60, "top": 20}}
+    even = random_site(tmp_path, "strip", 700, degree=14, seed=1, readings=readings, channels=channels)
+    routes = routes_of(even)
+    spine = {node for node in range(even.sensors) if routes[node].spine}
+    end = max(node for node in spine if spine.isdisjoint(routes[node].children))
+    assert played(even, event(even, 6, second, "sensor_off", end)).decisions[-1].status == "partial"

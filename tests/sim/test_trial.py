@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import played
-from harness.sites import random_site, write_site
+from harness.sites import random_readings, random_site, write_site
 from oddspan.cli.sites import check
 from oddspan.net.life import life_words, projected_uc
 from oddspan.sim import trial as trials
@@ -22,10 +23,14 @@ def without_readings(site):
     return load_site(site.folder, need_readings=False)
 
 
-def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_path):
+def bell_curve(sensors, rounds):
     rng = np.random.default_rng(5)
-    readings = np.rint(rng.normal(0, 80, 300) + rng.normal(0, 3, (200, 300)))
-    site = random_site(tmp_path, "strip", 300, readings=readings, degree=14)
+    return np.rint(rng.normal(0, 80, sensors) + rng.normal(0, 3, (rounds, sensors)))
+
+
+@pytest.mark.parametrize("readings", [bell_curve, random_readings])
+def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_path, readings):
+    site = random_site(tmp_path, "strip", 300, readings=readings(300, 200), degree=14)
     result, trial = played(site), trial_of(without_readings(site))
     air_bytes, raw_bytes = np.sum([(row.air_bytes, row.raw_bytes) for row in result.radio[20:]], axis=0)
     assert trial.worst_uc == pytest.approx(
@@ -35,14 +40,15 @@ def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_pat
     assert not list(trial.warnings())
 
 
-def test_a_query_that_lists_every_reading_is_named_as_the_cause_of_a_short_life(tmp_path):
-    options = {"rounds": 3, "degree": 14, "capacity_mah": 250}
-    usual = trial_of(random_site(tmp_path / "usual", "strip", 1000, **options))
-    dear = trial_of(
-        random_site(tmp_path / "dear", "strip", 1000, channels={"c": {"k": 3, "top": 1000}}, **options)
-    )
+@pytest.mark.parametrize(
+    "sensors", [pytest.param(400, marks=known_issue("a small mesh costs as much whatever is asked")), 1000]
+)
+def test_a_query_that_lists_every_reading_is_named_as_the_cause_of_a_short_life(tmp_path, sensors):
+    options, channels = {"rounds": 3, "degree": 14, "capacity_mah": 250}, {"c": {"k": 3, "top": sensors}}
+    usual = trial_of(random_site(tmp_path / "usual", "strip", sensors, **options))
+    dear = trial_of(random_site(tmp_path / "dear", "strip", sensors, channels=channels, **options))
     assert dear.worst_uc > 1.15 * usual.worst_uc
-    assert "will not last 3 years; a verdict lists 1,000 readings" in next(dear.warnings())
+    assert f"will not last 3 years; a verdict lists {sensors:,} readings" in next(dear.warnings())
 
 
 def test_check_warns_of_a_shallow_mesh_and_of_dear_sampling_before_there_are_readings(tmp_path, capsys):

@@ -2,6 +2,8 @@
 
 import pytest
 
+from harness.known import known_issue
+from harness.log.stations import BrokenPromise
 from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
@@ -21,3 +23,18 @@ MESHES = {
 def test_the_mesh_recovers(case):
     result = simulate(list(MESHES).index(case), **STORM | MESHES[case])
     assert result.statuses["complete"] and result.statuses["partial"]
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(40167, 50738, 51175, 50351, 70194, 102981, 103286),
+        pytest.param(50740, marks=known_issue("a sensor never rejoins", BrokenPromise)),
+    ],
+)
+def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
+    assert simulate(seed).statuses["complete"]
+
+
+def test_a_long_round_whose_repairs_always_run_out_of_time():
+    assert simulate(35, protocol="packed", degree=3, shape="disc", mesh_faults=1).statuses["complete"]

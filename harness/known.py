@@ -1,0 +1,8 @@
+"""The mark of a test that shows one of the README's known issues."""
+
+import pytest
+
+
+def known_issue(reason, raises=AssertionError):
+    """The test must fail, and by its own assertion. Once it passes, the mark and the README's line go."""
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
