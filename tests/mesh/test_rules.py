@@ -6,6 +6,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh import timeline
@@ -121,6 +122,18 @@ def test_2_a_report_that_arrives_costs_no_acknowledgement(tmp_path):
     with rewritten(uplink.report, "& 1:", "& 0:"), watched(Duty, "_seek", lambda *_: 1) as doubts:
         acks()
     assert len(doubts) >= site.rounds * site.sensors
+
+
+@known_issue("a few reports ask for an acknowledgement though no frame is lost")
+def test_2_no_report_of_a_strip_costs_an_acknowledgement(tmp_path):
+    site = random_site(tmp_path, "strip", 100, rounds=3, loss=0)
+    assert sum(each.acks for each in played(site).meters.airtime) == 0
+
+
+def test_3_rounds_stay_complete_when_the_gateways_main_link_is_cut(site, routes):
+    main = max(routes[SENSORS].children, key=lambda node: len(subtree(routes, node)))
+    decisions = played(site, cut(site, routes, main), rounds=3).decisions
+    assert [decision.status for decision in decisions] == ["complete"] * 3
 
 
 def test_3_a_named_value_is_counted_only_if_no_summary_has_counted_it(tmp_path):
@@ -369,6 +382,12 @@ def test_9_round_0_starts_again_if_the_survey_is_badly_wrong(tmp_path):
     assert sum(each.link.origin > 0 for each in sensors.values()) > 0.9 * SENSORS
     with patch.object(gateway, "_WRONG_SURVEY_PART", 0):
         assert play(site, events=deaths, rounds=1).decisions[0].covered < 0.9 * SENSORS
+
+
+@known_issue("on a deep strip, round 0 has no time to grow a tree and start again")
+def test_9_round_0_of_a_deep_strip_starts_again_too(site, routes):
+    deaths = [event(site, 0, 0, "link_loss", node, routes[node].parent, 1.0) for node in range(0, SENSORS, 2)]
+    assert len(lost(site, *deaths, rounds=1)[0]) <= SENSORS // 100
 
 
 def test_10_the_least_worn_of_the_gateways_neighbours_has_the_shift(tmp_path):

@@ -61,6 +61,7 @@ def test_a_seed_repeats_its_run():
         (planted.stale_plan_merged, HARD_PRESSED, MISCOUNT),
         (planted.mixed_files, HARD_PRESSED, MISCOUNT),
         (planted.dropped_subtree, HARD_PRESSED, MISCOUNT),
+        (planted.dropped_subtree, MESH_ONLY, MISCOUNT + "|no power"),
         (planted.counted_by_both_gateways, HARD_PRESSED | {"gateways": 3}, MISCOUNT + "|do not add up"),
         (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
         (planted.always_certain, MESH_ONLY, "not as certain"),
