@@ -6,7 +6,7 @@ import pytest
 
 import oddspan
 from harness.sites import with_cells
-from harness.web.helpers import http
+from harness.web.helpers import http, without
 from oddspan import client
 from oddspan.api import revisions
 from oddspan.cli import main
@@ -56,19 +56,15 @@ def test_a_date_without_hyphens_is_a_date_and_other_numbers_are_refused(cluster)
 def test_a_revision_counts_all_the_alarms_that_it_ended_and_names_retired_sensors(cluster, monkeypatch):
     monkeypatch.setattr(revisions, "SHOWN_ENDINGS", 2)
     cluster.save(outliers=[1, 2, 3], times=3)
-    cluster.edit(sensors=without("S1", "S2", "S3"), links=without("S1", "S2", "S3"))
+    cluster.edit(**without("S1", "S2", "S3"))
     cluster.save()
     revision = get(cluster, "revisions").json()[1]
     assert revision["ended_count"] == 3
     assert revision["ended_sensors"] == {"outlier-1-2": "S1", "outlier-2-2": "S2"}
 
 
-def without(*names):
-    return lambda rows: [row for row in rows if not set(names) & set(row.values())]
-
-
 def test_works_on_a_retired_sensor_are_refused(cluster):
-    cluster.edit(sensors=without("S1"), links=without("S1"))
+    cluster.edit(**without("S1"))
     cluster.save()
     refusal = post(cluster, "works", sensors=["S2", "S1"], seconds=600)
     assert (refusal.status_code, refusal.json()["detail"]) == (

@@ -4,15 +4,27 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
-from oddspan.api.models import Event
+from oddspan.api.models import Alarm, Event, Place, Round
+from oddspan.report.losses import Roster
 from oddspan.report.service import seconds
+
+
+class Group(NamedTuple):
+    """`size` sensors, with the names and places of the first."""
+
+    size: int
+    names: list[str]
+    places: list[Place]
 
 
 @dataclass
 class Case:
     events: list[Event]
     """Up to the period's end, of the alarms that were active in it or changed in it."""
+    wanting: Group | None = None
+    """Of an active alarm that sensors share, those that keep it so at the period's end, if that is known."""
 
     @cached_property
     def rises(self) -> list[Event]:
@@ -25,6 +37,11 @@ class Case:
     @cached_property
     def worst(self) -> Event:
         return max(self.rises, key=lambda each: each.severity)
+
+    @property
+    def shown(self) -> Event:
+        """The rise that gives its severity: that of the alarm that stands, if one does."""
+        return self.worst if self.cleared else self.rises[-1]
 
     @cached_property
     def cleared(self) -> Event | None:
@@ -56,8 +73,18 @@ class Case:
 
     @cached_property
     def uncertain(self) -> bool:
-        """No round proved any of its alarms against what the unreached sensors might have read."""
-        return all(each.uncertain for each in {each.alarm: each for each in self.events}.values())
+        """No round proved the alarm that stands, or else any, against what unreached sensors might read."""
+        lasts = {each.alarm: each for each in self.events}.values() if self.cleared else [self.latest]
+        return all(each.uncertain for each in lasts)
+
+    @cached_property
+    def since(self) -> Event:
+        """The first rise of its newest alarm."""
+        return next(each for each in self.rises if each.alarm == self.latest.alarm)
+
+    def active_in(self, rounds: range) -> int:
+        """How many of its alarms. The others were only acted on."""
+        return self.alarms - sum(e.change == "cleared" and e.round < rounds.start for e in self.events)
 
     @cached_property
     def actions(self) -> list[Event]:
@@ -76,10 +103,28 @@ def cases(events: Iterable[Event], rounds: range) -> list[Case]:
         if own[-1].round >= rounds.start or not any(each.change == "cleared" for each in own):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
     found = [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]
-    return sorted(
-        found,
-        key=lambda case: (case.uncertain, -case.worst.severity, bool(case.cleared), case.events[0].number),
-    )
+    return sorted(found, key=_gravity)
+
+
+def _gravity(case: Case) -> tuple[int | str, ...]:
+    """Among equals the order is the dashboard's: new, standing, shelved, and then the newest first."""
+    state = bool(case.cleared), case.shelved, case.acknowledged
+    return case.uncertain, -case.shown.severity, *state, -case.since.round, case.since.alarm
+
+
+def wanting(rise: Event, listed: Alarm | None, last_heard: Round | None, roster: Roster) -> Group | None:
+    """The sensors that keep a shared alarm active. It is `listed` only if the period reaches the present."""
+    if listed:
+        sensors = listed.sensors
+        return Group(sensors.count, sensors.names, roster.within(sensors.ranges)[: len(sensors.names)])
+    if rise.kind == "low_battery" or not (last_heard and roster.whole and rise.sensors.exact):
+        return None
+    places = roster.within(rise.sensors.ranges)
+    if last_heard.round >= rise.round:
+        missing = {*last_heard.unreached, *(last_heard.no_reading if rise.kind == "no_reading" else ())}
+        places = [place for place in places if place.name in missing]
+    places, size = places[: len(rise.sensors.names)], len(places)
+    return Group(size, [place.name for place in places], places)
 
 
 def works_in(events: Iterable[Event], rounds: range, start_s: float) -> list[list[Event]]:

@@ -11,9 +11,10 @@ import jinja2
 from oddspan.api.models import Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
-from oddspan.report.cases import Case, cases, works_in
+from oddspan.report.cases import Case, cases, wanting, works_in
+from oddspan.report.losses import Losses
 from oddspan.report.plot import Plot, Tick, plot, time_ticks
-from oddspan.report.service import Period, Service, seconds
+from oddspan.report.service import Period, Service, seconds, usual_interval_s
 from oddspan.results import Results, When, moment
 
 MOST_TRENDS: Final = 20
@@ -22,6 +23,10 @@ MOST_ROWS: Final = 300
 _PLAYED_OUT: Final = "the readings have ended"
 """A station's reason for making no more rounds that is no outage: the site's own time has ended."""
 _POINTS: Final = 150
+_PACING_ROUNDS: Final = 50
+"""So many rounds on each side of a period help to tell its usual interval, as it may hold only one."""
+_MOST_PACING_ROUNDS: Final = 1000
+_NO_ROUND: Final = "no saved round lies in that period"
 _SLICES: Final = 120
 _LEAST_MARGIN_ROUNDS: Final = 20
 
@@ -41,8 +46,11 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     # In this order and only once, as a live station saves rounds meanwhile.
     status, whole = results.status(), results.select()
     rounds = results.select(last=whole.stop - 1, start=start, end=end)
-    if not rounds:
-        raise UserError("no saved round lies in that period" if whole else "no round has been saved")
+    if not (whole and rounds.stop):
+        raise UserError(_NO_ROUND if whole else "no round has been saved")
+    # A period within an outage has no rounds, and goes by the one before it.
+    judged = rounds or range(rounds.stop - 1, rounds.stop)
+    (last,) = results.rounds(judged[-1:])
     overview = results.overview()
     since_s = moment(start, time.min).timestamp() if start else None
     until_s = round(moment(end, time.max).timestamp()) if end else None
@@ -51,27 +59,41 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         since_s if rounds.start > 0 else None,
         until_s if present or rounds.stop < whole.stop else None,
         present,
+        seconds(last.time),
     )
-    service = Service.of(results.rounds(rounds), overview.round_seconds, period)
+    near = whole[max(0, judged.start - _PACING_ROUNDS) : judged.stop + _PACING_ROUNDS]
+    stated_s = overview.interval_seconds or overview.round_seconds
+    usual_s = usual_interval_s(results.rounds(near[:_MOST_PACING_ROUNDS]), stated_s, overview.round_seconds)
+    revisions = results.revisions(judged)
+    losses = Losses(revisions, results.layout, usual_s)
+    service = Service.of(results.rounds(rounds), losses, usual_s, period)
+    if service.end_s <= service.start_s:
+        raise UserError(_NO_ROUND)
     # An action in a standstill follows the last round, and may yet lie after the period.
     events = [e for e in results.events(range(rounds.stop)) if until_s is None or seconds(e.time) <= until_s]
     found = cases(events, rounds)
+    if shared := [case for case in found if not (case.cleared or case.worst.reading)]:
+        now = results.alarms() if rounds.stop == whole.stop else ()
+        listed, roster = {each.id: each for each in now if not each.cleared}, losses.roster(last.revision)
+        for case in shared:
+            case.wanting = wanting(case.since, listed.get(case.since.alarm), losses.last_heard, roster)
     outliers = [case for case in found if case.worst.reading]
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
-    revisions = results.revisions(rounds)
     trends = [(case, _trend(case, rounds, values, revisions)) for case in outliers[:MOST_TRENDS]]
+    longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
         site=overview,
         rounds=rounds,
         service=service,
+        losses=losses,
         slices=service.slices(_SLICES),
         times=time_ticks(service.start_s, service.end_s),
-        gaps=sorted(
-            sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)[:MOST_ROWS], key=lambda g: g.start_s
-        ),
-        begins_late=since_s is not None and service.start_s - since_s > overview.round_seconds,
-        ends_early=until_s is not None and until_s - service.end_s > overview.round_seconds,
+        gaps=sorted(longest[:MOST_ROWS], key=lambda gap: gap.start_s),
+        longest_part=next((gap for gap in longest if gap.what == "part"), None),
+        begins_late=since_s is not None and service.start_s - since_s > usual_s,
+        ends_early=until_s is not None and until_s - service.end_s > usual_s,
         cases=found,
+        alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,
         lesser=_listed(outliers[MOST_TRENDS:]),
         others=_listed([case for case in found if not case.worst.reading]),

@@ -15,15 +15,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.api.models import Round, Status
+from oddspan.report.losses import Losses
 
 _STANDSTILL: Final = 1.5
 """Two rounds that lie so many usual intervals apart have a standstill between them."""
 
-Lack = Literal["standstill", "refused", "incomplete", "blind"]
+Lack = Literal["standstill", "refused", "incomplete", "blind", "part"]
 
 
 class Gap(NamedTuple):
-    """A time without an exact verdict on every channel. `rounds` is empty for a standstill."""
+    """A time without an exact verdict on the whole structure. `rounds` is empty for a standstill."""
 
     start_s: float
     end_s: float
@@ -47,6 +48,8 @@ class Period(NamedTuple):
     until_s: float | None = None
     present: Status | None = None
     """The station's, if the last round is its newest."""
+    before_s: float = 0
+    """The time of the round before it, for a period that has none of its own."""
 
 
 class _Tally(NamedTuple):
@@ -69,14 +72,18 @@ def seconds(time: str) -> float:
     return datetime.fromisoformat(time).timestamp()
 
 
+def usual_interval_s(rounds: Iterable[Round], stated_s: float, least_s: float) -> float:
+    """Records that were logged by the hour are played one a round. One step alone may be a standstill."""
+    steps = np.diff([seconds(each.time) for each in rounds])
+    return max(least_s, float(np.quantile(steps, 0.25, method="lower")) if len(steps) > 1 else stated_s)
+
+
 @dataclass
 class Service:
     start_s: float
     end_s: float
     statuses: Counter[str]
     gaps: list[Gap]
-    absences: Counter[str]
-    """By sensor, the exact rounds that did not cover it."""
     thinnest: _Tally | None
     small_channels: list[str]
     """Those with too few sensors to be judged even when none is missing. That is no gap."""
@@ -85,42 +92,44 @@ class Service:
     """The time that was available, and that was covered, up to each edge."""
 
     @classmethod
-    def of(cls, rounds: Iterable[Round], round_s: float, period: Period) -> "Service":
-        tallies, absences = [], Counter[str]()
+    def of(cls, rounds: Iterable[Round], losses: Losses, usual_s: float, period: Period) -> "Service":
+        """`losses` is filled on the way."""
+        tallies = []
         for each in rounds:
             tallies.append(_tally(each))
-            absences.update([*each.unreached, *each.no_reading] if tallies[-1].exact else ())
+            losses.take(each)
+        losses.close()
         starts_s = np.maximum.accumulate([each.time_s for each in tallies])
-        # Records that were logged by the hour are played one a round.
-        steps = np.diff(starts_s)
-        usual_s = max(round_s, float(np.quantile(steps, 0.25, method="lower")) if len(steps) > 1 else 0)
-        followed = np.append(steps <= _STANDSTILL * usual_s, False)
+        followed = np.diff(starts_s, append=np.inf) <= _STANDSTILL * usual_s
         ends_s = np.where(followed, np.roll(starts_s, -1), starts_s + usual_s)
-        start_s, end_s = _reach(period, float(starts_s[0]), float(ends_s[-1]), usual_s)
+        if tallies:
+            start_s, end_s = _reach(period, float(starts_s[0]), float(ends_s[-1]), usual_s)
+        else:
+            start_s, end_s = _reach(period, period.before_s + usual_s, period.before_s + usual_s, usual_s)
+            start_s = max(start_s, period.since_s or start_s)
 
-        small = {(each.revision, name) for each in tallies if not each.missing for name in each.too_few}
-        lacks = [_lack(each, small) for each in tallies]
+        lacks = [_lack(each, losses) for each in tallies]
         shares = [
             (not lack, each.exact * each.covered / max(1, each.covered + each.missing))
             for each, lack in zip(tallies, lacks, strict=True)
         ]
-        totals_s = np.cumsum([(0, 0), *(np.array(shares) * (ends_s - starts_s)[:, None])], axis=0)
+        totals_s = np.cumsum([(0, 0), *(np.reshape(shares, (-1, 2)) * (ends_s - starts_s)[:, None])], axis=0)
         gaps = [*_runs(tallies, lacks, starts_s, ends_s), *_standstills(starts_s, ends_s, start_s, end_s)]
         return cls(
             start_s,
             end_s,
             Counter(each.status for each in tallies),
             sorted(gaps, key=lambda gap: gap.start_s),
-            absences,
             max((each for each in tallies if each.exact), key=lambda each: each.missing, default=None),
-            sorted({name for _, name in small}),
-            np.column_stack([starts_s, ends_s]).ravel(),
-            totals_s.repeat(2, axis=0)[1:-1].T,
+            sorted(set().union(*losses.small.values())),
+            np.concatenate([[start_s], np.column_stack([starts_s, ends_s]).ravel(), [end_s]]),
+            totals_s.repeat(2, axis=0).T,
         )
 
     @property
-    def exact_rounds(self) -> int:
-        return self.statuses["complete"] + self.statuses["partial"]
+    def outages(self) -> int:
+        """Gaps that follow one another without a break, as at a restart, count as one."""
+        return len({gap.start_s for gap in self.gaps} - {gap.end_s for gap in self.gaps})
 
     @property
     def lost_s(self) -> float:
@@ -128,10 +137,10 @@ class Service:
 
     @property
     def stopped_s(self) -> float:
-        """When the gaps began that lead without a break up to the period's end."""
+        """When the gaps began that lead without a break up to the period's end, but for those of a part."""
         start_s = self.end_s
         for gap in reversed(self.gaps):
-            start_s = gap.start_s if gap.end_s >= start_s else start_s
+            start_s = gap.start_s if gap.end_s >= start_s and gap.what != "part" else start_s
         return start_s
 
     @property
@@ -139,7 +148,7 @@ class Service:
         return self.slices(1)[0]
 
     def slices(self, most: int) -> list[Slice]:
-        edges_s = np.linspace(self.start_s, self.end_s, min(most, self.statuses.total()) + 1)
+        edges_s = np.linspace(self.start_s, self.end_s, min(most, self.statuses.total() or 1) + 1)
         shares = (
             np.diff(np.interp(edges_s, self._edges_s, own)) / np.diff(edges_s) for own in self._totals_s
         )
@@ -154,19 +163,21 @@ def _tally(round: Round) -> _Tally:
     return _Tally(*head, *counts, round.revision, too_few, len(round.channels))
 
 
-def _lack(tally: _Tally, small: set[tuple[int, str]]) -> tuple[Lack, tuple[str, ...]] | None:
+def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:
     if not tally.exact:
         return "refused" if tally.status == "refused" else "incomplete", (
             tally.reason,
         ) if tally.reason else ()
     nothing_judged = len(tally.too_few) == tally.channels
-    blind = tuple(name for name in tally.too_few if nothing_judged or (tally.revision, name) not in small)
-    return ("blind", blind) if blind else None
+    blind = tuple(
+        name for name in tally.too_few if nothing_judged or name not in losses.small[tally.revision]
+    )
+    return ("blind", blind) if blind else ("part", ()) if losses.lacks_a_part(tally.round) else None
 
 
 def _reach(period: Period, start_s: float, end_s: float, usual_s: float) -> tuple[float, float]:
     """Less than a round beyond the rounds is only the way in which they fall."""
-    since_s, until_s, present = period
+    since_s, until_s, present, _ = period
     if present:
         now_s = _site_time_s(present, end_s, usual_s)
         until_s = now_s if until_s is None else min(until_s, now_s)

@@ -1,0 +1,130 @@
+"""The owner's report agrees with the roster and the alarms, whatever the period."""
+
+import re
+from html import unescape
+
+import numpy as np
+import pytest
+
+import oddspan
+from harness.sites import write_site
+from harness.web.fake import served
+from harness.web.helpers import small_site, with_sensor
+from oddspan.errors import UserError
+from oddspan.report.page import report
+from tests.web import dashboard
+from tests.web.test_report import act, save_from
+
+cluster = pytest.fixture(dashboard.one_station)
+
+
+def words(source, start=None, end=None):
+    page = report(oddspan.Results(source.urls[0] if hasattr(source, "urls") else source), start, end)
+    return " ".join(unescape(re.sub("<[^>]*>", " ", re.sub("</?bdi>", "", page.split("<body>")[1]))).split())
+
+
+@pytest.mark.parametrize("how", ["unreached", "no_reading"])
+def test_a_lasting_loss_of_a_part_is_a_gap_with_its_place_and_time(cluster, how):
+    cluster.save(times=10)
+    cluster.save(**{how: [(20, 40)]}, times=20)
+    cluster.save(times=10)
+    text = words(cluster)
+    assert "all the time" not in text and "Availability 50.00% 1 gap, 10 min in all" in text
+    assert "20 sensors at x 200 to 390, y 0, z 0 to 19 m, for 10 min from 2027-03-02 08:35:00" in text
+    assert "had not resumed" not in text
+
+
+def test_passing_losses_and_a_few_dead_sensors_are_no_gap_but_are_told(cluster):
+    for number in range(12):
+        cluster.save(unreached=[(0, 2), (4 + number % 4 * 8, 12 + number % 4 * 8)])
+    text = words(cluster)
+    assert "Availability 100% 0 gaps" in text and "all the time" not in text
+
+
+def test_a_small_channel_is_no_gap_while_another_lacks_a_sensor(tmp_path):
+    site = small_site(tmp_path)
+    with served(site, tmp_path) as cluster:
+        size = int((site.channel_of == 1).sum())
+        cluster.edit(toml={f"k = {site.channels[1].k}": f"k = {size}"})
+        cluster.save(too_few=[1], unreached=[(1, 2)], times=6)
+        text = words(cluster)
+    assert "Availability 100%" in text and "Too few sensors read vibration" in text
+
+
+def test_one_round_of_slow_records_stands_for_their_interval(cluster):
+    for hours in range(0, 96, 12):
+        save_from(cluster, 60 * hours, 1)
+    for end in "2027-03-03T12:00", "2027-03-03":
+        assert "Availability 100%" in words(cluster, "2027-03-03", end)
+
+
+def test_a_period_inside_an_outage_was_not_monitored(cluster):
+    save_from(cluster, 0, 10, outliers=[3])
+    save_from(cluster, 120, 10)
+    text = words(cluster, "2027-03-02T09:00", "2027-03-02T10:00")
+    assert "Availability 0.00% 1 gap, 60 min in all" in text and "The gravest is S3" in text
+    for start, end in ("2027-03-02T08:31:10", "2027-03-02T08:31:20"), ("2027-03-01", "2027-03-01"):
+        with pytest.raises(UserError, match="no saved round lies"):
+            words(cluster, start, end)
+
+
+def test_one_restart_is_one_gap(cluster):
+    save_from(cluster, 0, 10)
+    save_from(cluster, 15, 2, status="refused")
+    save_from(cluster, 16, 2, status="incomplete")
+    save_from(cluster, 17, 10)
+    assert "1 gap, 12 min in all" in words(cluster)
+
+
+def test_a_sensor_is_credited_only_with_rounds_in_which_it_was_in_the_roster(cluster):
+    cluster.save(times=18)
+    cluster.edit(**with_sensor("NEW"))
+    number = cluster.site.number("NEW")
+    cluster.save(unreached=[(number, number + 1)], times=3)
+    cluster.save()
+    assert "NEW 3 25.00%" in words(cluster)
+
+
+def test_the_gravest_goes_by_the_alarms_that_stand(cluster):
+    cluster.save(outliers={10: (9000, 3000)}, times=3)
+    cluster.save(times=12)
+    cluster.save(outliers={20: (900, 330)}, times=3)
+    cluster.save(outliers={10: (600, 41), 20: (900, 330)}, times=3)
+    text = words(cluster)
+    assert "The gravest is S20" in text and "S10 strain Severity 1 " in text
+
+
+def test_of_equally_grave_alarms_the_first_on_the_dashboard_is_named(cluster):
+    cluster.save(outliers=[10], times=3)
+    cluster.save(outliers=[10, 20], times=3)
+    assert "The gravest is S20" in words(cluster)
+    act(cluster, "outlier-20-5", "Seen")
+    assert "The gravest is S10" in words(cluster)
+
+
+def test_a_shared_alarm_names_only_the_sensors_that_keep_it_active(cluster):
+    cluster.save(unreached=[(0, 30)], times=12)
+    cluster.save(unreached=[(25, 26)], times=15)
+    expected = "The gravest is 1 of 30 sensors unreached, at x 250, y 0, z 5 m"
+    assert expected in words(cluster) and "S0, S1" not in words(cluster)
+    cluster.save(times=15)
+    assert expected in words(cluster, end="2027-03-02T08:42")
+
+
+def test_an_alarm_that_was_only_acknowledged_in_the_period_did_not_clear_in_it(cluster):
+    cluster.save(outliers=[10], times=3)
+    cluster.save(times=27)
+    act(cluster, "outlier-10-2", "Seen late")
+    text = words(cluster, "2027-03-02T08:42")
+    assert "There was no alarm in this period." in text and "0 alarms in the period" in text
+    assert "Seen late" in text and "1 alarm cleared during it" in words(cluster)
+
+
+def test_a_run_keeps_its_roster_and_one_without_it_still_shows_the_gap(tmp_path):
+    readings = np.tile(np.arange(24.0), (20, 1))
+    readings[5:15, 12:] = np.nan
+    site = write_site(tmp_path / "site", readings, [(sensor, 24) for sensor in range(24)])
+    out = oddspan.run(site.folder, tmp_path / "out", hosts=1).folder
+    assert "12 sensors at x" in words(out)
+    (out / "layouts.jsonl").unlink()
+    assert "Availability 50.00%" in words(out)
