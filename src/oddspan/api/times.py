@@ -34,7 +34,7 @@ class Times:
     def __init__(self, backend: DatedLog, saved_rounds: Callable[[], int]) -> None:
         self._backend = backend
         self._saved_rounds = saved_rounds
-        self._calendar = Calendar.of(backend.site)
+        self._calendar = Calendar.of(backend.site, lambda: backend.site)
         self._stored_ms = lru_cache(_CACHED_ROUNDS)(backend.time_ms)
 
     def of_round(self, round: int) -> str:

@@ -69,6 +69,7 @@ def check(
         site = load_site(folder, need_readings=False)
         notices, reach = site.check(), reach_of(site)
         history = History.played(site)
+        notices += [each for each in history.check_readings() if each not in notices]
     history.require_sound_k()
     rounds = "endless" if site.endless else f"{site.rounds:,}" if site.rounds else "no readings yet"
     print(site.name)

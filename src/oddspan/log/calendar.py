@@ -44,9 +44,11 @@ class Calendar:
         """The last saved round, if that has a time."""
 
     @classmethod
-    def of(cls, site: Site) -> Self:
+    def of(cls, site: Site, revised: Callable[[], Site] | None = None) -> Self:
+        """`revised` gives the site by its log, whose rounds an edited folder may not have."""
+
         def readings_ms(number: int) -> int | None:
-            time = site.time_of(number)
+            time = (revised() if revised else site).time_of(number)
             return None if time is None else round(time.timestamp() * 1000)
 
         return cls(round(site.round_seconds * 1000), readings_ms)

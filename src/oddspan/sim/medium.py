@@ -51,7 +51,7 @@ class World:
     """By how much a sensor's clock runs fast."""
     events: Sequence[Event] = ()
     values: Readings | None = None
-    """In their channels' units, for the sensors that a revision has calibrated."""
+    """In their channels' units, for calibrated sensors. A letter may outrun its revision."""
     retired: Set[int] = frozenset()
 
 
@@ -396,7 +396,8 @@ class Medium:
                 else:  # a late scan has overrun a whole round
                     readings = self.world.readings(asked // round_slots).tolist()
                 value = readings[node.row] if node.inbox is None else None
-                if self._values and len(node.step) > 2 and (calibration := node.step[2]):
+                if len(node.step) > 2 and (calibration := node.step[2]):
+                    assert self._values
                     raw = self._values(asked // round_slots).item(node.row)
                     value = to_step(raw, calibration.zero, calibration.resolution)
                 resume(node, None if value is None or value != value else int(value), slot)

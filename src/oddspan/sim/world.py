@@ -39,7 +39,7 @@ def build_world(
     own = (_addressed(site, event) for event in site.events) if site.renumbered else site.events
     timeline = sorted([*own, *events], key=lambda event: event.slot)
     addresses, (a, b, loss) = site.addresses(nodes), site.links(nodes)
-    values = site.values(nodes) if site.revision else None
+    values = site.values(nodes)
     return World(
         nodes=addresses.tolist(),
         gateways={int(node) - site.sensors: int(site.addresses([node])[0]) for node in nodes[len(sensors) :]},
@@ -47,7 +47,7 @@ def build_world(
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
         meters=Meters(sample_uc[site.channels_of(sensors)], site.round_seconds, site.battery, warmup),
-        readings=_as_installed(site, nodes, values) if values else site.readings(nodes),
+        readings=_as_installed(site, nodes, values) if site.revision else site.readings(nodes),
         boot=boot,
         flash=flash,
         drift_ppm=lambda node: random.Random(seed << 32 | node).uniform(-drift_ppm, drift_ppm),

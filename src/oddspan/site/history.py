@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import accumulate
@@ -13,6 +14,7 @@ from msgspec import Struct
 from oddspan.errors import UserError
 from oddspan.site.differences import differences
 from oddspan.site.files import SCRIPT, SiteFiles
+from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.load import open_files
 from oddspan.site.model import Site
 from oddspan.site.revised import RevisedSite
@@ -57,7 +59,13 @@ class History:
         history = cls.begin(local)
         while revision := history.next_scripted():
             history = history.then(revision)
+        history.check_readings()
         return history
+
+    def check_readings(self) -> list[str]:
+        """As `Site.check`, for what the later revisions read."""
+        recording, revised = self.site.recording, [site.gauges for site in self.sites[1:] if site.gauges]
+        return recording.check(revised) if recording else []
 
     @property
     def site(self) -> Site:
@@ -84,6 +92,7 @@ class History:
         site.check()
         if scripted is None:
             _require_sound_k(site, self.site)
+            _require_readings(site, self.site)
         return Revision(len(self.revisions), files, tuple(differences(self.site, site)), comment, scripted)
 
     def require_round(self, site: Site) -> None:
@@ -127,6 +136,14 @@ class History:
 
     def _revised(self, files: SiteFiles, saved: bool) -> Site:
         return RevisedSite(open_files(files, saved), self.site, self.local)
+
+
+def _require_readings(site: Site, before: Site) -> None:
+    """Only if it reads anything new. A full disk stops no revision."""
+    new, old = site.gauges, before.gauges
+    if site.recording and new and not (old and old.manner == new.manner and set(old.names) >= set(new.names)):
+        with suppress(NoScratchError):
+            site.recording.check([new])
 
 
 def _require_sound_k(site: Site, before: Site | None = None) -> None:

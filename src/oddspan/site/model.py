@@ -7,13 +7,13 @@ process pays only for what it uses.
 
 import hashlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import astuple
 from datetime import datetime, timedelta
 from functools import cached_property
 from pathlib import Path
-from typing import Final, Literal, NamedTuple
+from typing import TYPE_CHECKING, Final, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -21,6 +21,9 @@ from numpy.typing import ArrayLike, NDArray
 from oddspan.site.files import SiteFiles, read_script
 from oddspan.site.settings import SLOTS_PER_SECOND, Channel, SiteSettings
 from oddspan.site.survey import Extent, Survey
+
+if TYPE_CHECKING:
+    from oddspan.site.recording import Gauges, Recording
 
 __all__ = ["Action", "Channel", "Event", "Links", "Readings", "Site", "hop_bytes", "to_steps"]
 
@@ -106,6 +109,10 @@ class Site(ABC):
     """Under the revision before."""
     renumbered = False
     """Some revision has changed the list of nodes, so their numbers may not be their places in it."""
+    gauges: "Gauges | None" = None
+    """None unless its sensors are listed in a table."""
+    recording: "Recording | None" = None
+    """The folder's readings file, if it has one."""
 
     def __init__(self, folder: Path, settings: SiteSettings, paths: dict[str, Path]) -> None:
         self.folder, self.settings, self.paths = folder, settings, paths
@@ -256,8 +263,8 @@ class Site(ABC):
     def values(self, nodes: ArrayLike) -> Readings:
         """Like `readings`, but in the channels' units, and before `zero` is subtracted."""
 
-    def values_by_name(self, names: Sequence[str], roster: Iterable[str] = ()) -> Readings:
-        """For sensors of another revision's `roster`. A name that the readings lack has none."""
+    def values_by_name(self, names: Sequence[str]) -> Readings:
+        """For sensors of another revision. A name that the readings lack has none."""
         nodes = np.full(len(names), self.sensors)
         for row, name in enumerate(names):
             with suppress(KeyError):

@@ -34,6 +34,9 @@ class RevisedSite(Site):
         """Of the listed nodes. None while those are their own, which spares a vast site any table."""
         self._owners: dict[tuple[int, bool], Ints] = {}
         self._first: Site = previous._first if isinstance(previous, RevisedSite) else previous or listed
+        self.gauges, self.recording = listed.gauges, (previous or local).recording
+        if self.recording and listed.gauges and not previous:
+            self.recording = self.recording.begun_with(listed.gauges)
         if previous:
             self.revision = previous.revision + 1
             self.lanes = _lanes(previous, [channel.name for channel in self.channels])
@@ -142,15 +145,15 @@ class RevisedSite(Site):
 
     @property
     def rounds(self) -> int:
-        return self._local.rounds
+        return self.recording.contents.rounds if self.recording else self._local.rounds
 
     @property
     def start(self) -> datetime | None:
-        return self._local.start
+        return self.recording.contents.start if self.recording else self._local.start
 
     @property
     def interval_s(self) -> float:
-        return self._local.interval_s
+        return (self.recording and self.recording.contents.interval_s) or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
@@ -220,11 +223,11 @@ class RevisedSite(Site):
         nodes = np.asarray(nodes, np.int64)
         if self._numbers is None and self._listed.settings.bridge:
             return self._listed.values(nodes)
-        source = self._listed if self._listed.settings.bridge else self._local
         wanted = self.in_use(nodes) & (nodes < self.sensors)
-        roster = (self._listed.names[sensor] for sensor in range(self._listed.sensors))
         names = [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
-        return source.values_by_name(names, roster)
+        if self.recording and self.gauges:
+            return self.recording.values(self.gauges, names)
+        return (self._listed if self.settings.bridge else self._local).values_by_name(names)
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:
         """A node stays on its first host for ever."""

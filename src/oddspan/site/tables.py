@@ -1,6 +1,5 @@
 """A site whose roster, links and readings are tables in its folder."""
 
-from collections.abc import Iterable, Sequence
 from datetime import datetime
 from functools import cached_property, partial
 from io import BytesIO
@@ -15,11 +14,11 @@ from oddspan.errors import UserError
 from oddspan.site import graph, limits
 from oddspan.site.formats.cache import cached
 from oddspan.site.formats.events import event_notices, read_events
-from oddspan.site.formats.roster import Index, Roster, read_roster, some
-from oddspan.site.formats.sources import CsvSource, Source
-from oddspan.site.formats.spool import Contents, Spool, SpoolWriter
+from oddspan.site.formats.roster import Index, read_roster, some
+from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
+from oddspan.site.recording import Copy, Gauges, Recording
 from oddspan.site.settings import SiteSettings
 
 _LISTED_IN: Final = "sensors.csv or gateways.csv"
@@ -29,7 +28,6 @@ class TableSite(Site):
     def __init__(self, folder: Path, settings: SiteSettings, files: dict[str, Path], lenient: bool) -> None:
         super().__init__(folder, settings, files)
         self._radio, self._encoding, self._lenient = settings.radio, settings.readings.encoding, lenient
-        self._raw: dict[tuple[str, ...], Spool] = {}
         self._roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings)
         self.names = self._roster.names
         self.sensors = len(self._roster.channel_of)
@@ -37,12 +35,17 @@ class TableSite(Site):
         self._nodes = Index(self.names, "node", _LISTED_IN, self._passes_over)
         self._owners: dict[tuple[int, bool], NDArray[np.int64]] = {}
         self._readings_path = files.get("readings.csv") or files.get("readings.parquet")
+        self.gauges = Gauges(settings, self._roster)
+        if self._readings_path:
+            self.recording = Recording(self._readings_path, self.gauges, lambda: self._copy)
 
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
         paths = self.files.held() if "files" in vars(self) else self.paths
         tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
+        # The roster was read earlier, and its files may have been saved again since.
+        inputs = self._radio, self._encoding, self.names, self.sensors, self._roster.positions.tobytes()
         with (
-            cached(tables, (self._radio, self._encoding), partial(self._write_mesh, paths), BytesIO) as file,
+            cached(tables, inputs, partial(self._write_mesh, paths), BytesIO) as file,
             np.load(file) as stored,
         ):
             return [stored[name] for name in arrays]
@@ -79,38 +82,19 @@ class TableSite(Site):
         return self._lenient or any(name in names for names in self._scripted.values())
 
     @cached_property
-    def _spool(self) -> Spool:
+    def _copy(self) -> Copy:
+        assert self._readings_path and self.gauges
         # A strict one is most likely in the cache, from the check before the start.
         try:
-            return self._spooled(self._roster, sorted(self._scripted["sensor"]), raw=False)
+            return Copy(self._readings_path, self.gauges, sorted(self._scripted["sensor"]))
         except UserError:
             if not self._lenient:
                 raise
-        return self._spooled(self._roster, None, raw=False)
-
-    def _spooled(self, roster: Roster, passed_over: list[str] | None, raw: bool) -> Spool:
-        """With None, every unknown name is passed over."""
-        assert self._readings_path is not None
-        names, others = roster.names[: len(roster.zero)], set(passed_over or ())
-        sensors = Index(names, "sensor", "sensors.csv", lambda name: passed_over is None or name in others)
-        steps = [(channel.name, channel.resolution) for channel in self.channels]
-        gauges = names, roster.zero.tobytes(), roster.channel_of.tobytes()
-        settings = self.round_slots, self.settings.readings, steps, gauges, passed_over, raw
-        write = partial(self._write_spool, self._readings_path, roster, sensors, raw)
-        return Spool(cached([self._readings_path], settings, write), len(names), raw)
+        return Copy(self._readings_path, self.gauges)
 
     @property
     def _contents(self) -> Contents:
-        return self._spool.contents if self._readings_path else Contents(0, [])
-
-    def _write_spool(self, path: Path, roster: Roster, sensors: Index, raw: bool, file: IO[bytes]) -> None:
-        if "readings.csv" in self.paths:
-            source: Source = CsvSource(path, sensors, self.settings.readings)
-        else:
-            from oddspan.site.formats.parquet import ParquetSource
-
-            source = ParquetSource(path, sensors, self.settings.readings)
-        SpoolWriter(source, roster, self.settings, file, raw).write()
+        return self._copy.spool.contents if self._readings_path else Contents(0, [])
 
     @cached_property
     def events(self) -> list[Event]:
@@ -151,19 +135,9 @@ class TableSite(Site):
         return self._roster.zero[np.asarray(sensors, np.int64)]
 
     def values(self, nodes: ArrayLike) -> Readings:
-        return self.values_by_name([self.names[node] for node in np.asarray(nodes).tolist()])
-
-    def values_by_name(self, names: Sequence[str], roster: Iterable[str] = ()) -> Readings:
         if not self._readings_path:
-            return lambda number: np.full(len(names), np.nan)
-        own = self.names[: self.sensors]
-        others = tuple(sorted(self._scripted["sensor"].union(roster).difference(own)))
-        numbers = {name: number for number, name in enumerate((*own, *others))}
-        if others not in self._raw:
-            size = len(numbers)
-            every = Roster(list(numbers), np.zeros(size, np.int32), np.zeros(size), np.zeros((size, 3)), [])
-            self._raw = {others: self._spooled(every, None, raw=True)}
-        return self._raw[others].readings([numbers.get(name, len(numbers)) for name in names])
+            return lambda number: np.full(len(np.asarray(nodes)), np.nan)
+        return self._copy.spool.readings(nodes)
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
         return self._roster.positions[np.asarray(nodes, np.int64)]
@@ -175,9 +149,6 @@ class TableSite(Site):
 
     def raw_bytes(self, nodes: ArrayLike) -> NDArray[np.float64]:
         return self._paths[1][np.asarray(nodes, np.int64)]
-
-    def readings(self, nodes: ArrayLike) -> Readings:
-        return self._spool.readings(nodes)
 
     def members(self, gateway_row: int) -> NDArray[np.int64]:
         return np.flatnonzero(self.home == gateway_row)

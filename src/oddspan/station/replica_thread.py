@@ -29,7 +29,7 @@ class ReplicaThread(Worker):
             site=site.fingerprint,
             sensors=site.sensors,
             channels=len(site.channels),
-            calendar=Calendar.of(site),
+            calendar=Calendar.of(site, lambda: self.revisions.known.site),
         )
         self.revisions = Revisions(self.replica_node, site)
         self.handler = Handler(Message, self._receive)

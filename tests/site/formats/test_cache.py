@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from oddspan.errors import UserError
-from oddspan.site import graph, tables
+from oddspan.site import graph, recording
 from oddspan.site.formats import cache
 from oddspan.site.load import load_site
 
@@ -22,7 +22,7 @@ def test_a_second_process_reads_neither_links_nor_readings(site_with, monkeypatc
     first = site_with()
     notices = first.check()
     monkeypatch.delattr(graph, "read_links")
-    monkeypatch.delattr(tables, "SpoolWriter")
+    monkeypatch.delattr(recording, "SpoolWriter")
     second = load_site(first.folder)
     assert (second.check(), facts(second)) == (notices, ([6000], [0.5]))
 
@@ -86,5 +86,5 @@ def test_the_time_of_round_0_is_kept_in_the_cache(site_with, monkeypatch):
     assert site_with().start is None
     first = site_with(readings_csv="time,H1\n2027-07-02T08:00:30+02:00,1\n2027-07-02T08:00:00+02:00,2\n")
     first.check()
-    monkeypatch.delattr(tables, "SpoolWriter")
+    monkeypatch.delattr(recording, "SpoolWriter")
     assert load_site(first.folder).start.isoformat() == "2027-07-02T06:00:00+00:00"

@@ -4,6 +4,7 @@ The file is sparse: a cell that was never written has nearness 0, and is no read
 """
 
 import os
+from collections.abc import Callable
 from itertools import pairwise
 from typing import IO, Final
 
@@ -12,6 +13,9 @@ from numpy.typing import NDArray
 
 BLOCK_CELLS: Final = 2**16
 """Cells within one such block are stored with one read and one write."""
+
+Rounding = Callable[[NDArray[np.float64], NDArray[np.int64]], NDArray[np.float64]]
+"""Of values, given the indices of the records that they are compared with."""
 
 
 class Clash(ValueError):
@@ -22,10 +26,7 @@ class Clash(ValueError):
 
 
 class Cells:
-    """Of two records that clash, a table that is not `strict` keeps the first."""
-
-    def __init__(self, file: IO[bytes], nearness: str, value: str, strict: bool = True) -> None:
-        self._strict = strict
+    def __init__(self, file: IO[bytes], nearness: str, value: str) -> None:
         self._file, self.dtype = file, np.dtype([("nearness", nearness), ("value", value)])
         self.passed_over = 0
 
@@ -34,16 +35,20 @@ class Cells:
         return np.where(cells["nearness"] > 0, cells["value"], np.nan)
 
     def put(
-        self, places: NDArray[np.int64], nearness: NDArray[np.uint32] | int, values: NDArray[np.float64]
+        self,
+        places: NDArray[np.int64],
+        nearness: NDArray[np.uint32] | int,
+        values: NDArray[np.float64],
+        rounded: Rounding = lambda values, at: values,
     ) -> None:
-        """A record that is stored already counts once. Raises Clash."""
+        """A record that, once `rounded`, is stored already counts once. Raises Clash."""
         cells = np.zeros(len(places), self.dtype)
         cells["nearness"], cells["value"] = nearness, values
         order = np.argsort(places, kind="stable")
         if not np.diff(places[order]).all():
             order = np.lexsort((~cells["nearness"], places))
             again = np.flatnonzero(np.diff(places[order]) == 0) + 1
-            self._compare(cells[order[again - 1]], cells[order[again]], order[again])
+            self._compare(cells[order[again - 1]], cells[order[again]], order[again], rounded)
             order = np.delete(order, again)
         places, cells = places[order], cells.take(order)
         borders = np.flatnonzero(np.diff(places // BLOCK_CELLS, prepend=-1, append=-1))
@@ -53,16 +58,20 @@ class Cells:
             block = self._read(start, int(offsets[-1]) + 1).copy()
             if (taken := block["nearness"][offsets] > 0).any():
                 old = block[offsets]
-                self._compare(old[taken], new[taken], order[low:high][taken])
+                self._compare(old[taken], new[taken], order[low:high][taken], rounded)
                 new = np.where(new["nearness"] > old["nearness"], new, old)
             block.put(offsets, new)
             self._file.seek(start * self.dtype.itemsize)
             self._file.write(block.tobytes())
             self._file.flush()
 
-    def _compare(self, old: NDArray[np.void], new: NDArray[np.void], indices: NDArray[np.int64]) -> None:
+    def _compare(
+        self, old: NDArray[np.void], new: NDArray[np.void], indices: NDArray[np.int64], rounded: Rounding
+    ) -> None:
         same_time = old["nearness"] == new["nearness"]
-        if self._strict and (clashing := same_time & (old["value"] != new["value"])).any():
+        with np.errstate(over="ignore"):
+            clashing = same_time & (rounded(old["value"], indices) != rounded(new["value"], indices))
+        if clashing.any():
             raise Clash(int(indices[clashing].min()))
         self.passed_over += int(np.count_nonzero(~same_time))
 

@@ -1,14 +1,14 @@
-"""A readings file in any order and layout, copied to a file of steps with a row for each round.
+"""A readings file in any order and layout, copied to a file of values with a row for each round.
 
 The site's file is read once, in batches, and a host then fetches its part of one row each round. A
-`Contents` and its length follow the last row. A *raw* spool holds the values as they are written instead, for
-sensors whose zero or resolution has been revised.
+`Contents` and its length follow the last row. Values stay as they are written, as a revision may change
+any zero or resolution.
 """
 
 import os
 import weakref
 from datetime import datetime
-from typing import IO
+from typing import IO, Final
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -23,10 +23,12 @@ from oddspan.site.formats.roster import Roster, some
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.table import shown
 from oddspan.site.formats.timed import TimedReadings
-from oddspan.site.formats.timeline import why_twice
+from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, as_datetime
 from oddspan.site.model import Readings, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_set
+
+_ANEW: Final = "that needs a new data folder"
 
 
 class Contents(Struct):
@@ -35,20 +37,23 @@ class Contents(Struct):
     start: datetime | None = None
     interval_s: float | None = None
     """None if the file has no times."""
+    timeline: Timeline | None = None
+    heard: bool = False
+    """Whether any sensor has any reading."""
 
 
-def _cells(file: IO[bytes], timed: bool, raw: bool) -> Cells:
-    return Cells(file, "<u4" if timed else "u1", "<f8" if raw else "<i4", strict=not raw)
+def _cells(file: IO[bytes], timed: bool) -> Cells:
+    return Cells(file, "<u4" if timed else "u1", "<f8")
 
 
 class Spool:
-    def __init__(self, file: IO[bytes], sensors: int, raw: bool) -> None:
+    def __init__(self, file: IO[bytes], sensors: int) -> None:
         weakref.finalize(self, file.close)
         file.seek(-8, os.SEEK_END)
         size = int.from_bytes(file.read(8))
         file.seek(-8 - size, os.SEEK_END)
         self.contents = msgpack.decode(file.read(size), type=Contents)
-        self._cells, self._sensors = _cells(file, self.contents.interval_s is not None, raw), sensors
+        self._cells, self._sensors = _cells(file, self.contents.interval_s is not None), sensors
 
     def readings(self, nodes: ArrayLike) -> Readings:
         numbers = np.asarray(nodes, np.int64)
@@ -67,18 +72,23 @@ class Spool:
 
 
 class SpoolWriter:
+    """`within` are the rounds of an earlier spool, which this one must keep to."""
+
     def __init__(
-        self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes], raw: bool
+        self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes], within: Contents | None
     ) -> None:
-        self._raw = raw
+        self._within, self._beyond = within, False
         self._source, self._roster, self._channels, self._file = source, roster, settings.channels, file
         self._sensors = len(roster.zero)
         self._resolution = np.array([channel.resolution for channel in self._channels])[roster.channel_of]
         self._timed = None
         if source.columns.clock or source.columns.by_rows:
             round_seconds = settings.round_slots / SLOTS_PER_SECOND
-            self._timed = TimedReadings(source, self._sensors, settings.readings, round_seconds)
-        self._cells = _cells(file, self._timed is not None, raw)
+            grid = within.timeline if within else None
+            self._timed = TimedReadings(source, self._sensors, settings.readings, round_seconds, grid)
+        if within and (within.timeline is None) != (self._timed is None):
+            raise UserError(f"{source.path}: rounds cannot begin or cease to go by its times; {_ANEW}")
+        self._cells = _cells(file, self._timed is not None)
         self._markers = Markers(settings.readings.missing, len(self._channels))
         self._rounds = 0
         self._out_of_range = 0
@@ -89,12 +99,20 @@ class SpoolWriter:
     def write(self) -> None:
         timed = self._timed
         for batch, nearness in timed.batches() if timed else ((b, None) for b in self._source.batches()):
+            if self._within:
+                rounds = batch.rounds.clip(0, self._within.rounds - 1)
+                values = np.where((rounds == batch.rounds)[:, None], batch.values, np.nan)
+                self._beyond |= bool((rounds != batch.rounds).any())
+                batch = batch._replace(rounds=rounds, values=values)
             self._count_rounds(batch)
             self._add(batch, nearness)
         if not self._rounds:
             raise UserError(f"{self._source.path} has no readings")
-        contents = Contents(self._rounds, self._notices())
+        contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
+        if self._beyond and not contents.heard:
+            raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {_ANEW}")
         if timed:
+            contents.timeline = timed.timeline
             contents.interval_s = timed.timeline.interval_us / SECOND_US
             contents.start = as_datetime(timed.timeline.start_us) if timed.stamps.dated else None
         encoded = msgpack.encode(contents)
@@ -134,23 +152,23 @@ class SpoolWriter:
     def _add(self, batch: Batch, nearness: NDArray[np.uint32] | None) -> None:
         # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
         rows, sensors, values = batch._replace(values=self._markers.blanked(batch.values)).stated()
-        if not self._raw:
-            self._markers.see(values, self._roster.channel_of[sensors], lambda index: batch.rows[rows[index]])
-        names = self._roster.names
-        steps = (
-            values if self._raw else to_steps(values, self._roster.zero[sensors], self._resolution[sensors])
-        )
-        if (bad := np.isnan(steps)).any():
+        self._markers.see(values, self._roster.channel_of[sensors], lambda index: batch.rows[rows[index]])
+        names, zeros = self._roster.names, self._roster.zero
+        if (bad := np.isnan(to_steps(values, zeros[sensors], self._resolution[sensors]))).any():
             first = f"{names[sensors[bad.argmax()]]} in row {batch.rows[rows[bad.argmax()]]}"
             self._first_out_of_range = self._first_out_of_range or first
             self._out_of_range += int(np.count_nonzero(bad))
-            rows, sensors, steps = rows[~bad], sensors[~bad], steps[~bad]
+        self._sensor_heard[sensors[~bad]] = True
+        self._round_heard[batch.rounds[rows[~bad]]] = True
+        finite = np.isfinite(values)
+        rows, sensors, values = rows[finite], sensors[finite], values[finite]
         rounds = batch.rounds[rows]
-        self._sensor_heard[sensors] = True
-        self._round_heard[rounds] = True
         try:
             self._cells.put(
-                rounds * self._sensors + sensors, 1 if nearness is None else nearness[rows], steps
+                rounds * self._sensors + sensors,
+                1 if nearness is None else nearness[rows],
+                values,
+                lambda values, at: np.rint((values - zeros[sensors[at]]) / self._resolution[sensors[at]]),
             )
         except Clash as clash:
             row, when = rows[clash.index], f"round {rounds[clash.index]}, with another value"

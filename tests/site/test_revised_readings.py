@@ -1,0 +1,105 @@
+"""Every revision reads the file on the same rounds, with its own `[readings]`, and with every check."""
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from harness.sites import edit_site, write_site
+from oddspan.errors import UserError
+from oddspan.site.history import History, Revision
+from oddspan.site.load import load_site
+
+NEW, NUMBER = {"sensor": "N", "channel": "strain", "x": 9, "y": 0, "z": 0, "zero": 0}, 5
+HOURS = range(6)
+
+
+def hourly(folder):
+    """Each sensor reads the minutes since midnight. N does so every ten."""
+    rows = [(60 * hour, f"S{sensor}", 60 * hour) for hour in HOURS for sensor in range(4)]
+    rows += [(minutes, "N", minutes) for minutes in range(0, 400, 10)]
+    lines = [
+        f"2027-03-02T{at // 60:02}:{at % 60:02}:00Z,{name},{value}\n" for at, name, value in sorted(rows)
+    ]
+    (folder / "readings.csv").write_text("time,sensor,value\n" + "".join(lines))
+
+
+@pytest.fixture
+def folder(tmp_path):
+    chain = [(4, 0), (0, 1), (1, 2), (2, 3)]
+    site = write_site(tmp_path / "site", [[0] * 4], chain, channels={"strain": {"k": 1, "threshold": 40}})
+    text = (site.folder / "site.toml").read_text()
+    (site.folder / "site.toml").write_text(text.replace("[readings]\nmissing = []\n", ""))
+    hourly(site.folder)
+    return site.folder
+
+
+def added(folder, to):
+    return edit_site(folder, to, sensors=lambda rows: [*rows, NEW])
+
+
+def stating(folder, to, line):
+    with (edit_site(folder, to) / "site.toml").open("a") as file:
+        file.write(f"\n[readings]\n{line}\n")
+    return to
+
+
+def files_of(folder):
+    return load_site(folder, need_readings=False).files
+
+
+def assert_hourly(site):
+    assert (site.interval_s, [site.time_of(hour).hour for hour in HOURS]) == (3600, list(HOURS))
+    for hour in HOURS:
+        assert_array_equal(site.readings([0, 3, NUMBER])(hour), [60 * hour] * 3)
+
+
+def test_a_sensor_with_a_faster_logger_joins_the_rounds_that_there_are(folder):
+    added(folder, folder / "revisions/2")
+    assert_hourly(History.played(load_site(folder)).site)
+
+
+def test_the_rounds_outlast_a_start_from_the_edited_folder(folder):
+    history = History.begin(load_site(folder, lenient=True))
+    history = history.then(history.draft(files_of(added(folder, folder))))
+    assert_hourly(history.site)
+    first, second = history.revisions
+    assert_hourly(History.begin(load_site(folder, lenient=True), first).then(second).site)
+
+
+@pytest.mark.parametrize(("cell", "complaint"), [(-9999, "-9999 may mark no value"), ("ERR", "ERR")])
+def test_an_added_sensors_readings_are_checked_before_it_is_saved_or_played(
+    folder, tmp_path, cell, complaint
+):
+    (folder / "readings.csv").write_text(f"round,S0,S1,S2,S3,N\n1,1,1,1,1,1\n2,120,2,2,2,{cell}\n")
+    history, files = History.begin(load_site(folder, lenient=True)), files_of(added(folder, tmp_path / "new"))
+    with pytest.raises(UserError, match=complaint):
+        history.draft(files)
+    saved = history.then(Revision(1, files)).site
+    assert_array_equal(saved.readings([0, NUMBER])(2), [120, np.nan])
+    added(folder, folder / "revisions/2")
+    with pytest.raises(UserError, match=complaint):
+        History.played(load_site(folder))
+    stating(folder, folder / "revisions/3", f"missing = [{cell!r}]")
+    (folder / "revisions/2/sensors.csv").replace(folder / "revisions/3/sensors.csv")
+    assert_array_equal(History.played(load_site(folder)).site.readings([0, NUMBER])(2), [120, np.nan])
+
+
+def test_each_revision_reads_by_its_own_settings(folder, tmp_path):
+    history = History.begin(load_site(folder, lenient=True))
+    history = history.then(history.draft(files_of(stating(folder, tmp_path / "new", "missing = [120]"))))
+    history = history.then(history.draft(history.revisions[0].files))
+    assert_array_equal([site.readings([0])(2)[0] for site in history.sites], [120, np.nan, 120])
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"),
+    [
+        ("interval_seconds = 600", "interval_seconds cannot become 600"),
+        ('time_format = "%Y-%d-%mT%H:%M:%SZ"', "outside the log's rounds"),
+    ],
+)
+def test_settings_that_need_other_rounds_are_refused(folder, tmp_path, line, complaint):
+    with pytest.raises(UserError, match=complaint):
+        History.begin(load_site(folder, lenient=True)).draft(
+            files_of(stating(folder, tmp_path / "new", line))
+        )
