@@ -6,7 +6,7 @@ import operator
 import sys
 import time
 from collections.abc import Generator, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from fractions import Fraction
 from itertools import cycle
 from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
@@ -235,7 +235,7 @@ class StationSource:
 
     def _send(self, client: httpx.Client, request: httpx.Request, kind: type[T]) -> T:
         until_s = time.monotonic() + self._patience_s
-        while (response := client.send(request)).is_server_error:
+        while (response := _answer(client, request)).is_server_error:
             if time.monotonic() >= until_s:
                 break
             time.sleep(_RETRY_S)
@@ -274,6 +274,13 @@ def _client(url: str, token: str | None, timeout_s: float) -> httpx.Client:
         return httpx.Client(headers=headers, timeout=timeout_s, **route_to(httpx.URL(url)))
     except (OSError, ValueError) as error:
         raise UserError(f"{url}: {UNUSABLE}: {error}") from None
+
+
+def _answer(client: httpx.Client, request: httpx.Request) -> httpx.Response:
+    """A station may close an idle connection just as it is used again. Every request is safe to repeat."""
+    with suppress(httpx.RemoteProtocolError, httpx.ReadError, httpx.WriteError):
+        return client.send(request)
+    return client.send(request)
 
 
 def _require_success(response: httpx.Response, url: str) -> None:

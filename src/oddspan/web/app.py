@@ -27,6 +27,7 @@ from oddspan.web import (
 )
 from oddspan.web.guard import Guard, origins
 from oddspan.web.mistakes import in_words
+from oddspan.web.pages import InPieces
 from oddspan.web.service import Service, answer, unavailable
 from oddspan.web.stopping import Stopping
 
@@ -61,7 +62,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
             503: {"model": Problem, "description": "This station cannot answer now; try another"},
         },
     )
-    app.state.service = service
+    app.state.service, app.state.held_bytes = service, 0
     for routes in (routes_rounds, routes_alarms, routes_trends, routes_revisions, routes_works, routes_site):
         app.include_router(routes.router)
     app.mount("/static", StaticFiles(directory=STATIC))
@@ -84,6 +85,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
         return answer(Problem(in_words(error.errors())), 422)
 
     stations = origins(options.stations.values())
+    app.add_middleware(InPieces)
     app.add_middleware(Stopping)
     app.add_middleware(Guard, stations=stations, token=options.token)
     app.add_middleware(

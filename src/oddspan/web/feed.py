@@ -26,7 +26,7 @@ KEEP_ALIVE_S: Final = 2.0
 _STREAM_ROUNDS: Final = 32
 _READ_ROUNDS: Final = 250
 """Each read opens the store and changes threads. Other readers of history wait until it is rendered."""
-_WRITE_BYTES: Final = 64 * 1024
+WRITE_BYTES: Final = 64 * 1024
 """The server copies what a slow client has not taken, so a huge round is written in pieces."""
 
 
@@ -136,6 +136,6 @@ class Feed:
 
 def _event(number: int, body: bytes) -> Iterator[bytes]:
     head = b"id: %d\nevent: round\ndata: " % number
-    for start in range(0, len(body), _WRITE_BYTES):
-        stop = start + _WRITE_BYTES
+    for start in range(0, len(body), WRITE_BYTES):
+        stop = start + WRITE_BYTES
         yield b"".join((b"" if start else head, body[start:stop], b"" if stop < len(body) else b"\n\n"))

@@ -10,6 +10,7 @@ from fastapi.responses import StreamingResponse
 
 from oddspan.api.models import PendingRound, Problem, Round, RoundView, Status, Tally
 from oddspan.web.feed import PAGE_BYTES, Feed
+from oddspan.web.pages import Page
 from oddspan.web.service import Service, Station, answer
 
 router = APIRouter(prefix="/api")
@@ -36,7 +37,7 @@ async def status(station: Station) -> Response:
 async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Response:
     """Saved rounds, in order. A page may be short; only an empty one means that there are no more."""
     station.require_serving()
-    return array(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
+    return Page(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
 
 
 @router.get("/rounds/{number}", response_model=Round, responses=NOT_SAVED)
@@ -59,7 +60,7 @@ async def timeline(
     station.require_serving()
     stop = station.watch.rounds if before is None else min(before, station.watch.rounds)
     first = max(0, stop - min(limit, MAX_PAGE))
-    return array(await station.tallies.page(first, stop - first))
+    return Page(await station.tallies.page(first, stop - first))
 
 
 @router.get("/stream", response_class=EventStream)
@@ -93,7 +94,7 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
                 break
         return bodies
 
-    return array(await asyncio.to_thread(render))
+    return Page(await asyncio.to_thread(render))
 
 
 async def require_saved(station: Service, number: int) -> None:
@@ -105,7 +106,3 @@ async def require_saved(station: Service, number: int) -> None:
 async def _one(station: Service, feed: Feed, number: int) -> Response:
     await require_saved(station, number)
     return answer((await feed.page(number, 1))[0])
-
-
-def array(bodies: list[bytes]) -> Response:
-    return answer(b"[%b]" % b",".join(bodies))

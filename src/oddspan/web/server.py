@@ -5,7 +5,7 @@ import re
 import socket
 import ssl
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from typing import Final
 from urllib.parse import urlsplit
 
@@ -17,6 +17,7 @@ from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
 from oddspan.net.outbound import is_loopback
 from oddspan.web.app import create_app
+from oddspan.web.door import Door
 
 MIN_TOKEN: Final = 16
 REQUEST_S: Final = 30.0
@@ -60,11 +61,32 @@ class _Connection(H11Protocol):
         self._timer = self.loop.call_later(seconds, then)
 
     def _drop_if_asking(self) -> None:
-        if self.conn.their_state in (h11.IDLE, h11.SEND_BODY):
+        if self.cycle is None:
             self.transport.abort()
+        elif self.transport.is_closing() or self.conn.their_state in (h11.IDLE, h11.SEND_BODY):
+            # The end of an answer may still wait beneath TLS, where `pause_writing` does not tell of it.
+            self._limit(UNREAD_S, self.transport.abort)
+            if not self.transport.is_closing():
+                self.transport.close()
 
 
 class _Server(uvicorn.Server):
+    def __init__(self, config: uvicorn.Config, listener: socket.socket) -> None:
+        super().__init__(config)
+        self._listener = listener
+
+    async def main_loop(self) -> None:
+        with closing(Door(self._listener, self._admit, self.server_state.connections)):
+            await super().main_loop()
+
+    async def _admit(self, client: socket.socket) -> None:
+        await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: _Connection(self.config, self.server_state, self.lifespan.state),
+            client,
+            ssl=self.config.ssl,
+            ssl_shutdown_timeout=UNREAD_S if self.config.ssl else None,
+        )
+
     @contextmanager
     def capture_signals(self) -> Iterator[None]:
         """Signals belong to the process that this server is a part of."""
@@ -75,13 +97,13 @@ async def serve(backend: Backend, options: WebOptions, listener: socket.socket |
     """Runs until it is cancelled."""
     check_options(options)
     with listener or _listen(options) as listener:
+        listener.listen(_BACKLOG)
         app = create_app(backend, options)
         config = uvicorn.Config(
             app,
             ssl_certfile=options.certificate,
             ssl_keyfile=options.key,
-            backlog=_BACKLOG,
-            http=_Connection,
+            http="h11",
             ws="none",
             lifespan="on",
             log_config=None,
@@ -91,8 +113,8 @@ async def serve(backend: Backend, options: WebOptions, listener: socket.socket |
             server_header=False,
             timeout_graceful_shutdown=1,
         )
-        server = _Server(config)
-        serving = asyncio.create_task(server.serve([listener]))
+        server = _Server(config, listener)
+        serving = asyncio.create_task(server.serve([]))
         try:
             await asyncio.shield(serving)
         finally:
@@ -125,7 +147,7 @@ def check_options(options: WebOptions) -> None:
 def _listen(options: WebOptions) -> socket.socket:
     family = socket.AF_INET6 if ":" in options.host else socket.AF_INET
     try:
-        listener = socket.create_server((options.host, options.port), family=family, backlog=_BACKLOG)
+        listener = socket.create_server((options.host, options.port), family=family)
     except OSError as error:
         raise UserError(f"cannot serve HTTP on {options.host}:{options.port}: {error.strerror}") from None
     # Accepted sockets inherit this. asyncio sets it only on sockets whose protocol was named.

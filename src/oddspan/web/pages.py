@@ -1,0 +1,54 @@
+"""Large answers, sent so that slow readers cost the station little memory."""
+
+from bisect import bisect_right
+from itertools import accumulate
+from typing import Final
+
+from starlette.responses import Response
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from oddspan.web.feed import WRITE_BYTES
+
+HELD_BYTES: Final = 128 * 2**20
+"""Of all the pages that clients have yet to take. Beyond it pages are short, so nobody has to wait."""
+_SHORT_BYTES: Final = 256 * 1024
+
+
+class Page(Response):
+    """A JSON array of the first of these items, and of as many more as there is room for."""
+
+    media_type = "application/json"
+
+    def __init__(self, bodies: list[bytes]) -> None:
+        super().__init__()
+        self._bodies = bodies
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        state, bodies = scope["app"].state, self._bodies
+        room = max(HELD_BYTES - state.held_bytes, _SHORT_BYTES)
+        del bodies[max(1, bisect_right(list(accumulate(map(len, bodies))), room)) :]
+        self.body = b"[%b]" % b",".join(bodies)
+        self.headers["Content-Length"] = str(len(self.body))
+        bodies.clear()
+        state.held_bytes += len(self.body)
+        try:
+            await super().__call__(scope, receive, send)
+        finally:
+            state.held_bytes -= len(self.body)
+
+
+class InPieces:
+    """The server takes a piece once the last has left. So it copies little, and sees a reader's progress."""
+
+    def __init__(self, app: ASGIApp) -> None:
+        self._app = app
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_pieces(message: Message) -> None:
+            if len(body := message.get("body", b"")) > WRITE_BYTES:
+                for start in range(0, len(body), WRITE_BYTES):
+                    await send({**message, "body": body[start : start + WRITE_BYTES], "more_body": True})
+                message = {**message, "body": b""}
+            await send(message)
+
+        await self._app(scope, receive, send_pieces)

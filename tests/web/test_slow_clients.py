@@ -1,0 +1,98 @@
+"""Slow and many clients get whole answers, and cost a station neither its memory nor its files."""
+
+import json
+import socket
+import ssl
+import time
+from contextlib import ExitStack
+from http.client import HTTPResponse
+
+import httpx
+import pytest
+
+from harness.web.fake import served
+from harness.web.helpers import bridge, eventually, http, small_site, stream
+from oddspan.client import StationSource
+from oddspan.web import door, pages, server
+from tests.web.test_safety import self_signed
+
+ASK = b"GET /api/rounds?limit=1000 HTTP/1.1\r\nHost: localhost\r\n"
+
+
+def narrow(cluster):
+    client = socket.socket()
+    client.settimeout(60)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65_536)
+    client.connect(("127.0.0.1", cluster.options[0].port))
+    return client
+
+
+@pytest.mark.parametrize("ending", [b"\r\n", b"Connection: close\r\n\r\n"])
+def test_over_https_an_answer_may_take_longer_than_a_request_may(tmp_path, monkeypatch, ending):
+    files = self_signed(tmp_path)
+    monkeypatch.setattr("asyncio.constants.SSL_SHUTDOWN_TIMEOUT", 0.1)
+    with served(bridge(tmp_path, 1), tmp_path, **files) as cluster:
+        cluster.save(status="refused", times=100)
+        trust = ssl.create_default_context(cafile=files["certificate"])
+        with trust.wrap_socket(narrow(cluster), server_hostname="127.0.0.1") as client:
+            client.sendall(ASK + ending)
+            (answer := HTTPResponse(client)).begin()
+            monkeypatch.setattr(server, "REQUEST_S", 0.01)
+            body = b""
+            while piece := answer.read(65_536):
+                body += piece
+                time.sleep(0.02)
+    assert len(body) == int(answer.headers["Content-Length"]) > 8 * 2**20
+
+
+def test_pages_grow_short_while_unread_ones_fill_the_allowance(tmp_path, monkeypatch):
+    def rounds():
+        return len(http.get(f"{cluster.urls[0]}/api/rounds?limit=1000").json())
+
+    monkeypatch.setattr(pages, "HELD_BYTES", 12 * 2**20)
+    with served(bridge(tmp_path, 1), tmp_path) as cluster:
+        cluster.save(status="refused", times=100)
+        whole, answers = rounds(), []
+        with ExitStack() as stack:
+            for _ in range(4):
+                (client := stack.enter_context(narrow(cluster))).sendall(ASK + b"\r\n")
+                answers.append(stack.enter_context(HTTPResponse(client)))
+                answers[-1].begin()
+            assert 0 < rounds() < whole
+            assert sum(answer.length for answer in answers) < 20 * 2**20
+            assert json.loads(answers[-1].read())[0]["round"] == 0
+        eventually(lambda: rounds() == whole)
+
+
+def test_clients_beyond_the_limit_on_files_are_turned_away_with_one_line(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(door, "most_clients", lambda: 4)
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        with ExitStack() as stack:
+            streams = [stack.enter_context(stream(cluster.urls[0])) for _ in range(4)]
+            assert [stack.enter_context(narrow(cluster)).recv(1) for _ in range(16)] == [b""] * 16
+            cluster.save()
+            assert [next(events)[0] for events in streams] == [0] * 4
+        assert len(caplog.messages) == 1 and "open files" in caplog.messages[0]
+        eventually(lambda: is_served(cluster))
+
+
+def is_served(cluster):
+    try:
+        return http.get(f"{cluster.urls[0]}/api/status").is_success
+    except httpx.TransportError:
+        return False
+
+
+def test_a_page_is_asked_for_again_if_its_connection_was_closed_meanwhile(tmp_path, monkeypatch):
+    send, failures = httpx.Client.send, [httpx.RemoteProtocolError("Server disconnected")]
+
+    def fail_once(*args, **options):
+        if failures:
+            raise failures.pop()
+        return send(*args, **options)
+
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(times=3)
+        eventually(lambda: StationSource(cluster.urls[0]).saved() == 3)
+        monkeypatch.setattr(httpx.Client, "send", fail_once)
+        assert len(list(StationSource(cluster.urls[0]).rounds(range(3)))) == 3
