@@ -1,8 +1,9 @@
 """The cells of a time column: dates, numbers that stand for dates, or time elapsed."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable
 from datetime import UTC, datetime
+from itertools import islice
 from typing import Final
 
 import numpy as np
@@ -10,13 +11,13 @@ from numpy.typing import NDArray
 
 from oddspan.site.formats.dates import read_dates
 from oddspan.site.formats.numerals import BadNumber, Numerals, is_number
+from oddspan.site.formats.table import BATCH_CELLS
 from oddspan.site.formats.times import (
     SECOND_US,
     BadStamp,
     Stamps,
     Times,
-    as_datetime,
-    in_utc,
+    as_us,
     in_zone,
     require,
     zone_of,
@@ -45,39 +46,49 @@ _FIRST_SERIAL_DAY: Final = 30_000
 
 
 def read_stamps(
-    cells: Sequence[str], label: list[str], settings: ReadingsSettings, numerals: Numerals, step_us: int
+    cells: Iterable[str], label: list[str], settings: ReadingsSettings, numerals: Numerals, step_us: int
 ) -> Stamps:
     """`label` is the column's heading and unit, which may name a zone or a unit of time. Raises BadStamp.
 
     `step_us` is the time from round to round. In a file without times, the cells count its rows from 0.
     """
-    form = settings.time_format or ""
+    form, first = settings.time_format or "", next(iter(cells))
     if settings.time_column == [NO_TIMES]:
         cause = "the row above is no whole record, so this one's time is not known; delete it, or write NaN"
-        require(np.array(cells, np.int64) == np.arange(len(cells)), cause)
-        return _elapsed(np.arange(len(cells)) * step_us, label, settings)
-    if "%" in form or not (form or is_number(cells[0])):
-        if settings.start_time:
-            raise BadStamp(0, "has its own date, so start_time cannot apply")
-        return in_zone(read_dates(cells, settings), cells, label, settings)
-    try:
-        counts = numerals.parse(cells)
-    except BadNumber as bad:
-        raise BadStamp(bad.index, bad.cause) from None
+        places = np.fromiter(map(int, cells), np.int64)
+        require(places == np.arange(len(places)), cause)
+        return _elapsed(places * step_us, label, settings)
+    if "%" in form or not (form or is_number(first)):
+        times, zoned = read_dates(cells, settings)
+        stamps = in_zone(times, UTC if zoned else zone_of(label, settings))
+    else:
+        counts = _counts(cells, numerals)
+        unit, origin = CALENDARS.get(form) or (form or _unit_of(counts, label, step_us), 0)
+        exact = (counts - origin) * TIME_UNITS_US[unit]
+        require(np.abs(exact) < 1e16, "is not a time")
+        times = np.rint(exact).astype(np.int64)
+        if unit == "d":
+            times = _snapped(times, cells)
+        # A count from an earlier year, such as 1990, may be as large as Unix time.
+        unix = _UNIX_US[0] <= np.median(times) < _UNIX_US[1] and (settings.start_time or "2001") >= "2001"
+        if not (unix or form in CALENDARS):
+            return _elapsed(times, label, settings)
+        stamps = in_zone(times, zone_of(label, settings) if origin else UTC)
+    if settings.start_time:
+        raise BadStamp(0, "has its own date, so start_time cannot apply")
+    return stamps
+
+
+def _counts(cells: Iterable[str], numerals: Numerals) -> NDArray[np.float64]:
+    parts, remaining = list[NDArray[np.float64]](), iter(cells)
+    while part := list(islice(remaining, BATCH_CELLS)):
+        try:
+            parts.append(numerals.parse(part))
+        except BadNumber as bad:
+            raise BadStamp(len(parts) * BATCH_CELLS + bad.index, bad.cause) from None
+    counts = np.concatenate(parts)
     require(np.abs(counts) < 1e19, "is not a time")
-    unit, origin = CALENDARS.get(form) or (form or _unit_of(counts, label, step_us), 0)
-    exact = (counts - origin) * TIME_UNITS_US[unit]
-    require(np.abs(exact) < 1e16, "is not a time")
-    times = np.rint(exact).astype(np.int64)
-    if unit == "d":
-        times = _snapped(times, cells)
-    if origin:
-        return in_zone([as_datetime(time).replace(tzinfo=None) for time in times], cells, label, settings)
-    if form in CALENDARS or (
-        not form and not settings.start_time and _UNIX_US[0] <= np.median(times) < _UNIX_US[1]
-    ):
-        return Stamps(times, times, dated=True, zoned=True)
-    return _elapsed(times, label, settings)
+    return counts
 
 
 def _unit_of(counts: NDArray[np.float64], label: list[str], step_us: int) -> str:
@@ -90,7 +101,9 @@ def _unit_of(counts: NDArray[np.float64], label: list[str], step_us: int) -> str
         # Such as 2027031608, for eight o'clock.
         spelt = all(re.fullmatch(r"20\d\d(0\d|1[012])[0-3]\d[012]\d", f"{count:.0f}") for count in counts)
         units = {
-            u for u in ("s", "ms") if _UNIX_US[0] <= typical * TIME_UNITS_US[u] < _UNIX_US[1] and not spelt
+            u
+            for u in ("s", "ms", "us", "ns")
+            if _UNIX_US[0] <= typical * TIME_UNITS_US[u] < _UNIX_US[1] and not spelt
         }
     if not units and not re.search(r"[(\[](?!-)", "".join(label)) and set(label[1:]) <= {"-"}:
         in_step = not len(steps) or (round(steps.min()) == 1 and np.abs(steps - steps.round()).max() <= 0.25)
@@ -101,7 +114,7 @@ def _unit_of(counts: NDArray[np.float64], label: list[str], step_us: int) -> str
     return units.pop()
 
 
-def _snapped(times: Times, cells: Sequence[str]) -> Times:
+def _snapped(times: Times, cells: Iterable[str]) -> Times:
     """Whole minutes or seconds have no exact decimal in days, so take those that round to what is written."""
     decimals = max(len(re.split(r"[.,]", cell + ".")[1]) for cell in cells)
     for grain in (60 * SECOND_US, SECOND_US):
@@ -113,11 +126,19 @@ def _snapped(times: Times, cells: Sequence[str]) -> Times:
 
 def _elapsed(times: Times, label: list[str], settings: ReadingsSettings) -> Stamps:
     cure = "if the recording began again there, split the file; if not, sort its rows by time"
-    require(np.diff(times, prepend=times[0]) >= 0, f"steps back: {cure}")
+    firsts = np.sort(np.unique(times, return_index=True)[1])
+    for index in firsts[1:][np.diff(times[firsts]) < 0][:1].tolist():
+        raise BadStamp(index, f"steps back: {cure}")
     if not settings.start_time:
         return Stamps(times, times, dated=False, zoned=True)
-    start = datetime.fromisoformat(settings.start_time)
-    zone = start.tzinfo or zone_of(label, settings)
-    times = times + in_utc([start], zone or UTC, fold=0)
+    start_us, zoned = start_of(settings, label)
+    times = times + start_us
     require((times >= -2e15) & (times <= 1e16), "has an unlikely year, counted from start_time")
-    return Stamps(times, times, dated=True, zoned=bool(zone))
+    return Stamps(times, times, dated=True, zoned=zoned)
+
+
+def start_of(settings: ReadingsSettings, label: list[str]) -> tuple[int, bool]:
+    """`start_time`, and whether anything names its zone."""
+    start = datetime.fromisoformat(settings.start_time or "")
+    zone = start.tzinfo or zone_of(label, settings)
+    return as_us(start.replace(tzinfo=zone)), bool(zone)

@@ -14,7 +14,7 @@ from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
 _ROLES: Final = {
     "time": re.compile(
         r"((date|local|utc|unix|elapsed|epoch)\W?_?\W*)?time\W?(stamp)?([\W_].*)?"
-        r"|(t|ts|tmstamp|x_value|elapsed|epoch|seconds)(\s*[(\[].*|_m?s)?"
+        r"|(t|ts|tmstamp|x_value|elapsed|epoch|seconds|__index_level_0__)(\s*[(\[].*|_m?s)?"
     ),
     "date": re.compile(r"date(\s*[(\[].*)?"),
     "value": re.compile(r"value(\s*[(\[].*)?"),
@@ -29,10 +29,16 @@ def role(cell: str) -> str:
     return next((role for role, spellings in _ROLES.items() if spellings.fullmatch(name)), name)
 
 
+def _names_and_units(cell: str) -> list[tuple[str, str]]:
+    """The ways to read a heading, the longest name first."""
+    starts = [found.start() for found in re.finditer(r"[(\[,]|CH=", cell)][::-1]
+    extras = filter(None, (_ANNOTATION.match(cell, start) for start in starts[:10]))
+    return [(cell, ""), *((cell[: e.start()].rstrip(), e["unit"] or e["after"] or "") for e in extras)]
+
+
 def _sensor_and_unit(cell: str, sensors: Index) -> tuple[int | None, str]:
-    if (sensor := sensors.get(cell)) is None and (extra := _ANNOTATION.search(cell)):
-        return sensors.get(cell[: extra.start()]), extra["unit"] or extra["after"] or ""
-    return sensor, ""
+    found = ((sensors.get(name), unit) for name, unit in _names_and_units(cell))
+    return next((each for each in found if each[0] is not None), (None, ""))
 
 
 def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> Rank:
@@ -113,7 +119,9 @@ class Columns:
         self.read = {column for column in (*used, *self.of_sensors.values()) if column is not None} or {0}
         unread = [column for column, cell in enumerate(header) if cell and column not in self.read]
         self._refuse_other_clocks(unread)
-        unread = [n for n in unread if not sensors.passes_over(_ANNOTATION.sub("", header[n]))]
+        unread = [
+            n for n in unread if not any(sensors.passes_over(x) for x, _ in _names_and_units(header[n]))
+        ]
         self.notices = [f"not read: the column {shown(header[column])}" for column in unread]
         if not self.long and len(self.of_sensors) < len(sensors.numbers):
             self._refuse_strangers(unread, sensors)

@@ -1,14 +1,19 @@
 """Dates and times of day, in any spelling."""
 
 import re
-from collections.abc import Sequence
+from array import array
+from collections.abc import Iterable
 from datetime import datetime, timedelta
 from typing import Final
+
+import numpy as np
 
 from oddspan.site.formats.table import MONTHS
 from oddspan.site.formats.times import (
     EPOCH,
     BadStamp,
+    Times,
+    as_us,
 )
 from oddspan.site.settings import (
     DATE_ORDERS,
@@ -21,33 +26,46 @@ _CLOCK: Final = re.compile(
     r"(?P<date>.*?)(?:[\s,t_]+(?:at )?(?P<hour>\d\d?):(?P<minute>\d\d)(?::(?P<second>\d\d(?:[.,]\d+)?))?"
     r"\s*(?:(?P<half>[ap])\.?m\.?)?\s*(?P<zone>(?:z|utc|gmt)?\s*(?:[+-]\d\d?(?::?\d\d)?)?))?"
 )
-_ISO: Final = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:?\d\d|\d{8}T|\d{4}-W")
+_ISO: Final = re.compile(r"(\d{4}-\d\d-\d\d[T ]\d\d:?\d\d|\d{8}T|\d{4}-W[-\d]+T?)[\d:., ]*(Z|[+-][\d:]+)?")
+"""Whole, as `fromisoformat` passes over words, such as PM, after six decimals."""
 NOT_A_TIME: Final = "is not a date and time such as 2027-03-31T08:50:30Z"
 
 
-def read_dates(cells: Sequence[str], settings: ReadingsSettings) -> list[datetime]:
-    """ISO 8601 is read at once. The other dates must all be in one order, so they are read together."""
-    parts: list[tuple[str | None, datetime]] = []
-    first_cells: dict[str, int] = {}
-    form = settings.time_format
+def read_dates(cells: Iterable[str], settings: ReadingsSettings) -> tuple[Times, bool]:
+    """And whether they name their zones. Any but ISO 8601 must all be in one order, so are read together."""
+    times, firsts, first_cells = array("q"), array("q"), dict[str, int]()
+    form, first_cell, zoned, unlike = settings.time_format, "", False, 0
+    if form and "%p" in form and "%I" not in form:
+        raise BadStamp(0, f"would lose its AM or PM under time_format {form!r}; write the hour as %I")
     for index, cell in enumerate(cells):
         for word, half in zip(settings.am_pm or [], ("AM", "PM"), strict=False):
             if word in cell:
                 cell = cell.replace(word, half)
                 break
         try:
-            parts.append((None, datetime.strptime(cell, form)) if form else _split(cell))
+            text, time = (None, datetime.strptime(cell, form)) if form else _split(cell)
         except ValueError:
             raise BadStamp(index, f"does not fit time_format {form!r}" if form else NOT_A_TIME) from None
-        if (text := parts[-1][0]) is not None:
-            first_cells.setdefault(text, index)
+        if not index:
+            first_cell, zoned = cell, bool(time.tzinfo)
+        if text is not None and re.fullmatch(r"\d+:\d\d(:[\d.,]+)?( ?[ap]m)?", text):
+            even = f"or if the records are evenly spaced, {how_to_set('time_column', 'interval_seconds')}"
+            cure = f"add a column of dates, or write time elapsed as seconds; {even}, the first to 'none'"
+            raise BadStamp(index, f"is not a date and time, as it has no day: {cure}")
+        if bool(time.tzinfo) != zoned:
+            unlike = unlike or index
+        times.append(as_us(time))
+        firsts.append(-1 if text is None else first_cells.setdefault(text, index))
     days = _days(first_cells, settings.date_order)
-    return [time if text is None else time + days[text] for text, time in parts]
+    if unlike:
+        raise BadStamp(unlike, f"and {first_cell!r} must both have a time zone, or neither")
+    days_us = np.array([0, *(days[text] // timedelta(microseconds=1) for text in first_cells)], np.int64)
+    return np.asarray(times) + days_us[np.searchsorted([-1, *first_cells.values()], firsts)], zoned
 
 
 def _split(cell: str) -> tuple[str | None, datetime]:
     """The date's text, and the time on the first day of 1970; or None, and the whole time."""
-    if _ISO.match(cell):
+    if _ISO.fullmatch(cell):
         try:
             return None, datetime.fromisoformat(cell)
         except ValueError:

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from decimal import Decimal
 from functools import cache
 from pathlib import Path
@@ -11,19 +12,37 @@ from typing import Final, get_args
 import numpy as np
 
 from oddspan.site import limits
+from oddspan.site.formats.numerals import is_empty
 from oddspan.site.formats.roster import Index
-from oddspan.site.formats.table import Table
+from oddspan.site.formats.table import Rows, Table
 from oddspan.site.model import Action, Event, Site
 from oddspan.site.settings import FREQUENCIES, SLOTS_PER_SECOND
 
 ACTIONS: Final[tuple[Action, ...]] = get_args(Action)
+_COLUMNS: Final = ("round", "second", "action", "a", "b", "value", "frequencies")
 _FREQUENCY_LIST: Final = f"numbers from 0 to {FREQUENCIES - 1}, with spaces between"
+
+
+def _table(path: Path, site: Site) -> tuple[Table, list[str]]:
+    table = Table(path, _COLUMNS[:3], site.settings.readings.encoding)
+    return table, table.unused(_COLUMNS)
+
+
+def _refuse_unread_names(rows: Rows, site: Site) -> None:
+    """A loss without its ends is one for every link."""
+    for column, name in enumerate(rows.table.headings):
+        for cell in dict.fromkeys(rows.at(column) if name not in _COLUMNS and name else ()):
+            with suppress(LookupError):
+                if cell.strip() and site.find(cell.strip()) >= 0:
+                    cause = (
+                        f"the column {name!r} names {cell.strip()!r}, and would not be read; head it a or b"
+                    )
+                    raise rows.error(rows.at(column).index(cell), cause)
 
 
 def read_events(path: Path, site: Site, find: Callable[[str], int]) -> list[Event]:
     """An event is left out if `find` gives -1 for one of its names."""
-    table = Table(path, ["round", "second", "action"], site.settings.readings.encoding)
-    table.unused(["round", "second", "action", "a", "b", "value", "frequencies"])
+    table, _ = _table(path, site)
     actions = Index(ACTIONS, "action", f"the list {', '.join(ACTIONS)}")
     timed: list[tuple[Decimal, Event]] = []
     for rows in table.batches(limits.MAX_EVENTS):
@@ -33,6 +52,8 @@ def read_events(path: Path, site: Site, find: Callable[[str], int]) -> list[Even
             "second", (seconds >= 0) & (seconds <= site.round_seconds), f"from 0 to {site.round_seconds}"
         )
         action = rows.look_up("action", lambda cell: actions.find(re.sub(r"[ -]", "_", cell)))
+        if not (table.has("a") and table.has("b")):
+            _refuse_unread_names(rows, site)
         a, b = (rows.look_up(column, lambda cell: find(cell) if cell else -1) for column in "ab")
         strange = [
             np.array(rows.text(column), bool) & (nodes < 0)
@@ -78,9 +99,17 @@ def _frequencies(bits: int) -> tuple[int, ...]:
 
 
 def event_notices(path: Path, site: Site) -> list[str]:
-    """Events that can have no effect."""
-    notices = []
-    if late := sum(event.slot >= site.rounds * site.round_slots for event in site.events):
+    """What is not read, and events that can have no effect."""
+    table, notices = _table(path, site)
+    idle = [
+        number
+        for rows in table.batches()
+        for number, action, value in zip(rows.numbers, rows.text("action"), rows.text("value"), strict=True)
+        if not is_empty(value) and "loss" not in action.lower()
+    ]
+    notices += [f"{path}: not read: the value in row {number}, as only a loss has one" for number in idle[:1]]
+    notices += [f"{path}: {notice}" for notice in table.notices]
+    if site.rounds and (late := sum(event.slot >= site.rounds * site.round_slots for event in site.events)):
         notices.append(f"{path}: events after the last round, which never apply: {late:,}")
     pairs = {(min(event.a, event.b), max(event.a, event.b)) for event in site.events if event.b >= 0}
     if pairs:

@@ -1,47 +1,66 @@
 """Numbers such as -9999, which a logger writes where it has no value."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
 from oddspan.site.settings import how_to_set
 
 _SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 99_999, 999_999)
 USUAL: Final = np.array([*_SIZES, *np.negative(_SIZES), -32_768])
+NEAR: Final = 0.1
+"""Only values within this share of a marker's number can show that it is a reading among others."""
+
+
+def _in_both_widths(numbers: ArrayLike) -> NDArray[np.float64]:
+    """A marker such as -999.9 is another number once it has been stored in 32 bits."""
+    with np.errstate(over="ignore"):
+        return np.append(np.asarray(numbers, np.float64), np.asarray(numbers, np.float32))
 
 
 class Markers:
     """Those that the site lists as `missing`. If it has no such list, the usual ones are looked out for."""
 
     def __init__(self, missing: Sequence[str | float] | None, channels: int) -> None:
-        self._stated = missing is not None
-        self._numbers = [each for each in missing or () if not isinstance(each, str)]
-        self._low, self._high = np.full(channels, np.inf), np.full(channels, -np.inf)
-        self._first_rows: dict[tuple[int, float], int] = {}
+        self._stated, numbers = missing is not None, []
+        for each in missing or ():
+            with suppress(ValueError, OverflowError):
+                numbers.append(float(each))
+        self._numbers = _in_both_widths(numbers if self._stated else USUAL)
+        self._low, self._high = (np.full((len(USUAL), channels), end) for end in (np.inf, -np.inf))
+        """Of the other values that are near each usual marker."""
+        self._first_rows: dict[tuple[int, int], int] = {}
 
     def blanked(self, values: NDArray[np.float64]) -> NDArray[np.float64]:
-        return np.where(np.isin(values, self._numbers), np.nan, values) if self._numbers else values
+        return np.where(np.isin(values, self._numbers), np.nan, values) if self._stated else values
 
     def see(
         self, values: NDArray[np.float64], channels: NDArray[np.int32], row_of: Callable[[int], int]
     ) -> None:
-        if not self._stated:
-            usual = np.isin(values, USUAL)
-            others = ~usual & np.isfinite(values)
-            np.minimum.at(self._low, channels[others], values[others])
-            np.maximum.at(self._high, channels[others], values[others])
-            for index in np.flatnonzero(usual).tolist():
-                self._first_rows.setdefault((int(channels[index]), float(values[index])), row_of(index))
+        if self._stated:
+            return
+        (large,) = np.nonzero(np.abs(values) >= (1 - NEAR) * min(_SIZES))
+        values, channels = values[large], channels[large]
+        usual = np.isin(values, self._numbers)
+        for marker, number in enumerate(USUAL):
+            near = ~usual & (np.abs(values - number) <= NEAR * abs(number))
+            np.minimum.at(self._low[marker], channels[near], values[near])
+            np.maximum.at(self._high[marker], channels[near], values[near])
+        for index in np.flatnonzero(usual).tolist():
+            marker = int(np.abs(USUAL - values[index]).argmin())
+            self._first_rows.setdefault((marker, int(channels[index])), row_of(large[index]))
 
     def suspected(self, error: Callable[[int, str], UserError]) -> list[str]:
-        """Of those that lie beyond all else in their channel. A converter at its limit may read all nines."""
+        """Of those with no other value near them. A converter at its limit may read all nines."""
         notices = []
-        for (channel, value), row in self._first_rows.items():
-            low, high = self._low[channel], self._high[channel]
-            if low > high or not low - (high - low) / 10 <= value <= high + (high - low) / 10:
+        for (marker, channel), row in self._first_rows.items():
+            value, low, high = USUAL[marker], self._low[marker, channel], self._high[marker, channel]
+            margin = max((high - low) / 10, abs(value) / 1000)
+            if not low - margin <= value <= high + margin:
                 cure = f"{how_to_set('missing')} to [{value:g}], or to [] if it is a reading"
                 doubt = f"{value:g} may mark no value; {cure}"
                 if value < 0:

@@ -19,6 +19,8 @@ DIGITS: Final = 5
 """A finer resolution than the usual one keeps at most this many digits of a typical value."""
 FEWEST_DIGITS: Final = 3
 """A typical value keeps this many, even if a wild one then passes 32 bits of steps."""
+WHOLE_DIGITS: Final = 7
+"""All that a logger stores. A coarser resolution than the usual one keeps them."""
 
 
 def write_outline(folder: Path, name: str, units: dict[str, str], values: NDArray[np.float64]) -> None:
@@ -57,8 +59,9 @@ def _resolution(values: NDArray[np.float64]) -> float:
     exponent = USUAL_EXPONENT
     while exponent > leading + 1 - DIGITS and not np.allclose(sizes, sizes.round(-exponent), 1e-9, 0):
         exponent -= 1
-    fitting = math.ceil(math.log10(sizes.max()) - math.log10(2**30))
-    return 10.0 ** max(exponent, min(fitting, leading + 1 - FEWEST_DIGITS, 30))
+    coarsest = min(leading + 1 - FEWEST_DIGITS, max(leading + 1 - WHOLE_DIGITS, USUAL_EXPONENT), 30)
+    needed = np.ceil(np.log10(sizes) - math.log10(2**30))
+    return 10.0 ** int(needed[needed <= coarsest].max(initial=exponent))
 
 
 def _quoted(text: str) -> str:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.columns import Columns
+from oddspan.site.formats.columns import Columns, role
 from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sources import Batch, Source
@@ -21,6 +21,7 @@ from oddspan.site.settings import ReadingsSettings
 SLICE_CELLS: Final = 2**20
 """The usual size of a row group, which has to be decoded whole."""
 BATCH_CELLS: Final = 2**16
+_INDEX: Final = "__index_level_0__"
 
 
 @contextmanager
@@ -35,7 +36,12 @@ class ParquetSource(Source):
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
         check_size(path, limits.MAX_READINGS_BYTES)
         with _reading(path):
-            self._file = pl.scan_parquet(path, glob=False).drop("^__index_level_.*$")
+            file = pl.scan_parquet(path, glob=False)
+            self._file = file.drop("^__index_level_.*$")
+            # pandas keeps an index without a name there. It is of use only if it has the only times.
+            timed = {"round", "time", "date"} & set(map(role, self._file.collect_schema().names()))
+            if not timed and file.collect_schema().get(_INDEX, pl.Null()).is_temporal():
+                self._file = file.select(pl.exclude("^__index_level_.*$"), _INDEX)
             schema = self._file.collect_schema()
             self._length: int = self._file.select(pl.len()).collect().item()
         names, types, self._sensors = schema.names(), schema.dtypes(), sensors
@@ -48,6 +54,16 @@ class ParquetSource(Source):
         for column in self._round + self._values:
             if not (types[column].is_numeric() or types[column] == pl.Null):
                 raise UserError(f"{path}: the column {names[column]!r} holds {types[column]}, not numbers")
+        for column in columns.clock + ([columns.sensor] if columns.long else []):
+            if types[column].is_nested() or types[column] == pl.Binary:
+                cause = f"holds {types[column]}, not times, numbers or text"
+                raise UserError(f"{path}: the column {names[column]!r} {cause}")
+        if [types[column] for column in columns.clock] == [pl.Duration]:
+            columns.label = ["time (s)"]
+            if stated.time_format not in (None, "s"):
+                raise UserError(
+                    f"{path}: its times are durations, which have their own unit; unset time_format"
+                )
 
     def _slices(self, columns: list[int]) -> Iterator[tuple[int, pl.DataFrame]]:
         """Rows, and the number of the first of them, counted from 1."""
@@ -90,7 +106,6 @@ class ParquetSource(Source):
             values = frame[:, :count].cast(pl.Float64).to_numpy()
             rounds = self._rounds(first, frame.to_series(count)) if self._round else np.empty(0, np.int64)
             clock = count + len(self._round) + len(names)
-            stamps = self._stamps(frame.select(frame.columns[clock:]))
             sensors = (
                 self._numbers(first, frame.to_series(clock - 1))[:, None]
                 if columns.long
@@ -101,9 +116,17 @@ class ParquetSource(Source):
                 part = slice(start, start + size)
                 rows = range(first, first + len(frame))[part]
                 yield Batch(
-                    rows, rounds[part], stamps[part], sensors[part] if columns.long else sensors, values[part]
+                    rows,
+                    rounds[part],
+                    self._stamps(frame[part, clock:]),
+                    sensors[part] if columns.long else sensors,
+                    values[part],
                 )
 
 
 def _texts(series: pl.Series) -> list[str]:
+    if series.dtype == pl.Duration:
+        series = series.dt.total_microseconds() / 1e6
+    elif series.dtype == pl.Time:
+        series = series.dt.to_string("%T%.f")
     return [(text or "").strip() for text in series.cast(pl.String)]

@@ -1,11 +1,13 @@
 """Readings files, long or wide, as a stream of batches that all have one shape."""
 
+import json
 import re
+import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from pathlib import Path
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +19,8 @@ from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.table import Rows, Table, logger_format, of_a_record
 from oddspan.site.settings import ReadingsSettings
+
+RECENT_TIMES: Final = 2**18
 
 
 class Batch(NamedTuple):
@@ -41,10 +45,43 @@ class Batch(NamedTuple):
         return np.nonzero(stated)[0], np.broadcast_to(self.sensors, stated.shape)[stated], self.values[stated]
 
 
-def _joined(*cells: str) -> str:
-    """A date, a time of day, and perhaps milliseconds. A time that has its own date needs no other."""
-    dated = re.match(r"[^:]{5,}\d:", cells[1])
-    return re.sub(r"(?<=:\d\d:\d\d) (\d{1,3})$", lambda ms: f".{ms[1]:0>3}", " ".join(cells[bool(dated) :]))
+def _joined(date: str, time: str, *milliseconds: str) -> str:
+    """A time may repeat its date, or bear the one that a program gives to a bare time of day."""
+    date = re.sub(r"[ T]00:00(:00(\.0+)?)?$", "", date)
+    if own := re.match(r"([^:]{5,}?)[\sT_]+(?=\d\d?:)", time):
+        ours, theirs = ({int(number[-2:]) for number in re.findall(r"\d+", each)} for each in (own[1], date))
+        if re.search("1899|190[04]|1970", own[1]):
+            time = time[own.end() :]
+        elif theirs <= ours:
+            date = ""
+    whole = " ".join([date, time, *milliseconds]).strip()
+    return re.sub(r"(?<=:\d\d:\d\d) (\d{1,3})$", lambda ms: f".{ms[1]:0>3}", whole)
+
+
+class Written:
+    """Times as a file writes them, numbered as they are met.
+
+    Each reading may have its own, so the older ones are packed. One that comes again then gets a new number.
+    """
+
+    def __init__(self) -> None:
+        self._packed: list[bytes] = []
+        self._count = 0
+        self._recent: dict[str, int] = {}
+
+    def __iter__(self) -> Iterator[str]:
+        for part in self._packed:
+            yield from json.loads(zlib.decompress(part))
+        yield from self._recent
+
+    def numbered(self, cells: list[str]) -> NDArray[np.int64]:
+        if len(self._recent) > RECENT_TIMES:
+            self._packed.append(zlib.compress(json.dumps(list(self._recent)).encode(), 1))
+            self._count += len(self._recent)
+            self._recent = {}
+        for cell in dict.fromkeys(cells):
+            self._recent.setdefault(cell, self._count + len(self._recent))
+        return np.fromiter(map(self._recent.__getitem__, cells), np.int64, len(cells))
 
 
 class Source(ABC):
@@ -53,18 +90,16 @@ class Source(ABC):
     def __init__(self, path: Path, columns: Columns, numerals: Numerals) -> None:
         self.path, self.columns, self.numerals = path, columns, numerals
         self.notices = list(columns.notices)
-        self.stamps: dict[str, int] = {}
-        """The distinct times as they are written, numbered as they are met."""
+        self.stamps = Written()
 
     def error(self, row: int, cause: str) -> UserError:
         return UserError(f"{self.path}, row {row}: {cause}")
 
     def numbered(self, *parts: list[str]) -> NDArray[np.int64]:
         """Takes the cells of the clock's columns."""
-        cells = list(map(_joined, *parts)) if len(parts) > 1 else parts[0] if parts else []
-        for cell in dict.fromkeys(cells):
-            self.stamps.setdefault(cell, len(self.stamps))
-        return np.fromiter(map(self.stamps.__getitem__, cells), np.int64, len(cells))
+        return self.stamps.numbered(
+            list(map(_joined, *parts)) if len(parts) > 1 else parts[0] if parts else []
+        )
 
     @abstractmethod
     def batches(self) -> Iterator[Batch]: ...
@@ -116,7 +151,7 @@ class CsvSource(Source):
                 values = rows.parse(list(cells), names)
             stamps = self.numbered(*(list(map(str.strip, rows.at(column))) for column in columns.clock))
             yield Batch(rows.numbers, self._rounds(rows), stamps, sensors, values.T)
-        self.notices += self._table.notices
+        self.notices += self._table.notices + self.numerals.unproved(self.path)
 
     def _rounds(self, rows: Rows) -> NDArray[np.int64]:
         return np.empty(0, np.int64) if self.columns.round is None else rows.rounds(rows.whole("round"))

@@ -35,6 +35,7 @@ _SETTING: Final = re.compile(r"\s*[^\W\d][^=:]*(=|(?<!\d):)")
 _CUT: Final = "left out as unfinished"
 _SHORT: Final = "read, though short; delete what was cut off"
 _REMARK: Final = "left out as a remark"
+_UNWRITTEN: Final = "NUL bytes are left out, with any record that they cut"
 _ABOVE: Final = "left out, though it looks like a record, for lying above the header or first_row"
 _QUOTED: Final = "a quote that opens here takes in the records below it"
 
@@ -310,6 +311,10 @@ class Table:
         head = {*plain, *("\ufeff" + line for line in plain[:1])}
         for number, line in enumerate(lines, self.first_row):
             self._ended = line[-1] in "\r\n"
+            if "\0" in line:  # where a loss of power left a block unwritten
+                self._note(_UNWRITTEN, number)
+                line = line.rpartition("\0")[2]
+                line = line if len(self._cells(line)) >= len(self.header) else "\n"
             if torn := not by_hand and line.count('"') % 2:
                 self._note(_CUT, number)
             yield "\n" if torn or line in head else line

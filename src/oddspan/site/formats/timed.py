@@ -4,24 +4,26 @@ No row's round is known until every time has been seen, so the batches wait in a
 """
 
 import pickle
+from array import array
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import islice
 from tempfile import TemporaryFile
-from typing import IO, Final
+from typing import IO, Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.site import limits
+from oddspan.site.formats.autumn import RepeatedHour, near_repeated_hour
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.table import shown
-from oddspan.site.formats.timeline import JITTER, Timeline, lay_out, seconds, usual_interval
+from oddspan.site.formats.timeline import JITTER, Series, Timeline, lay_out, seconds, usual_interval
 from oddspan.site.formats.times import (
     SECOND_US,
     BadStamp,
-    RepeatedHour,
     Stamps,
     Times,
 )
@@ -46,8 +48,7 @@ class TimedReadings:
     ) -> None:
         self._grid = grid
         self._source, self._settings, self._round_us = source, settings, round(round_seconds * SECOND_US)
-        self._first_rows: list[int] = []
-        self._rounds: list[int] = []
+        self._first_rows, self._rounds = array("q"), array("q")
         """These two are by stamp."""
         self._counts, self._sums = np.zeros(sensors), np.zeros(sensors)
         """Of each sensor's stamps. Sensors on one logger have the same."""
@@ -67,19 +68,27 @@ class TimedReadings:
             source = self._source
             step_us = round((self._settings.interval_seconds or 0) * SECOND_US) or self._round_us
             self.stamps = read_stamps(
-                list(source.stamps), source.columns.label, self._settings, source.numerals, step_us
+                source.stamps, source.columns.label, self._settings, source.numerals, step_us
             )
+            rows, indices, series, filled = self._near_repeated_hour(scratch)
+            self._hour = RepeatedHour(self.stamps, indices, series)
+            self._hour.settle(self.stamps)
             self.timeline = self._grid or self._laid_out(self._series(scratch))
+            try:
+                self._hour.require_told(self.timeline, filled)
+            except BadStamp as bad:
+                cell = shown(self.written(indices[bad.index]))
+                raise source.error(rows[bad.index], f"time {cell} {bad.cause}") from None
             for batch, times in self._replay(scratch):
                 yield batch._replace(rounds=self.timeline.rounds(times)), self.timeline.nearness(times)
 
-    def _laid_out(self, series: list[Times]) -> Timeline:
+    def _laid_out(self, series: list[Series]) -> Timeline:
         timeline, notices = lay_out(self.stamps, series, self._interval_us(series))
         self.notices += notices
         return timeline
 
     def written(self, stamp: int) -> str:
-        return list(self._source.stamps)[stamp]
+        return next(islice(self._source.stamps, stamp, None))
 
     @contextmanager
     def _naming_rows(self) -> Iterator[None]:
@@ -88,6 +97,8 @@ class TimedReadings:
         except BadStamp as bad:
             cell = self.written(bad.index)
             cause = bad.cause if self._source.columns.by_rows else f"time {shown(cell)} {bad.cause}"
+            if bad.cause == NOT_A_TIME and len(self._source.columns.clock) > 1:
+                cause += "; if one column has the whole time, set time_column"
             if bad.cause == NOT_A_TIME:
                 cause += f"; {how_to_set('time_format')}, or am_pm, or first_row if the records begin below"
             if not cell.strip():
@@ -97,23 +108,41 @@ class TimedReadings:
     def _survey(self, batch: Batch) -> None:
         stamps, first = np.unique(batch.stamps, return_index=True)
         first = first[stamps >= len(self._first_rows)]
-        self._first_rows += [batch.rows[row] for row in first]
+        self._first_rows.extend(batch.rows[row] for row in first.tolist())
         if len(batch.rounds):
-            self._rounds += batch.rounds[first].tolist()
+            self._rounds.extend(batch.rounds[first].tolist())
         rows, sensors = batch.stated()[:2]
         np.add.at(self._counts, sensors, 1.0)
         np.add.at(self._sums, sensors, batch.stamps[rows].astype(np.float64))
 
-    def _replay(self, scratch: IO[bytes]) -> Iterator[tuple[Batch, Times]]:
-        hour, end = RepeatedHour(self.stamps), scratch.seek(0, 2)
+    def _waiting(self, scratch: IO[bytes]) -> Iterator[tuple[Batch, NDArray[np.bool_]]]:
+        """With its rows that are near an hour which local time repeats."""
+        end = scratch.seek(0, 2)
         scratch.seek(0)
         while scratch.tell() < end:
             batch: Batch = pickle.load(scratch)
-            yield batch, hour.times(batch.stamps, np.broadcast_to(batch.sensors[:, 0], batch.stamps.shape))
+            yield batch, self._near[batch.stamps] & (batch.sensors[:, 0] >= 0)
 
-    def _series(self, scratch: IO[bytes]) -> list[Times]:
+    def _near_repeated_hour(self, scratch: IO[bytes]) -> list[NDArray[Any]]:
+        """Of each such row: its number, its stamp, its series, and whether it has a value."""
+        self._near = near_repeated_hour(self.stamps)
+        found: list[list[NDArray[Any]]] = [[np.empty(0, kind) for kind in (int, int, int, bool)]]
+        for batch, near in self._waiting(scratch) if self._near.any() else ():
+            series, filled = np.broadcast_to(batch.sensors[:, 0], near.shape), ~np.isnan(batch.values).all(1)
+            found.append([np.asarray(each)[near] for each in (batch.rows, batch.stamps, series, filled)])
+        return list(map(np.concatenate, zip(*found, strict=True)))
+
+    def _replay(self, scratch: IO[bytes]) -> Iterator[tuple[Batch, Times]]:
+        told = self._hour.times
+        for batch, near in self._waiting(scratch):
+            times = self.stamps.first[batch.stamps]
+            times[near], told = np.split(told, [np.count_nonzero(near)])
+            yield batch, times
+
+    def _series(self, scratch: IO[bytes]) -> list[Series]:
         """The times of sensors that differ in when they record, the most frequent first."""
-        unlike = np.unique(np.column_stack([-self._counts, self._sums]), axis=0, return_index=True)[1]
+        kinds = np.column_stack([-self._counts, self._sums])
+        _, unlike, alike = np.unique(kinds, axis=0, return_index=True, return_counts=True)
         counts = self._counts[unlike]
         chosen = unlike[(counts > 0) & (np.cumsum(counts) - counts < SERIES_TIMES)][:SERIES]
         wanted = np.isin(np.arange(len(self._counts)), chosen)
@@ -122,18 +151,31 @@ class TimedReadings:
             rows, sensors, _ = batch.stated(wanted[batch.sensors])
             found.append((sensors, times[rows]))
         sensors, times = map(np.concatenate, zip(*found, strict=True))
-        return [np.unique(times[sensors == sensor]) for sensor in chosen]
+        return [
+            Series(np.unique(times[sensors == each]), int(n)) for each, n in zip(chosen, alike, strict=False)
+        ]
 
-    def _interval_us(self, series: list[Times]) -> int:
+    def _interval_us(self, series: list[Series]) -> int:
+        stated_us = round((self._settings.interval_seconds or 0) * SECOND_US)
         if interval_us := self._numbered_interval_us():
+            if stated_us and stated_us != interval_us:
+                self.notices.append(
+                    f"not used: interval_seconds, as the rounds are {seconds(interval_us)} apart"
+                )
             return interval_us
-        if self._settings.interval_seconds:
-            return round(self._settings.interval_seconds * SECOND_US)
-        usual_us, regular = usual_interval(series) or (0, False)
-        if regular and usual_us > limits.MAX_ROUND_SECONDS * SECOND_US:
-            self.notices.append(f"the records are {seconds(usual_us)} apart, and each round takes the next")
-            return usual_us
-        if regular and usual_us > (1 + JITTER) * self._round_us:
+        if stated_us:
+            return stated_us
+        usual = usual_interval(series) or usual_interval([Series(np.unique(self.stamps.first), 1)])
+        usual_us, regular = usual or (0, False)
+        if usual_us > limits.MAX_ROUND_SECONDS * SECOND_US:
+            if regular:
+                self.notices.append(
+                    f"the records are {seconds(usual_us)} apart, and each round takes the next"
+                )
+                return usual_us
+            cure = f"for fewer empty rounds, {how_to_set('interval_seconds')}"
+            self.notices.append(f"the records keep to no interval, so a round is round_seconds; {cure}")
+        elif regular and usual_us > (1 + JITTER) * self._round_us:
             self.notices.append(f"the records are {seconds(usual_us)} apart; set round_seconds to match")
         return self._round_us
 
@@ -144,6 +186,8 @@ class TimedReadings:
         rounds, times = np.array(self._rounds) - min(self._rounds), self.stamps.first
         interval_us = round(int(np.ptp(times)) / max(int(rounds.max()), 1)) or self._round_us
         if np.array_equal(Timeline(int(times.min()), interval_us).rounds(times), rounds):
+            if first := min(self._rounds):
+                self.notices.append(f"its round {first:,} is round 0 in verdicts, events and revisions")
             return interval_us if rounds.any() else None
         self.notices.append("not read: the column 'round', because it does not keep step with the times")
         return None

@@ -8,10 +8,10 @@ within a series, so that loggers which record at staggered times share their rou
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from oddspan.site import limits
 from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime
@@ -19,6 +19,8 @@ from oddspan.site.settings import how_to_set
 
 JITTER: Final = 0.25
 """A gap within this share of the usual one is the usual one."""
+FAIR_SHARE: Final = 0.1
+"""Of all gaps between readings. Fewer, such as those of a gauge that soon died, set no interval."""
 SHIFTS: Final = 10
 """The grids that are tried, if the one from the earliest record puts two of a series in one round."""
 STRAY_US: Final = 300 * 86_400 * SECOND_US
@@ -48,9 +50,39 @@ def seconds(time_us: float) -> str:
     return f"{time_us / SECOND_US:,.10g} s"
 
 
-def usual_interval(series: Sequence[Times]) -> tuple[int, bool] | None:
-    """The interval of the series that records most often, and whether it keeps to it."""
-    return min((_interval(np.diff(times)) for times in series if len(times) > 1), default=None)
+class Series(NamedTuple):
+    times: Times
+    sensors: int
+    """How many have these times."""
+
+
+def usual_interval(series: Sequence[Series]) -> tuple[int, bool] | None:
+    """The shortest interval that a fair share of the readings have, and whether they keep to it."""
+    own = [(np.diff(times), sensors) for times, sensors in series if len(times) > 1]
+    if not own:
+        return None
+    gaps = np.concatenate([each for each, _ in own])
+    weights = np.concatenate([np.full(len(each), sensors) for each, sensors in own])
+    order = np.argsort(gaps)
+    gaps, shares = gaps[order], np.append(0, np.cumsum(weights[order]) / weights.sum())
+
+    def share(interval_us: int, multiples: ArrayLike = 1) -> float:
+        low, high = (np.multiply(multiples, interval_us) + side * JITTER * interval_us for side in (-1, 1))
+        return float(
+            np.sum(shares[np.searchsorted(gaps, high, "right")] - shares[np.searchsorted(gaps, low)])
+        )
+
+    found = sorted(_interval(each) for each, _ in own)
+    common = [each for each in found if share(each[0]) >= FAIR_SHARE] or found
+    kept_to = [interval_us for interval_us, regular in common if regular]
+    if not kept_to or share(kept_to[0]) < 0.5:
+        # Sensors that miss many of their records still keep to the interval, in multiples of it.
+        short = gaps[np.searchsorted(shares, FAIR_SHARE) - 1]
+        short = _interval(gaps[np.abs(gaps - short) <= 2 * JITTER * short])[0]
+        shorter = short < (1 - JITTER) * min([*kept_to, STRAY_US])
+        if shorter and share(short, range(1, 11)) >= 1 - FAIR_SHARE:
+            return short, True
+    return (kept_to[0], True) if kept_to else common[0]
 
 
 def _interval(gaps: Times) -> tuple[int, bool]:
@@ -67,11 +99,12 @@ def _interval(gaps: Times) -> tuple[int, bool]:
     return round(usual.mean()), regular
 
 
-def lay_out(stamps: Stamps, series: Sequence[Times], interval_us: int) -> tuple[Timeline, list[str]]:
+def lay_out(stamps: Stamps, records: Sequence[Series], interval_us: int) -> tuple[Timeline, list[str]]:
     """The grid, and what the user should be told of it. Raises BadStamp."""
     times = np.unique(stamps.first)
     notices = _longest_gap(stamps, times, interval_us)
-    timeline, usual = Timeline(int(times[0]), interval_us), usual_interval(series)
+    timeline, usual = Timeline(int(times[0]), interval_us), usual_interval(records)
+    series = [each.times for each in records]
     if usual is None or usual[0] >= (1 - JITTER) * interval_us:
         timeline = _fitted(timeline, series)
         furthest = max((int(np.abs(timeline.offsets(each)).max()) for each in series), default=0)

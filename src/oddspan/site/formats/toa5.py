@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
+from oddspan.site.formats.autumn import RepeatedHour
 from oddspan.site.formats.cells import Cells, Clash
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import mixed_units
@@ -24,11 +25,18 @@ from oddspan.site.formats.numerals import is_number
 from oddspan.site.formats.outline import write_outline
 from oddspan.site.formats.roster import Index, read_roster
 from oddspan.site.formats.table import shown
-from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, seconds, usual_interval, why_twice
+from oddspan.site.formats.timeline import (
+    SET_BACK,
+    Series,
+    Timeline,
+    lay_out,
+    seconds,
+    usual_interval,
+    why_twice,
+)
 from oddspan.site.formats.times import (
     SECOND_US,
     BadStamp,
-    RepeatedHour,
     Times,
     as_datetime,
 )
@@ -179,7 +187,9 @@ class _Import:
         self, fields: dict[str, list[Field]], settings: ReadingsSettings
     ) -> tuple[Timeline, NDArray[np.float64]]:
         """The grid, and a row of values for each round."""
-        groups = {tuple(field.file for field in own): name for name, own in fields.items()}
+        groups: dict[tuple[int, ...], list[str]] = {}
+        for name, own in fields.items():
+            groups.setdefault(tuple(field.file for field in own), []).append(name)
         timeline = self._timeline(groups, settings)
         rounds = max(int(timeline.rounds(times).max()) for times in self._times) + 1
         if rounds * len(fields) > MAX_CELLS:
@@ -196,19 +206,24 @@ class _Import:
             self.notes.append(f"values passed over for one nearer to the round: {cells.passed_over:,}")
         return timeline, values
 
-    def _timeline(self, groups: dict[tuple[int, ...], str], settings: ReadingsSettings) -> Timeline:
-        """`groups` has each set of files that feed one sensor, with such a sensor's name."""
+    def _timeline(self, groups: dict[tuple[int, ...], list[str]], settings: ReadingsSettings) -> Timeline:
+        """`groups` has each set of files that feed one sensor, with such sensors' names."""
         cells = [stamp for file in self.files for stamp in file.stamps]
         owners = np.repeat(np.arange(len(self.files)), [len(file.rows) for file in self.files])
         try:
             if is_number(cells[0]):
                 raise BadStamp(0, NOT_A_TIME)
             stamps = read_stamps(cells, [], settings, self.files[0].table.numerals, SECOND_US)
-            times = RepeatedHour(stamps).times(np.arange(len(cells)), owners)
-            self.zoned = stamps.zoned
+            hour = RepeatedHour(stamps, np.arange(len(cells)), owners)
+            hour.settle(stamps)
+            times, self.zoned = hour.times, stamps.zoned
             self._times = np.split(times, np.flatnonzero(np.diff(owners)) + 1)
-            series = [np.unique(np.concatenate([self._times[file] for file in group])) for group in groups]
+            series = [
+                Series(np.unique(np.concatenate([self._times[file] for file in group])), len(names))
+                for group, names in groups.items()
+            ]
             timeline, notices = lay_out(stamps, series, _interval_us(series, settings.interval_seconds))
+            hour.require_told(timeline)
             counting_on = np.diff([record for file in self.files for record in file.records]) == 1
             for index in np.flatnonzero(counting_on & (np.diff(owners) == 0) & (np.diff(times) < 0)).tolist():
                 raise BadStamp(index + 1, f"is before the record above it: correct the times; or {SET_BACK}")
@@ -217,8 +232,8 @@ class _Import:
             cause = f"TIMESTAMP {shown(cells[bad.index])} {bad.cause}"
             raise self.files[owners[bad.index]].table.error(row, cause) from None
         self.notes += notices
-        for group, name in groups.items():
-            self._keep_loggers_apart(group, name)
+        for group, names in groups.items():
+            self._keep_loggers_apart(group, names[-1])
         return timeline
 
     def _keep_loggers_apart(self, group: tuple[int, ...], name: str) -> None:
@@ -262,10 +277,12 @@ class _Import:
             raise file.table.error(file.rows[index], f"{cause}; {cure}") from None
 
 
-def _interval_us(series: list[Times], stated_s: float | None) -> int:
+def _interval_us(series: list[Series], stated_s: float | None) -> int:
     if stated_s:
         return round(stated_s * SECOND_US)
-    usual = usual_interval(series) or usual_interval([np.unique(np.concatenate(series))])
+    usual = usual_interval(series) or usual_interval(
+        [Series(np.unique(np.concatenate([each.times for each in series])), 1)]
+    )
     return usual[0] if usual else SECOND_US
 
 
