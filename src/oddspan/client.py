@@ -3,13 +3,15 @@
 import logging
 import math
 import operator
+import socket
 import sys
+import threading
 import time
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from fractions import Fraction
 from itertools import cycle
-from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Any, Final, NamedTuple, TypeVar
 
 import httpx
 import msgspec
@@ -268,10 +270,36 @@ def _checked(url: str) -> str:
     return url.rstrip("/")
 
 
+class _SocksWatch:
+    """httpx gives a SOCKS handshake no time limit, and lets its failure through as none of its own errors."""
+
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
+
+    def __call__(self, event: str, info: dict[str, Any]) -> None:
+        step, _, outcome = event.rpartition(".")
+        if not step.endswith("setup_socks5_connection"):
+            return
+        if outcome == "started":
+            self._socket = info["stream"].get_extra_info("socket")
+            self._timer = threading.Timer(self._timeout_s, self._hang_up)
+            return self._timer.start()
+        self._timer.cancel()
+        if outcome == "failed":
+            self._socket.close()
+            if isinstance(error := info["exception"], Exception):
+                raise httpx.ProxyError(f"the proxy did not connect to it: {error}")
+
+    def _hang_up(self) -> None:
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+
 def _client(url: str, token: str | None, timeout_s: float) -> httpx.Client:
     headers = {b"Authorization": f"Bearer {token.strip()}".encode()} if token else {}
     try:
-        return httpx.Client(headers=headers, timeout=timeout_s, **route_to(httpx.URL(url)))
+        hooks = {"request": [lambda request: request.extensions.update(trace=_SocksWatch(timeout_s))]}
+        return httpx.Client(headers=headers, timeout=timeout_s, event_hooks=hooks, **route_to(httpx.URL(url)))
     except (OSError, ValueError) as error:
         raise UserError(f"{url}: {UNUSABLE}: {error}") from None
 

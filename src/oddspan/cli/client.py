@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable
+from datetime import date, time
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -30,6 +31,9 @@ _NAMED = 5
 _CHANNELS = 2
 """A line names every channel that has an outlier, and quiet ones only up to so many in all."""
 _LAST_ROUND = 2**62
+_EXACT = ("complete", "partial")
+_LOOK_BACK = 10
+"""Rounds, for an exact one to compare the first with. Without one, every outlier is new."""
 
 
 class TableName(StrEnum):
@@ -65,15 +69,19 @@ def watch(
 
     from oddspan.client import follow
 
+    def flagged_before(number: int) -> set[str]:
+        earlier = (next(follow(urls, after=n - 1, token=token)) for n in range(number)[::-1][:_LOOK_BACK])
+        return next((_flagged(each) for each in earlier if each.status in _EXACT), set())
+
     before: set[str] | None = None
     for round in islice(follow(urls, after=after, token=token), count):
-        flagged = {outlier.sensor for channel in round.channels.values() for outlier in channel.threshold}
         if json:
             print(jsons.dumps(msgspec.to_builtins(round), separators=(",", ":")), flush=True)
-        else:
-            print(printable(_line(round, flagged if before is None else before)), flush=True)
-        if round.status in ("complete", "partial"):
-            before = flagged
+            continue
+        before = flagged_before(round.round) if before is None else before
+        print(printable(_line(round, before)), flush=True)
+        if round.status in _EXACT:
+            before = _flagged(round)
 
 
 def export(
@@ -97,7 +105,7 @@ def export(
     from rich.progress import track
 
     from oddspan.cli.target import target
-    from oddspan.results import Results
+    from oddspan.results import Results, moment
     from oddspan.web import export as files
 
     kind = format or out.suffix.lower().removeprefix(".")
@@ -115,12 +123,20 @@ def export(
         total = len(wanted) if name == "rounds" else None
         return track(items, "Exporting", total, console=console, disable=not console.is_terminal)
 
+    def rows() -> Iterable[files.Row]:
+        if name != "events":
+            return results.rows(name, wanted)
+        # An action in a standstill comes long after its round, so events go by their own times.
+        since, until = moment(start or date.min, time.min), moment(end or date.max, time.max)
+        events = results.events(results.select(first, last))
+        return (files.event_row(each) for each in events if since <= moment(each.time, time.min) <= until)
+
     def write(path: Path) -> None:
         if kind != Format.jsonl:
             writer = files.write_csv if kind == Format.csv else files.write_parquet
-            writer(path, columns, shown(results.rows(name, wanted)))
+            writer(path, columns, shown(rows()))
         elif table:
-            records = (dict(zip(columns, row, strict=True)) for row in shown(results.rows(name, wanted)))
+            records = (dict(zip(columns, row, strict=True)) for row in shown(rows()))
             files.write_lines(path, map(msgspec.json.encode, records))
         else:
             files.write_lines(path, map(msgspec.json.encode, shown(results.rounds(wanted))))
@@ -149,6 +165,10 @@ def report(
     results = Results(source, token=token, site=site)
     write_whole(file, lambda path: path.write_text(page.report(results, start, end), "utf-8"))
     print(printable(f"Wrote {out}"), file=sys.stderr)
+
+
+def _flagged(round: "Round") -> set[str]:
+    return {outlier.sensor for channel in round.channels.values() for outlier in channel.threshold}
 
 
 def _line(round: "Round", before: set[str]) -> str:

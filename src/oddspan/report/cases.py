@@ -54,7 +54,7 @@ class Case:
         """Since it last rose."""
         last = self.rises[-1]
         return any(
-            e.change == "acknowledged" and e.alarm == last.alarm and e.number > last.number
+            e.change in ("acknowledged", "reset") and e.alarm == last.alarm and e.number > last.number
             for e in self.events
         )
 
@@ -92,7 +92,7 @@ class Case:
         return list({each.action: each for each in self.events if each.action}.values())
 
 
-def cases(events: Iterable[Event], rounds: range) -> list[Case]:
+def cases(events: Iterable[Event], rounds: range, start_s: float) -> list[Case]:
     """The gravest first, the uncertain last. `events` must run from the log's start to the period's end."""
     by_alarm: dict[str, list[Event]] = defaultdict(list)
     for each in events:
@@ -100,10 +100,15 @@ def cases(events: Iterable[Event], rounds: range) -> list[Case]:
             by_alarm[each.alarm].append(each)
     by_subject: dict[tuple[str, str], list[Event]] = defaultdict(list)
     for alarm, own in by_alarm.items():
-        if own[-1].round >= rounds.start or not any(each.change == "cleared" for each in own):
+        if _lies_in(own[-1], rounds, start_s) or not any(each.change == "cleared" for each in own):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
     found = [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]
     return sorted(found, key=_gravity)
+
+
+def _lies_in(event: Event, rounds: range, start_s: float) -> bool:
+    """An action in a standstill comes long after its round."""
+    return event.round >= rounds.start or seconds(event.time) >= start_s
 
 
 def _gravity(case: Case) -> tuple[int | str, ...]:
@@ -136,5 +141,5 @@ def works_in(events: Iterable[Event], rounds: range, start_s: float) -> list[lis
     return [
         own
         for own in by_works.values()
-        if own[-1].round >= rounds.start or (own[-1].works and seconds(own[-1].works.end) > start_s)
+        if _lies_in(own[-1], rounds, start_s) or (own[-1].works and seconds(own[-1].works.end) > start_s)
     ]

@@ -71,7 +71,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         raise UserError(_NO_ROUND)
     # An action in a standstill follows the last round, and may yet lie after the period.
     events = [e for e in results.events(range(rounds.stop)) if until_s is None or seconds(e.time) <= until_s]
-    found = cases(events, rounds)
+    found = cases(events, rounds, service.start_s)
     if shared := [case for case in found if not (case.cleared or case.worst.reading)]:
         now = results.alarms() if rounds.stop == whole.stop else ()
         listed, roster = {each.id: each for each in now if not each.cleared}, losses.roster(last.revision)
