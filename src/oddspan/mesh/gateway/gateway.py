@@ -90,6 +90,8 @@ class Gateway:
         """The plan before the present one, which the spine keeps if the final call does not reach it."""
         self._heirs: set[int] = set()
         """Those of the next shift that it has heard since their appointment."""
+        self._first_shift = -1
+        """That in which it was installed in a running mesh, whose next tree may be its predecessor's."""
         self._attempt: list[Job] = []
         self._open()
 
@@ -118,6 +120,8 @@ class Gateway:
             self.relay.plan = None
             self.absence.expect_nobody()
             self._calling = link.round + _CALLING_ROUNDS
+            if not link.route.children:
+                self._first_shift = link.timeline.shift(link.round)
         if link.now > link.base:
             yield TELL, link.now, self._answer([], last=True)
             yield from self._train(link.timeline.train(0))
@@ -131,7 +135,8 @@ class Gateway:
                 self.relay.brief(self._jobs)
             self._briefs = False
             # Guests may have come, or it may have rebooted, since the next tree began to grow.
-            if link.timeline.rounds_left(link.round) in _KEEPING_ROUNDS and self.absence.has_neighbours:
+            inherits = self.absence.has_neighbours or link.timeline.shift(link.round) == self._first_shift
+            if link.timeline.rounds_left(link.round) in _KEEPING_ROUNDS and inherits:
                 link.keeps |= not self._growth.route or self._keeps_its_tree()
             link.keeps |= (
                 self._has_lost_its_heir() and link.timeline.rounds_left(link.round) in _KEEPING_ROUNDS[:3]

@@ -45,7 +45,7 @@ def train(link: Link, start: int, links: int, helper: bool = False) -> Steps[boo
     for slot in range(max(start, link.now), start + 2 * length):
         yield SEND, slot, pair[(slot - start) // length], BROADCAST, head + slot.to_bytes(BEACON_BYTES), False
         link.now = slot + 1
-    requests = yield from offers.admit(link, start + 2 * length, links)
+    requests = yield from offers.admit(link, start + 2 * length, link.timeline.ports if helper else links)
     offers.adopt(route, requests)
     return bool(requests)
 

@@ -26,6 +26,8 @@ from oddspan.mesh.timeline import MOST_PORTS, RETRY_SLOTS, Timeline
 
 _SHARED_PORTS: Final = 8
 """Up to this many neighbours beyond MOST_PORTS share join slots. A node with more takes them in pages."""
+_DRAWN_PAGES: Final = 8
+"""A port is drawn from so many times as many as there are join slots, so that children seldom share one."""
 _MOST_ASKED: Final = 5
 _MOST_NUMBER: Final = 1 << 16
 
@@ -240,7 +242,7 @@ def join(
     probed: bool,
 ) -> Steps[tuple[Route, Offer] | None]:
     """Ask one of these to be its parent in the next tree, in the join slots that begin at `start`."""
-    timeline, choices = link.timeline, _choices(link.timeline, around, offers)
+    timeline, choices = link.timeline, _choices(link, around, offers)
     if not choices:
         return None
     # Trying a second parent would leave the first with a child that never reports, if only its ack was lost.
@@ -261,7 +263,7 @@ def join_any(
 ) -> Steps[tuple[Route, Offer] | None]:
     """As `join`, where a reading depends on it: it asks several in turn, those that report latest."""
     timeline = link.timeline
-    choices = sorted(_choices(timeline, around, offers), key=lambda choice: -choice[3].slot)[:_MOST_ASKED]
+    choices = sorted(_choices(link, around, offers), key=lambda choice: -choice[3].slot)[:_MOST_ASKED]
     tries = [(choice[0], choice) for choice in choices]
     retries = [
         at for at in range(RETRY_SLOTS) if at != draw(RETRY_SLOTS, link.node, start)
@@ -288,10 +290,14 @@ def request(link: Link, route: Route, slot: int, *candidacy: Any) -> Steps[bool]
 
 
 def _choices(
-    timeline: Timeline, around: Neighbourhood, offers: list[tuple[int, Offer]]
+    link: Link, around: Neighbourhood, offers: list[tuple[int, Offer]]
 ) -> list[tuple[int, int, int, Offer]]:
-    """A helper may be a neighbour that only a later survey knows. Its port has the first slot, and no bit."""
-    unknown = MOST_PORTS * timeline.ports
+    """A helper may be a neighbour that the sensor's flash does not list, such as a new gateway.
+
+    The sensor then draws a port, which has no bit. All its neighbours may be asking the same helper.
+    """
+    timeline = link.timeline
+    unknown = MOST_PORTS * timeline.ports + draw(_DRAWN_PAGES * timeline.ports, link.node, link.now)
     ports = (
         (sender, around.port_at(sender, unknown if content.depth else None), content)
         for sender, content in offers

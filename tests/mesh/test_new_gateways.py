@@ -1,0 +1,51 @@
+"""Sensors join a gateway that their flash does not list."""
+
+import pytest
+
+from harness.scenes import power
+from harness.sites import edit_site, random_site
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
+
+CHANGE, ROUNDS = 5, 45
+
+
+def renamed(rows):
+    return [{column: "G1" if cell == "G0" else cell for column, cell in row.items()} for row in rows]
+
+
+def twinned(rows):
+    return rows + [row for row in renamed(rows) if row not in rows]
+
+
+def moved(rows):
+    kept = [row for row in rows if "G0" not in row.values()]
+    return kept + [rows[0] | {"a": f"S{sensor}", "b": "G0"} for sensor in range(8)]
+
+
+def statuses(folder, shape, sensors, where, dies=False, **edits):
+    random_site(folder, shape, sensors, rounds=ROUNDS, degree=12, loss=0.05)
+    edit_site(folder, folder / where, **edits)
+    site = load_site(folder)
+    decisions = play(site, events=power(site, [sensors] * dies, CHANGE, 0, "off")).decisions
+    return [decision.status for decision in decisions]
+
+
+def assert_back_for_good(statuses):
+    """That takes in the change of tree in round 30."""
+    assert "refused" in statuses and "complete" in statuses[CHANGE : CHANGE + 20]
+    assert set(statuses[statuses.index("complete", CHANGE) :]) == {"complete"}
+
+
+@pytest.mark.parametrize("mesh", [("strip", 60), ("disc", 300), ("strip", 600)])
+def test_a_gateway_that_replaces_the_only_one_is_joined(tmp_path, mesh):
+    assert_back_for_good(statuses(tmp_path, *mesh, f"revisions/{CHANGE}", gateways=renamed, links=renamed))
+
+
+def test_the_only_gateway_is_joined_again_at_the_other_end_of_the_deck(tmp_path):
+    assert_back_for_good(statuses(tmp_path, "strip", 60, f"revisions/{CHANGE}", links=moved))
+
+
+@pytest.mark.parametrize("where", [".", "revisions/2", "revisions/8"])
+def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path, where):
+    assert_back_for_good(statuses(tmp_path, "strip", 60, where, True, gateways=twinned, links=twinned))
