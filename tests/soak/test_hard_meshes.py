@@ -29,7 +29,10 @@ def test_the_mesh_recovers(case):
     "seed",
     [
         *(40167, 50738, 51175, 50351, 70194, 102981, 103286),
-        pytest.param(50740, marks=known_issue("beacons seldom come by a rebooted sensor's one working link", BrokenPromise)),
+        pytest.param(
+            50740,
+            marks=known_issue("beacons seldom come by a rebooted sensor's one working link", BrokenPromise),
+        ),
     ],
 )
 def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
