@@ -1,5 +1,6 @@
 """A sample of some sensors' saved values over time, read from the log."""
 
+from bisect import bisect_right
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from typing import Final, NamedTuple
@@ -45,6 +46,13 @@ class Trends:
         # An open page asks for nearly the same points after every round.
         self._point: Callable[[int, tuple[int, ...]], Point] = lru_cache(_CACHED_POINTS)(self._read_point)
 
+    def within(self, rounds: range, seconds: int) -> range:
+        """Those that are less than so long before the last. Rounds need not be evenly spaced."""
+        if not rounds:
+            return rounds
+        since_ms = self._views.time_ms(rounds[-1]) - 1000 * seconds
+        return rounds[bisect_right(rounds, since_ms, key=self._views.time_ms) :]
+
     def trend(self, sensor: int, rounds: range, others: Iterable[int] = ()) -> models.Trend:
         """`others` follow its neighbours."""
         sites = self._backend.history().sites
@@ -66,7 +74,15 @@ class Trends:
             ]
             values = [each.value if each else None for each in own]
             series.append(models.Series(place, values, [each.distance if each else None for each in own]))
-        return models.Trend(channel, samples.step, numbers, [point.time for point in points], series)
+        thresholds = [
+            {each.name: each.threshold for each in views.under(point.revision).channels}.get(channel)
+            if row
+            else None
+            for point, row in zip(points, rows, strict=True)
+        ]
+        return models.Trend(
+            channel, samples.step, numbers, [point.time for point in points], series, thresholds
+        )
 
     def _read_point(self, number: int, sensors: Sequence[int]) -> Point:
         (entry,) = saved_entries(self._backend, range(number, number + 1))

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import jinja2
 
-from oddspan.api.models import Place, Revision, RoundValues
+from oddspan.api.models import ChannelInfo, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
 from oddspan.report.cases import Case, cases, wanting, works_in
@@ -123,22 +123,22 @@ def _trend(
     names, samples = [*latest.sensors.names, *latest.neighbours], values(span)
     unit = latest.settings.unit if latest.settings else ""
 
-    def has_the_unit(round: int) -> bool:
+    def settings(round: int) -> ChannelInfo | None:
         channels = [each.channels for each in revisions if (each.round or 0) <= round][-1]
-        return any((each.name, each.unit) == (latest.channel, unit) for each in channels)
+        return next((each for each in channels if (each.name, each.unit) == (latest.channel, unit)), None)
 
     # In another unit or channel, a value would be drawn against the wrong axis.
-    series = [[each.of(name) if has_the_unit(each.round) else None for each in samples] for name in names]
+    series = [[each.of(name) if settings(each.round) else None for each in samples] for name in names]
     series = [[each if each and each.channel == latest.channel else None for each in own] for own in series]
     known = [[each.value for each in own if each] for own in series]
     times = [seconds(each.time) for each in samples]
     xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
-    threshold = latest.settings.threshold if latest.settings else None
+    thresholds = [own.threshold if (own := settings(each.round)) else None for each in samples]
     return Trend(
         names,
         [(own[0], own[-1]) if own else None for own in known],
         plot(xs, [[each.value if each else None for each in own] for own in series]),
-        plot(xs, [[each.distance if each else None for each in own] for own in series], threshold),
+        plot(xs, [[each.distance if each else None for each in own] for own in series], thresholds),
         time_ticks(times[0], times[-1]),
         span.step,
         unit,

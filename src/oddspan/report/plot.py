@@ -22,13 +22,16 @@ class Plot(NamedTuple):
 
     paths: list[str]
     ticks: list[Tick]
-    mark: float | None
+    marks: str
 
 
-def plot(xs: Sequence[float], columns: Sequence[Sequence[float | None]], mark: float | None = None) -> Plot:
-    """With `mark`, the scale holds that value and 0."""
-    known = [each for column in columns for each in column if each is not None]
-    known += [] if mark is None else [0, mark]
+def plot(
+    xs: Sequence[float], columns: Sequence[Sequence[float | None]], marks: Sequence[float | None] = ()
+) -> Plot:
+    """With `marks`, the scale holds those and 0."""
+    known = [
+        each for column in (*columns, marks, [0] if marks else []) for each in column if each is not None
+    ]
     low, high = min(known, default=0), max(known, default=0)
     low, high = (low, high) if high > low else (low - 1, high + 1)
 
@@ -44,7 +47,7 @@ def plot(xs: Sequence[float], columns: Sequence[Sequence[float | None]], mark: f
         )
 
     ticks = [(y(value), f"{value:.10g}") for value in _multiples(_round_step(high - low), low, high)]
-    return Plot([path(column) for column in columns], ticks, None if mark is None else y(mark))
+    return Plot([path(column) for column in columns], ticks, path(marks))
 
 
 def time_ticks(start_s: float, end_s: float) -> list[Tick]:

@@ -50,6 +50,9 @@ async def trend(
     station: Station,
     name: str,
     rounds: Annotated[int, Query(ge=1, description="How far back it goes")] = POINTS,
+    seconds: Annotated[
+        int | None, Query(ge=1, description="In the site's time, in place of `rounds`")
+    ] = None,
     last: Annotated[int | None, Query(ge=0, description="Its last round; by default the newest")] = None,
     beside: Annotated[
         list[str] | None, Query(max_length=MOST_BESIDE, description="Further sensors of its channel, by name")
@@ -59,7 +62,8 @@ async def trend(
     station.require_serving()
     sensor, *others = [await asyncio.to_thread(sensor_number, station, n) for n in (name, *(beside or ()))]
     stop = station.watch.rounds if last is None else min(last + 1, station.watch.rounds)
-    return answer(await in_turn(station.trends.trend, sensor, range(max(0, stop - rounds), stop), others))
+    span = await in_turn(station.trends.within, range(stop), seconds) if seconds else range(stop)[-rounds:]
+    return answer(await in_turn(station.trends.trend, sensor, span, others))
 
 
 @router.get("/watched", response_model=list[Watched])

@@ -25,7 +25,7 @@ export function absentList({ site, scene: { view, marks }, absences, works, sele
   if (view.status === "refused")
     return note(`Round ${view.round} was refused, so it has no sensor’s reading.`);
   const { value: known } = absences();
-  const lasted = (absence) => absence && duration(secondsBetween(absence.first, view.time) + site.round_seconds);
+  const lasted = (absence) => absence && duration(secondsBetween(absence.first, view.time) + site.interval_seconds);
   const named = (place) => [
     sensorLink(place.name),
     worksOn(works, place, view) && h("span", { class: "note" }, " out of service"),

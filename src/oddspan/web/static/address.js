@@ -6,10 +6,13 @@ import { h } from "./dom.js";
 
 export const parameters = () => new URLSearchParams(location.hash.slice(1));
 
+/** A browser would take 30 February for a day in March. */
+const isDay = (text) => /^(?!0000)\d{4}-\d\d-\d\d$/.test(text) && new Date(text).toJSON()?.startsWith(text);
+
 export function address() {
   const given = parameters();
   const round = /^\d{1,15}$/.test(given.get("round")) ? Number(given.get("round")) : null;
-  const date = (name) => (/^\d{4}-\d\d-\d\d$/.test(given.get(name)) ? given.get(name) : null);
+  const date = (name) => (isDay(given.get(name)) ? given.get(name) : null);
   const words = ["sensor", "span", "plot", "beside", "tab", "about"];
   const [sensor, span, plot, beside, tab, about] = words.map((name) => given.get(name) || null);
   return { round, sensor, span, plot, beside, tab, from: date("from"), to: date("to"), about };

@@ -3,7 +3,7 @@
 import { roundLink, sensorLink } from "./address.js";
 import { h, note, pages, section, symbol } from "./dom.js";
 import { along, count, duration, measure, moment, plural, secondsBetween } from "./format.js";
-import { ABSENCES, alarmTitle, doubtTag, outlierWords, reasonWords, remarks, severityTag } from "./wording.js";
+import { ABSENCES, alarmTitle, doubtTag, isHidden, outlierWords, reasonWords, remarks, severityTag } from "./wording.js";
 
 // For each state: its heading, what that means, and what can be done.
 const GROUPS = {
@@ -43,7 +43,7 @@ function aboutOutlier(alarm, { newest }) {
   const now = alarm.cleared === null && latest(alarm, newest);
   return [
     sensorTitle(alarm, alarm.place),
-    now ? `Latest ${outlierWords(now)}` : alarm.hidden_by.length > 0 && `Latest ${measure(alarm.value, channel)}`,
+    now ? `Latest ${outlierWords(now)}` : isHidden(alarm) && alarm.value !== null && `Latest ${measure(alarm.value, channel)}`,
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
     escalated && [
       h("strong", null, "Raised again"),
@@ -70,7 +70,9 @@ function aboutAbsence(alarm, { newest }) {
       names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]),
       more,
       names.length > 0 && " · ",
+      "Raised ",
       ago(alarm.raised_round, alarm.raised, newest, id),
+      alarm.cleared !== null && [" · cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
       waiting,
     ],
   ];
@@ -81,6 +83,8 @@ const lines = (alarm, title, facts) => [
   facts.map((fact) => fact && h("div", { class: "note" }, fact)),
 ];
 
+const listWith = (state, { alarms, shelves }) => (state === "shelved" && shelves) || alarms;
+
 function item(alarm, context) {
   const [title, ...facts] = (alarm.kind === "outlier" ? aboutOutlier : aboutAbsence)(alarm, context);
   const button = (verb) =>
@@ -89,7 +93,7 @@ function item(alarm, context) {
       {
         "data-key": `${verb} ${alarm.id}`,
         "aria-label": `${VERBS[verb]} ${alarmTitle(alarm)}`,
-        onclick: () => context.act(verb, [alarm], context.alarms.round),
+        onclick: () => context.act(verb, [alarm], listWith(alarm.state, context)),
       },
       VERBS[verb],
     );
@@ -105,13 +109,11 @@ function item(alarm, context) {
 function group(state, context) {
   const [title, meaning, verbs] = GROUPS[state];
   const total = context.alarms.counts[state] ?? 0;
-  const listed = ((state === "shelved" && context.shelves) || context.alarms).alarms.filter(
-    (alarm) => alarm.state === state,
-  );
+  const listed = listWith(state, context).alarms.filter((alarm) => alarm.state === state);
   if (total === 0 && state !== "new") return null;
   const [shown, turner] = pages(`${state} alarms`, worstFirst(listed), context.changed);
   const which = listed.length === total ? "all" : "the newest";
-  const all = { "data-key": `all ${state}`, onclick: () => context.act("acknowledge", listed, context.alarms.round) };
+  const all = { "data-key": `all ${state}`, onclick: () => context.act("acknowledge", listed, context.alarms) };
   return h(
     "section",
     { class: `group ${state}`, "aria-label": `${title} alarms` },

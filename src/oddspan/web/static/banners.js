@@ -14,10 +14,12 @@ function aboutCluster({ stations: { status }, stale, site, newest, pending }) {
   return newest && site ? null : banner("plain", "Loading.");
 }
 
-function aboutAddress({ round, newest, missing }) {
+function aboutAddress({ round, newest, missing, scene }) {
   if (round === null) return null;
   const back = roundLink(null, "Back to live");
   if (missing) return banner("plain", `Round ${round} has not been saved.`, back);
+  if (scene && scene.view.round !== round)
+    return banner("plain", `Round ${round} has not loaded.`, `The page still shows round ${scene.view.round}. `, back);
   const behind =
     newest && newest.round > round ? `The newest is ${plural(newest.round - round, "round")} later. ` : "";
   return banner("plain", `Held at round ${round}.`, behind, back);

@@ -51,6 +51,8 @@ export function watchFind(roster) {
   };
 
   find.addEventListener("input", offer);
+  // Each link holds the whole address.
+  addEventListener("hashchange", offer);
   byId("find-form").addEventListener("submit", (event) => {
     event.preventDefault();
     const [typed, names] = [find.value.trim(), matches()];

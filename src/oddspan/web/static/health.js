@@ -34,7 +34,9 @@ function drawShares(pen, width, height, shares) {
 
 const showShares = chart(byId("share"), drawShares);
 
-const years = (life) => `${life.toFixed(1)} years`;
+const YEAR_S = 365 * 86_400;
+
+const years = (life) => (life >= 1 ? `${life.toFixed(1)} years` : duration(life * YEAR_S));
 
 function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median, single_parent_count }) {
   const ratio =

@@ -63,7 +63,7 @@ function lanes({ runs, round, next }) {
   );
 }
 
-function runRow(run, roundSeconds) {
+function runRow(run, intervalSeconds) {
   const ends = [
     roundLink(run.first_round, run.first_round, run.kind),
     run.last_round > run.first_round && ["–", roundLink(run.last_round, run.last_round, run.kind)],
@@ -72,7 +72,7 @@ function runRow(run, roundSeconds) {
     KINDS[run.kind],
     ends,
     moment(run.first),
-    duration(secondsBetween(run.first, run.last) + roundSeconds),
+    duration(secondsBetween(run.first, run.last) + intervalSeconds),
   ]);
 }
 
@@ -104,7 +104,7 @@ function episode(alarm) {
   );
 }
 
-export function showHistory(history, roundSeconds, changed) {
+export function showHistory(history, intervalSeconds, held, changed) {
   byId("history").hidden = !history;
   if (!history) return;
   const turn = (words, before) => {
@@ -115,7 +115,7 @@ export function showHistory(history, roundSeconds, changed) {
     return h("button", { "data-key": words, "data-before": before, onclick }, words);
   };
   const headings = [["Was"], ["Rounds"], ["From"], ["For", "right"]];
-  const rows = history.runs.map((run) => runRow(run, roundSeconds));
+  const rows = history.runs.map((run) => runRow(run, intervalSeconds));
   const log = link({ tab: "log", about: history.place.name, from: null, to: null });
   const pages = [
     h(
@@ -133,7 +133,7 @@ export function showHistory(history, roundSeconds, changed) {
   ];
   fill(
     byId("history-lanes"),
-    h("header", null, h("h3", null, "History"), h("div", { class: "actions" }, pages)),
+    h("header", null, h("h3", null, "History", held && [" ", h("span", { class: "note" }, "up to now")]), h("div", { class: "actions" }, pages)),
     rows.length === 0 ? note("Never flagged and never absent.") : lanes(history),
     history.battery &&
       note(`Battery: ${percent(history.battery.left_share)} left, reported ${moment(history.battery.time)}`),

@@ -34,7 +34,10 @@ function flaggedIn(channel, { scene, selected, changed }) {
   const title = [channel.name, query.filter(Boolean).join(", ")];
   if (!verdict || scene.view.status === "refused") return section(...title, note("No verdict."));
   if (verdict.too_few) return section(...title, note("Too few readings to have a distance."));
-  if (verdict.flagged === 0) return section(...title, note("Nothing is flagged."));
+  const doubt =
+    scene.view.status === "incomplete" &&
+    note("The round is incomplete: this channel may have outliers that it did not prove.");
+  if (verdict.flagged === 0) return section(...title, doubt || note("Nothing is flagged."));
   const line = ({ sensor }) => {
     const flag = scene.flags.get(sensor);
     const kind = flag.fresh ? "fresh" : "flagged";
@@ -60,6 +63,7 @@ function flaggedIn(channel, { scene, selected, changed }) {
   ];
   return section(
     ...title,
+    doubt,
     terms(channel),
     turner,
     table(headings, shown.map(line)),

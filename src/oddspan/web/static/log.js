@@ -4,10 +4,13 @@ import { amend, link, roundLink, sensorLink } from "./address.js";
 import { byId, h, note, row, section, table } from "./dom.js";
 import { matchList } from "./find.js";
 import { clock, day, moment, sentence } from "./format.js";
+import { holds } from "./roster.js";
 import { actionWords, alarmTitle, doubtTag, outlierWords, severityTag } from "./wording.js";
+import { worksDuring } from "./works.js";
 
 const PAGE_EVENTS = 100;
 const NEWEST = Number.MAX_SAFE_INTEGER;
+const DAY_MS = 86_400_000;
 const FIELDS = ["from", "to", "about"];
 
 /** For the filter in force, where each page that the operator has turned to ends. */
@@ -55,7 +58,7 @@ function unknown(typed, roster) {
   return [note(`Several sensors match ${typed}. Choose one:`), matchList(names, choice)];
 }
 
-export function logList({ chosen, roster, events, changed }) {
+export function logList({ chosen, roster, events, works, act, changed }) {
   // As typed first: it may be the whole name of a sensor that the roster lacks.
   const typed = chosen.about;
   const about = typed && typed === inexact ? (roster.meant(typed) ?? typed) : typed;
@@ -85,10 +88,13 @@ export function logList({ chosen, roster, events, changed }) {
     ["Alarm", "subject"],
     ["What happened", "words"],
   ];
+  const its = works?.filter(({ sensors }) => !about || holds(sensors, roster.find(about)?.number));
+  const until = chosen.to ? Date.parse(chosen.to) + DAY_MS : Infinity;
   return [
+    chosen.from && its && worksDuring(its, Date.parse(chosen.from), until, act),
     shown.length === 0 && note(chosen.from || chosen.to || about ? "No events match the filter." : "No events."),
-    [...Map.groupBy(shown, ({ time }) => day(time))].map(([date, its]) =>
-      section(date, "", table(headings, its.map(line))),
+    [...Map.groupBy(shown, ({ time }) => day(time))].map(([date, own]) =>
+      section(date, "", table(headings, own.map(line))),
     ),
     h(
       "div",

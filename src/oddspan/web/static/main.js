@@ -113,7 +113,7 @@ function suggest() {
   return suggestion;
 }
 
-function renderSensor(site, name, version) {
+function renderSensor(site, name, version, held) {
   const { value: history, missing } = name ? want("the sensor’s history", historyPath(name), version) : {};
   const channel = roster.site.channels.find((each) => each.name === history?.channel);
   // The history is of now, and the roster of the round shown.
@@ -126,8 +126,9 @@ function renderSensor(site, name, version) {
       : name
         ? "Loading."
         : "Choose a sensor to see more of it.";
-  showWhy(scene, place, instead);
-  showHistory(history, site.round_seconds, changed);
+  const alarm = !held && history?.alarms.find(({ kind, cleared }) => kind === "outlier" && cleared === null);
+  showWhy(scene, place, instead, alarm);
+  showHistory(history, site.interval_seconds, held, changed);
   return place;
 }
 
@@ -170,10 +171,11 @@ function renderSite(site, chosen, stale) {
   const selected = sensor ?? (scene && suggest());
   // A suggestion depends on what this page has seen, so a link to a held round must name it.
   if (!sensor && selected && scene.view.round === round) amend({ sensor: selected });
-  const place = renderSensor(site, selected, version);
+  const held = round !== null;
+  const place = renderSensor(site, selected, version, held);
   const watched = want("the watch list", "/api/watched", version).value;
-  const pinned = place && twins(place, watched, chosen);
-  const trend = place && want("the trend", trendPath(place.name, pinned.drawn, chosen, site), saved).value;
+  const pinned = place && twins(place, watched, chosen, roster);
+  const trend = place && want("the trend", trendPath(place.name, pinned.drawn, chosen), saved).value;
   elevation.show(scene?.marks, place);
   showTrend(place, { trend, watched, pinned, chosen, act });
   byId("elevation-note").textContent = [
@@ -182,8 +184,8 @@ function renderSite(site, chosen, stale) {
   ]
     .filter(Boolean)
     .join("; ");
-  const held = round !== null;
-  const works = want("the works", "/api/works", version).value;
+  // By the true time, works begin and end in a standstill too. It counts in steps of 10 s.
+  const works = want("the works", "/api/works", `${version} ${status?.now?.slice(0, -2)}`).value;
   showSummary(roster.site, scene, alarms, { held, stale, works, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
     ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },

@@ -12,10 +12,15 @@ import { planning } from "./works.js";
 const OPERATOR_KEY = "oddspan operator";
 
 // Each gives what an action is about: in words, and as fields of its request.
-const ofAlarms = (alarms, round) => [
+const ofAlarms = (alarms, { round }) => [
   alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm"),
   { alarms: alarms.map(({ id }) => id), round },
 ];
+const ofShelves = (alarms, { notes }) => {
+  const [words, fields] = ofAlarms(alarms, {});
+  return [words, { ...fields, notes, seconds: 0 }];
+};
+const ofWorks = (id) => [`works ${id}`, { id }];
 const ofSensor = (pinned) => (name) => [name, { name, pinned }];
 
 const VERBS = {
@@ -27,15 +32,16 @@ const VERBS = {
   },
   shelve: {
     word: "Shelve",
-    effect: "A shelved alarm is set aside for everyone, and comes back by itself when the time is up.",
+    effect:
+      "A shelved alarm is set aside for everyone, and comes back by itself when the time is up. An outlier’s shelf holds every outlier alarm of its sensor: also one that is active now, and any that is raised meanwhile.",
     path: "/api/alarms/shelve",
     typed: () => ({ seconds: Number(byId("note-seconds").value) }),
   },
   unshelve: {
     word: "Unshelve",
-    effect: "The alarm comes back now.",
+    effect: "The alarm comes back now, with any others that the same shelf holds.",
     path: "/api/alarms/shelve",
-    typed: () => ({ seconds: 0, round: undefined }),
+    of: ofShelves,
   },
   pin: {
     word: "Pin",
@@ -55,17 +61,26 @@ const VERBS = {
     path: "/api/works",
     of: () => ["works", {}],
     typed: planning,
+    withdraw: ({ id }) => ["/api/works/end", { id, comment: "Replaced by a corrected plan" }],
   },
   end: {
     word: "End",
     effect: "From the next round on, the absence of its sensors counts towards an alarm.",
     path: "/api/works/end",
-    of: (id) => [`works ${id}`, { id }],
+    of: ofWorks,
+  },
+  callOff: {
+    word: "Call off",
+    effect: "These works will not begin.",
+    path: "/api/works/end",
+    of: ofWorks,
   },
 };
 
 /** Not `randomUUID`, which a page served over plain HTTP lacks. */
 const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+const keyIsTaken = (failure) => failure.status === 422 && failure.message.includes("Idempotency-Key");
 
 const FAILURES = { refused: "Refused", unconfirmed: "Not confirmed as saved" };
 
@@ -98,7 +113,7 @@ export class Notes {
     });
   }
 
-  /** `about` is a sensor's name, the id of works, or some alarms and the round as of which they were seen. */
+  /** `about` is a sensor's name, the id of works, or some alarms and the list in which they were seen. */
   open(verb, ...about) {
     const { word, effect, of = ofAlarms } = VERBS[verb];
     const [words, fields] = of(...about);
@@ -120,20 +135,40 @@ export class Notes {
   }
 
   #submit() {
-    const { path, title, fields, typed, sent } = this.#subject;
+    const { path, title, fields, typed, withdraw, sent } = this.#subject;
     const [operator, comment] = [byId("note-operator").value.trim(), byId("note-comment").value.trim()];
     localStorage.setItem(OPERATOR_KEY, operator);
     const body = JSON.stringify({ ...fields, ...typed?.(), operator, comment });
     // The same words are the same action. Under the old key, new ones could be taken for a repeat and lost.
-    if (sent?.body !== body) this.#subject.sent = { path, title, body, key: newKey(), inDoubt: sent?.inDoubt };
+    if (sent?.body !== body) {
+      const note = { path, title, body, key: newKey(), inDoubt: sent?.inDoubt, corrects: [] };
+      // But a second plan would stand beside the first. Under one key, only one of them can be saved.
+      const shared = withdraw && sent?.inDoubt && { key: sent.key, corrects: [...sent.corrects, sent.body] };
+      this.#subject.sent = { ...note, ...shared, withdraw, operator };
+    }
     this.#send(this.#subject.sent);
+  }
+
+  /** If a note that this one corrects was saved first, that is withdrawn. */
+  async #save(note) {
+    const ask = (path, post, expected) =>
+      this.#stations.ask(path, post).catch((failure) => (expected(failure) ? null : Promise.reject(failure)));
+    if (await ask(note.path, note, (failure) => note.corrects.length > 0 && keyIsTaken(failure))) return;
+    for (const body of note.corrects) {
+      const saved = await ask(note.path, { key: note.key, body }, isFinal);
+      if (!saved) continue;
+      const [path, fields] = note.withdraw(saved);
+      const post = { key: newKey(), body: JSON.stringify({ ...fields, operator: note.operator }) };
+      await ask(path, post, ({ status }) => status === 409);
+    }
+    await this.#stations.ask(note.path, Object.assign(note, { key: newKey(), corrects: [] }));
   }
 
   async #send(note) {
     note.state = "saving";
     this.#show();
     try {
-      await this.#stations.ask(note.path, note);
+      await this.#save(note);
       note.state = "saved";
       this.saved++;
       if (this.#subject?.sent === note) byId("note-dialog").close();

@@ -7,20 +7,15 @@ import { ABSENCES } from "./wording.js";
 
 const MOST_ENDED = 20;
 
-/** An id begins with the alarm's kind and, for an outlier, its sensor's number. */
-function ended(ids, roster) {
-  const title = (id) => {
-    const [kind, number] = id.split("-");
-    if (kind !== "outlier") return `sensors ${ABSENCES[kind]}`;
-    const [place] = roster.within({ ranges: [[+number, +number + 1]] });
-    return place ? sensorLink(place.name, id) : `a sensor that is not in this roster (${id})`;
-  };
+/** An id begins with the alarm's kind. */
+function ended({ ended_alarms: ids, ended_count: all, ended_sensors: names }) {
+  const title = (id) => (id in names ? sensorLink(names[id], id) : `sensors ${ABSENCES[id.split("-")[0]]}`);
   const titles = ids.slice(0, MOST_ENDED).map((id, at) => [at > 0 && ", ", title(id)]);
-  const count = h("strong", null, `It ended ${plural(ids.length, "alarm")}: `);
-  return h("p", { class: "change" }, count, titles, ids.length > MOST_ENDED && " and more");
+  const count = h("strong", null, `It ended ${plural(all, "alarm")}: `);
+  return h("p", { class: "change" }, count, titles, all > titles.length && " and more");
 }
 
-export function revisionList({ revisions, roster, scene, changed }) {
+export function revisionList({ revisions, scene, changed }) {
   const { value: all } = revisions();
   if (!all) return note("Loading.");
   const since = ({ revision, round, time }) => {
@@ -36,7 +31,7 @@ export function revisionList({ revisions, roster, scene, changed }) {
       each.operator !== "" && note("Saved by ", h("bdi", null, each.operator)),
       each.comment && h("p", { class: "remark" }, h("q", null, each.comment)),
       (each.revision === 0 ? [first] : each.changes).map((change) => h("p", { class: "change" }, change)),
-      each.ended_alarms?.length > 0 && ended(each.ended_alarms, roster),
+      each.ended_alarms?.length > 0 && ended(each),
     );
   };
   const [shown, turner] = pages("revisions", all.toReversed(), changed);

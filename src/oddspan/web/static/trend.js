@@ -13,20 +13,27 @@ const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440];
 const DASHES = [[], [], [6, 3], [2, 2], [8, 3, 2, 3], [12, 4], [1, 4], [4, 6]];
 const NO_TWIN = "none";
 
-/** The names of the other pinned sensors of its channel, the nearest first, and the one that is drawn. */
-export function twins({ name, position, channel }, watched = [], { beside }) {
+/**
+ * The names of the other pinned sensors of its channel, the nearest first, and the one that is drawn. One that
+ * the address names is drawn even if it has been unpinned since, unless it was chosen for another channel.
+ */
+export function twins({ name, position, channel }, watched = [], { beside }, roster) {
   const away = ({ place }) => Math.hypot(...place.position.map((metres, axis) => metres - position[axis]));
   const names = watched
     .filter((each) => each.pin && each.channel === channel.name && each.place.name !== name)
     .sort((a, b) => away(a) - away(b))
     .map(({ place }) => place.name);
-  return { names, drawn: names.includes(beside) ? beside : beside === NO_TWIN ? undefined : names[0] };
+  if (names.includes(beside)) return { names, drawn: beside };
+  const named = roster.find(beside);
+  if (beside === null || beside === name || (named && named.channel.name !== channel.name))
+    return { names, drawn: names[0] };
+  return named ? { names: [...names, beside], drawn: beside } : { names };
 }
 
 /** `last` is the round that is held, if any. */
-export function trendPath(name, beside, { span, round: last }, { round_seconds }) {
-  const rounds = Math.min(Number.MAX_SAFE_INTEGER, Math.ceil(((HOURS[span] ?? 2) * 3600) / round_seconds));
-  const query = { name, rounds, ...(last !== null && { last }), ...(beside && { beside }) };
+export function trendPath(name, beside, { span, round: last }) {
+  const seconds = Math.min(Number.MAX_SAFE_INTEGER, (HOURS[span] ?? 2) * 3600);
+  const query = { name, seconds, ...(last !== null && { last }), ...(beside && { beside }) };
   return `/api/sensor/trend?${new URLSearchParams(query)}`;
 }
 
@@ -79,21 +86,24 @@ function changes(values) {
   return values.map((value) => (value === null ? null : value - first));
 }
 
-function draw(pen, width, height, { series, times, channel, asChange }) {
+function draw(pen, width, height, { series, times, thresholds, channel, asChange }) {
   const [left, right, floor] = [MARGIN.left, width - MARGIN.right, height - MARGIN.bottom];
   const moments = times.map(Date.parse);
   const ends = [moments[0], moments.at(-1)];
   const toX = scale(...ends, left, right);
-  const [xs, middle, d] = [moments.map(toX), floor * VALUE_SHARE, channel.threshold];
+  const [xs, middle] = [moments.map(toX), floor * VALUE_SHARE];
   const [values, distances] = ["values", "distances"].map((name) => series.map((each) => each[name]));
   const title = `${asChange ? "Change since each one’s first value" : "Value"}${channel.unit && `, in ${channel.unit}`}`;
   lines(pen, xs, asChange ? values.map(changes) : values, { title, left, right, top: MARGIN.top, floor: middle });
   const lower = { title: "Distance, where it is known", left, right, top: middle + MARGIN.between, floor };
-  const toY = lines(pen, xs, distances, { ...lower, also: [0, d] });
-  if (d !== null) {
-    line(pen, colour("warning"), left, toY(d), right, toY(d));
-    text(pen, colour("strong"), "d", right + 2, toY(d), "left");
-  }
+  const toY = lines(pen, xs, distances, { ...lower, also: [0, ...thresholds] });
+  // Each d reaches from the first point that was judged by it up to the next change.
+  const steps = [...thresholds.keys()].filter((at) => thresholds[at] !== thresholds[at - 1]);
+  steps.forEach((at, step) => {
+    const [d, from, to] = [thresholds[at], at ? xs[at] : left, xs[steps[step + 1]] ?? right];
+    if (d !== null) line(pen, colour("warning"), from, toY(d), to, toY(d));
+  });
+  if (thresholds.at(-1) !== null) text(pen, colour("strong"), "d", right + 2, toY(thresholds.at(-1)), "left");
   timeAxis(pen, ends, toX, left, right, floor);
 }
 
@@ -124,7 +134,7 @@ export function pinButton(name, pinned, act, key = "") {
 }
 
 /** `trend` and `watched` are undefined until they have loaded. */
-export function showTrend(place, { trend, watched, pinned, chosen: { span, plot }, act }) {
+export function showTrend(place, { trend, watched, pinned, chosen: { span, plot, round }, act }) {
   byId("trend").hidden = !place;
   if (!place) return;
   const own = watched?.find((each) => each.place.name === place.name);
@@ -145,7 +155,7 @@ export function showTrend(place, { trend, watched, pinned, chosen: { span, plot 
         trend.series.map((each, at) => entry(each, at, place.channel)),
       ),
     !drawn && note(trend ? "No values are saved in this span." : "Loading."),
-    watched && note(own ? ["Watched in every round. ", whyWatched(own)] : unwatched),
+    watched && note(round !== null && "Now, not in the round shown: ", own ? ["Watched in every round. ", whyWatched(own)] : unwatched),
     drawn && trend.step > 1 && note(`One round in ${count(trend.step)} is drawn.`),
   );
   byId("trend-chart").hidden = !drawn;

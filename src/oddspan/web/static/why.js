@@ -4,6 +4,7 @@ import { bar, byId, figure, fill, h, note, symbol } from "./dom.js";
 import { measure, nearest, reading, where } from "./format.js";
 import { showHistogram } from "./histogram.js";
 import { MARK_NAMES } from "./scene.js";
+import { isHidden } from "./wording.js";
 
 function flagged(flag) {
   const { channel, distance } = flag;
@@ -43,12 +44,17 @@ function unflagged(scene, place, verdict) {
     return `Round ${round} is too large to show whole. This sensor’s history below is exact.`;
   }
   if (status === "incomplete") return `Not proved an outlier in round ${round}, which is incomplete.`;
-  const waiting = scene.kinds.has(place.name) ? " Its alarm clears after enough such rounds in a row." : "";
-  return `Covered and not flagged in round ${round}.${waiting}`;
+  return `Covered and not flagged in round ${round}.`;
 }
 
-/** `place` has its `channel`. Without a place, `instead` says why there is none. */
-export function showWhy(scene, place, instead) {
+/** Not being flagged does not clear an alarm: damage can look ordinary beside other damage. */
+const standing = (alarm) =>
+  isHidden(alarm)
+    ? [" ", h("strong", null, "Its alarm stands"), `: ${alarm.reason}.`]
+    : " Its alarm stands until enough rounds in a row have shown its value to be back.";
+
+/** `place` has its `channel`. Without a place, `instead` says why there is none. `alarm` is its active one. */
+export function showWhy(scene, place, instead, alarm) {
   const kind =
     place && scene?.view.status !== "refused" && (scene?.kinds.get(place.name) ?? scene?.absence(place));
   fill(
@@ -61,7 +67,7 @@ export function showWhy(scene, place, instead) {
   fill(
     byId("why"),
     place ? note(`${place.channel.name} at ${where(place)}`) : note(instead),
-    place && scene && (flag ? flagged(flag) : h("p", null, unflagged(scene, place, verdict))),
+    place && scene && (flag ? flagged(flag) : h("p", null, unflagged(scene, place, verdict), alarm && standing(alarm))),
   );
   showHistogram(place?.channel, verdict, flag, scene?.view.passes);
 }

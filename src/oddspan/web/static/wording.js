@@ -26,6 +26,7 @@ export function severityTag({ kind, severity }) {
 
 /** `settings` are the channel's when the reading was taken. */
 export function outlierWords({ reading: { value, distance }, settings: channel }) {
+  if (distance === null) return measure(value, channel);
   const times = channel.threshold > 0 ? ` (${(distance / channel.threshold).toFixed(1)} × d)` : "";
   return `${measure(value, channel)}, distance ${reading(distance, channel)}${times}`;
 }
@@ -35,16 +36,21 @@ const DOUBT = "Other sensors are unreached, so it may only lack its twins";
 export const doubtTag = ({ uncertain }) =>
   uncertain && [" ", h("span", { class: "severity doubt", title: DOUBT }, "Uncertain")];
 
+/** It stands though it is no outlier. */
+export const isHidden = ({ kind, reason, cleared }) => kind === "outlier" && Boolean(reason) && !cleared;
+
 /** Why it ended as it did, or why it stands though it is no outlier. */
-export function reasonWords({ kind, reason, cleared, ended_by_revision: revision }) {
+export function reasonWords(alarm) {
+  const { reason, ended_by_revision: revision } = alarm;
   if (revision !== null) return [h("strong", null, "Ended through a revision"), `: ${reason}`];
-  return kind === "outlier" && reason && !cleared && [h("strong", null, "Hidden"), `: ${reason}`];
+  return isHidden(alarm) && [h("strong", null, "Hidden"), `: ${reason}`];
 }
 
 const ACTIONS = {
   acknowledged: "Acknowledged",
   shelved: "Shelved",
   unshelved: "Unshelved",
+  reset: "Reset",
   works_planned: "Planned",
   works_ended: "Ended",
 };

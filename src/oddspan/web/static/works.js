@@ -10,8 +10,8 @@ const MOST_NAMES = 5;
 /** Stands for a limit that was left empty. */
 const FAR_M = 1e9;
 const AXES = ["x", "y", "z"];
-// For each state: its heading, and the button that ends it.
-const GROUPS = { active: ["Active", "End"], planned: ["Planned", "Call off"], over: ["Over"] };
+// For each state: its heading, and the button and the dialog that end it.
+const GROUPS = { active: ["Active", "End", "end"], planned: ["Planned", "Call off", "callOff"], over: ["Over"] };
 
 /** The works that have this sensor out of service in a round, if any. */
 export const worksOn = (works, { number }, { time }) =>
@@ -42,14 +42,24 @@ export function planning() {
 const signed = (change, signature) =>
   h("div", { class: "remark" }, h("time", null, moment(signature.time)), " ", actionWords({ change, ...signature }));
 
-function item({ id, state, start, end, sensors, region, planned, ended }, act) {
+/** When they began and ended, in ms. Works that were called off end no later than they begin. */
+const lasted = ({ start, end, ended }) => [Date.parse(start), Math.min(Date.parse(end), Date.parse(ended?.time ?? end))];
+
+function period(works) {
+  const [from, until] = lasted(works);
+  if (until <= from) return `Called off. Planned from ${moment(from)} until ${moment(works.end)}`;
+  return `From ${moment(from)} until ${moment(until)}${works.ended ? `, instead of ${moment(works.end)}` : ""}`;
+}
+
+function item(works, act) {
+  const { id, state, sensors, region, planned, ended } = works;
   const names = sensors.names.slice(0, MOST_NAMES);
   const limits = AXES.filter((axis) => region?.[axis]).map((axis) => {
     const [low, high] = region[axis];
     return `${axis}${low > -FAR_M ? ` from ${number(low)}` : ""}${high < FAR_M ? ` to ${number(high)}` : ""} m`;
   });
-  const verb = GROUPS[state][1];
-  const button = { "data-key": `end ${id}`, "aria-label": `${verb} works ${id}`, onclick: () => act("end", id) };
+  const [, verb, dialog] = GROUPS[state];
+  const button = { "data-key": `end ${id}`, "aria-label": `${verb} works ${id}`, onclick: () => act(dialog, id) };
   return h(
     "li",
     null,
@@ -58,7 +68,7 @@ function item({ id, state, start, end, sensors, region, planned, ended }, act) {
       "div",
       null,
       h("div", null, h("strong", null, `Works ${id}: ${plural(sensors.count, "sensor")}`), " ", limits.join(", ")),
-      h("div", { class: "note" }, `From ${moment(start)} until ${moment(end)}`),
+      h("div", { class: "note" }, period(works)),
       h(
         "div",
         { class: "note" },
@@ -70,6 +80,16 @@ function item({ id, state, start, end, sensors, region, planned, ended }, act) {
     ),
     h("div", { class: "actions" }, verb && h("button", button, verb)),
   );
+}
+
+/** The works that were planned before a span of time, and reach into it. */
+export function worksDuring(works, since, until, act) {
+  const during = (each) => {
+    const [from, to] = lasted(each);
+    return Date.parse(each.planned.time) < since && Math.max(from, since) < Math.min(to, until);
+  };
+  const items = works.filter(during).map((each) => item(each, act));
+  return items.length > 0 && section("Works", "planned earlier, for these days", h("ul", { class: "works" }, items));
 }
 
 export function worksList({ works, act, changed }) {
