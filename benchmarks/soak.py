@@ -24,6 +24,7 @@ for threads in "POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS":
 from harness.soak.planted import BUGS  # noqa: E402
 from harness.soak.scenario import Scenario  # noqa: E402
 from harness.soak.simulation import simulate  # noqa: E402
+from harness.soak.upsets import EVERYTHING  # noqa: E402
 
 
 def attempt(seed, **fixed):
@@ -105,8 +106,10 @@ if __name__ == "__main__":
     parser.add_argument("--planted", type=int, metavar="SEEDS")
     parser.add_argument("--revisions", type=int, default=0, help="of each site, during its faults")
     parser.add_argument("--protocol", help="in place of the one that each seed draws")
+    parser.add_argument("--upsets", action="store_true", help="restores and cuts, timed to the revisions")
     options = parser.parse_args()
     fixed = {"revisions": options.revisions} | ({"protocol": options.protocol} if options.protocol else {})
+    fixed |= EVERYTHING if options.upsets else {}
     if options.seed is not None:
         describe([simulate(options.seed, tell=print, **fixed)])
     elif options.planted:

@@ -206,6 +206,9 @@ class Revisions:
     def retire_gateway(self, plan):
         self._unlink(plan, plan.gateways.pop(self._random.randrange(len(plan.gateways))))
 
+    def sort_gateways(self, plan):
+        plan.gateways.reverse()
+
     def new_survey(self, plan):
         for sensor in self._some(plan, 20):
             if peers := plan.peers(sensor):

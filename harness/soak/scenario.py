@@ -57,6 +57,8 @@ class Scenario:
         self.restless = rng.random() < 0.4
         """The stations change the plan whenever another is at all cheaper."""
         self.revisions, self.revision_kinds = 0, KINDS
+        self.upsets = ()
+        """Faults that are timed to the revisions, from `upsets.KINDS`."""
         vars(self).update(fixed)
         if self.revisions:
             # A revision may take away the very links that lasting faults have left sound.
@@ -79,6 +81,7 @@ class Scenario:
             f"restless {self.restless}, stations {self.stations}, "
             f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
             f"{self.mesh_faults} mesh and {self.process_faults} cluster faults each"
+            + "".join(f"; {kind}" for kind in self.upsets)
             + "".join(f"; in round {plan.round} {' '.join(plan.kinds)}" for plan in self.script.plans[1:])
         )
 

@@ -23,6 +23,7 @@ from harness.soak.faults import HostFaults
 from harness.soak.network import Network
 from harness.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulated_time
 from harness.soak.scenario import RECOVERY_ROUNDS, Scenario
+from harness.soak.upsets import Upsets
 from oddspan.log.decision import Decision
 from oddspan.log.record import Note
 from oddspan.log.revisions import revision_id
@@ -163,20 +164,24 @@ class World:
         if scenario.process_faults:
             gap_s = self.round_s / scenario.process_faults
             faults = [Faults(self.stations, gap_s), HostFaults(self, gap_s)]
+        upsets = Upsets(self)
         self.heal_hosts()
         # Time stands still while all hosts are down, and then the mesh's faults outlast the cluster's.
         while (
             self.round < scenario.stormy_rounds and self.now_s() < 2 * scenario.stormy_rounds * self.round_s
         ):
-            for each in faults:
+            for each in *faults, upsets:
                 before = dict(each.counts)
                 each()
                 if before != each.counts:
-                    self._tell(f"fault {next(iter(each.counts - Counter(before)))}")
+                    self._tell(f"fault {(kind := next(iter(each.counts - Counter(before))))}")
+                    if kind == "restore" and faults:  # The stations' older images are of the lost log.
+                        faults[0], counts = Faults(self.stations, gap_s), faults[0].counts
+                        faults[0].counts = counts
             self.step()
         self.heal()
         self._tell("no more cluster faults")
-        return sum((each.counts for each in faults), Counter(scenario.faults.kinds))
+        return sum((each.counts for each in faults), Counter(scenario.faults.kinds) + upsets.counts)
 
     def recover(self):
         """Returns how many rounds after the last fault the complete ones began."""

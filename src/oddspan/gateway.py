@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Self
 
 import numpy as np
+from msgspec import structs
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
@@ -50,6 +51,7 @@ class Port:
         """Under the revision that is in force. It changes only as a round begins."""
         self.sensors = {site.names[sensor]: sensor for span in site.roster for sensor in range(*span)}
         """Each sensor's number, by name."""
+        self._digest = self._follower.history.digests[site.revision]
         self._own = set(site.members(self.row).tolist())
 
     async def __aenter__(self) -> Self:
@@ -108,11 +110,13 @@ class Port:
             pass_slots=0,
             revision=site.revision,
             roll=roll_of(heard),
+            digest=self._digest,
         )
 
     def tell(self, answer: Answer) -> None:
         """Send it to every station, and to any that connects before the next."""
-        self._told = [answer]
+        digest = self._digest if answer.revision == self.site.revision else b""
+        self._told = [structs.replace(answer, digest=answer.digest or digest)]
         self._report(self._told)
 
     async def hear(self, round: int) -> Ask | Finish | None:
@@ -147,7 +151,9 @@ class Port:
         self._endpoint.send_all(self._cluster.station_names, report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
-        self._follower.take(reply.revisions)
+        self._follower.take(reply)
+        if reply.revisions or reply.kept:
+            self._report([])
         if reply.clock is not None and (self._zero_s is None or reply.clock > self.slot):
             if self._zero_s is None:
                 self._next_round = -(-reply.clock // self.site.round_slots)

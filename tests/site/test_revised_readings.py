@@ -27,8 +27,6 @@ def hourly(folder):
 def folder(tmp_path):
     chain = [(4, 0), (0, 1), (1, 2), (2, 3)]
     site = write_site(tmp_path / "site", [[0] * 4], chain, channels={"strain": {"k": 1, "threshold": 40}})
-    text = (site.folder / "site.toml").read_text()
-    (site.folder / "site.toml").write_text(text.replace("[readings]\nmissing = []\n", ""))
     hourly(site.folder)
     return site.folder
 

@@ -59,6 +59,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """How many sensors it heard whose readings were not. It lists them as not heard."""
     roll: int | None = None
     """`roll_of` all that it heard, which shows that a station reads its lists as they were meant."""
+    digest: bytes = b""
+    """Of all revisions up to its own, as a restored log gives numbers out again. Its port fills this in."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

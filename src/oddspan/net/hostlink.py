@@ -4,7 +4,10 @@ A host says when it waits, and how far it should have come. A station grants it 
 gateway may run. The frames that cross between hosts are in `sim.border`.
 """
 
-from msgspec import Struct
+from collections.abc import Sequence
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct
 
 from oddspan.net.port import GatewayToStation, Slot, StationToGateway
 
@@ -40,3 +43,22 @@ class Heard(Struct, array_like=True, tag="heard"):
 
     before: Slot
     """Every frame that it has had from that neighbour was sent before this slot."""
+
+
+class Mark(NamedTuple):
+    """A revision, and the digest of all up to it."""
+
+    revision: Annotated[int, Meta(ge=0)]
+    digest: bytes
+
+    def among(self, digests: Sequence[bytes]) -> bool:
+        return self.revision < len(digests) and digests[self.revision] == self.digest
+
+
+class Plays(Struct, array_like=True, tag="plays"):
+    """What holds for the frames that a paced host sends from now on."""
+
+    marks: list[Mark]
+    """The revisions that may have written to its nodes' flash."""
+    manner: str
+    """The `[readings]` by which its sensors read."""

@@ -65,4 +65,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     clock: Slot | None = None
     """The slot in which a gateway should start. None while time stands still."""
     revisions: list[Notice] = []
-    """Those that the peer lacks."""
+    """The first few of those that the peer lacks."""
+    more: bool = False
+    """Others follow, once the peer has reported again."""
+    kept: Annotated[int, Meta(ge=1)] | None = None
+    """The log has only so many revisions, as after a restore. The peer must forget the others."""

@@ -2,17 +2,40 @@
 
 Each report says how far its peer knows the site's revisions, with a digest of them all. A station sends what
 the peer lacks, or everything if the digest is not its log's. So a peer's own folder is only a first guess.
+One that has more than the log, as after a restore, is told to forget the rest.
 """
 
-from dataclasses import replace
+from dataclasses import dataclass
+from typing import Final
 
 from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
-from oddspan.net.port import GatewayToStation, Notice
+from oddspan.net.port import GatewayToStation, Notice, StationToGateway
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History
 from oddspan.site.model import Site
+
+BATCH_BYTES: Final = 2 << 20
+BATCH_REVISIONS: Final = 100
+"""A reply takes no further revision once it has reached either."""
+AHEAD_S: Final = 2.0
+"""The leader's partner may tell a peer of a revision a moment before the leader has read it."""
+
+
+@dataclass
+class _Peer:
+    knows: int
+    told: int
+    """How many revisions it last reported, and how many it has or has been sent."""
+    busy: bool = False
+    """It has not reported since the last batch."""
+    corrected: bool = False
+    forgot: bool = False
+    """Another station has had it forget some."""
+    ahead_s: float | None = None
+    """Since when it has had more than a log that is known to be whole."""
+    cut: bool = False
 
 
 class Dispatch:
@@ -20,45 +43,62 @@ class Dispatch:
 
     def __init__(self, history: History) -> None:
         self._history, self._due = history, [0] * len(history.revisions)
-        self._told: dict[int, int] = {}
-        """How many revisions each connected peer has, or has been sent."""
-        self._corrected: set[int] = set()
+        self._peers: dict[int, _Peer] = {}
 
     def follow(self, history: History, earliest: int) -> None:
         """The new revisions are due in round `earliest`, unless their own is later."""
         self._due += [max(earliest, each.scripted or 0) for each in history.revisions[len(self._due) :]]
         self._history = history
 
-    def hear(self, peer: int, report: GatewayToStation) -> bool:
-        """Whether the peer's revisions are this log's, as far as both know them."""
-        digests = self._history.digests
-        sound = report.revision >= len(digests) or report.digest in (b"", digests[report.revision])
-        if not sound and peer not in self._corrected:
-            self._corrected.add(peer)
-            self._told[peer] = 0
-        self._told.setdefault(peer, report.revision + 1)
+    def hear(self, index: int, report: GatewayToStation, now_s: float, whole: bool) -> bool:
+        """Whether the peer's revisions are this log's, as far as both know them.
+
+        Only a station that leads a pair knows that its log is `whole`, so it alone has the last word.
+        """
+        saved, knows = len(self._due), report.revision + 1
+        peer, ahead = self._peers.setdefault(index, _Peer(knows, knows)), knows > saved
+        sound = ahead or self._history.has(report.revision, report.digest)
+        peer.forgot |= knows < peer.knows
+        if whole and sound and not ahead:
+            peer.corrected = False
+            peer.told, peer.forgot = knows if peer.forgot else peer.told, False
+        if not sound and not peer.corrected:
+            peer.corrected, peer.told = True, 0
+        elif sound:
+            peer.told = min(max(peer.told, knows), saved)
+        peer.ahead_s = (now_s if peer.ahead_s is None else peer.ahead_s) if ahead and whole else None
+        if peer.ahead_s is not None and now_s - peer.ahead_s >= AHEAD_S:
+            peer.cut, peer.ahead_s = True, None
+        peer.knows, peer.busy = knows, False
         return sound
 
     def lacks(self, report: GatewayToStation) -> bool:
         return report.revision + 1 < len(self._due)
 
-    def drop(self, peer: int) -> None:
-        self._told.pop(peer, None)
-        self._corrected.discard(peer)
+    def drop(self, index: int) -> None:
+        self._peers.pop(index, None)
 
-    def owed(self, peer: int) -> list[Notice]:
-        revisions, first = self._history.revisions, self._told.get(peer, len(self._due))
-        notices = []
-        for revision in revisions[first:]:
+    def fill(self, index: int, reply: StationToGateway) -> None:
+        """With what the peer is owed."""
+        if (peer := self._peers.get(index)) is None:
+            return
+        revisions, reply.revisions, size = self._history.revisions, [], 0
+        if peer.cut and peer.knows > len(revisions):
+            reply.kept = len(revisions)
+        for revision in () if peer.busy else revisions[peer.told : peer.told + BATCH_REVISIONS]:
             before = revisions[revision.number - 1].files.packed if revision.number else {}
             packed = {
                 name: b"" if before.get(name) == data else data
                 for name, data in revision.files.packed.items()
             }
+            size += sum(map(len, packed.values()))
+            if reply.revisions and size > BATCH_BYTES:
+                break
             files = SiteFiles(revision.files.folder_name, packed)
-            notices.append(Notice(structs.replace(revision, files=files), self._due[revision.number]))
-            self._told[peer] = revision.number + 1
-        return notices
+            reply.revisions.append(Notice(structs.replace(revision, files=files), self._due[revision.number]))
+        peer.told, peer.cut = peer.told + len(reply.revisions), False
+        reply.more = peer.told < len(revisions)
+        peer.busy = reply.more
 
 
 class Follower:
@@ -69,10 +109,11 @@ class Follower:
         self.due = [0]
         """By revision, the round in which it takes effect."""
 
-    def take(self, notices: list[Notice]) -> bool:
-        """Returns whether they replace revisions that it had. Raises DecodeError."""
-        replaced = False
-        for notice in notices:
+    def take(self, reply: StationToGateway) -> bool:
+        """Returns whether that replaces revisions that it had. Raises DecodeError."""
+        if replaced := reply.kept is not None and reply.kept < len(self.due):
+            self.history, self.due = self.history.first(reply.kept or 1), self.due[: reply.kept]
+        for notice in reply.revisions:
             history, revision, number = self.history, notice.revision, notice.revision.number
             if not 0 <= number <= len(self.due):
                 raise DecodeError("a revision that does not follow the last")
@@ -81,9 +122,10 @@ class Follower:
             if number < len(self.due) and packed == history.revisions[number].files.packed:
                 continue
             revision = structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
-            earlier = replace(history, revisions=history.revisions[:number], sites=history.sites[:number])
             try:
-                self.history = earlier.then(revision) if number else History.begin(history.local, revision)
+                self.history = (
+                    history.first(number).then(revision) if number else History.begin(history.local, revision)
+                )
             except UserError as error:
                 raise DecodeError(f"an unfit revision: {error}") from error
             replaced |= number < len(self.due)

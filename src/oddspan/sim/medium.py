@@ -53,6 +53,8 @@ class World:
     values: Readings | None = None
     """In their channels' units, for calibrated sensors. A letter may outrun its revision."""
     retired: Set[int] = frozenset()
+    manner: str = ""
+    """The `[readings]` by which its values were read."""
 
 
 class Change(NamedTuple):
@@ -149,6 +151,11 @@ class Medium:
         self.changes.append(change._replace(round=slot // round_slots))
         self.border.widen(change.around)
         self.border.expect_change(2 * slot)
+
+    def world_in(self, slot: int) -> World:
+        """As planned, for a slot that is not past."""
+        due = [change.world for change in self.changes if change.round * self.world.round_slots <= slot]
+        return due[-1] if due else self.world
 
     def deliver(self, gateway: int, slot: int, message: object) -> None:
         """A station's message reaches the gateway of this row in `slot`, or as soon after as it still can."""

@@ -53,6 +53,7 @@ def build_world(
         drift_ppm=lambda node: random.Random(seed << 32 | node).uniform(-drift_ppm, drift_ppm),
         events=[event._replace(slot=stretched(event.slot)) for event in timeline],
         values=values,
+        manner=site.gauges.manner if site.gauges else "",
         retired=frozenset(addresses[~site.in_use(nodes)].tolist()),
     )
 

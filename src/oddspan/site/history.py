@@ -80,6 +80,13 @@ class History:
             *accumulate(files, lambda before, own: hashlib.sha256(before + own).digest()[:16], initial=origin)
         ][1:]
 
+    def has(self, revision: int, digest: bytes) -> bool:
+        """Whether a peer's revision is this one's of that number. With no digest, the peer vouches for it."""
+        return revision < len(self.digests) and digest in (b"", self.digests[revision])
+
+    def first(self, count: int) -> Self:
+        return replace(self, revisions=self.revisions[:count], sites=self.sites[:count])
+
     def then(self, revision: Revision) -> Self:
         assert revision.number == len(self.revisions)
         site = self._revised(revision.files, saved=True)

@@ -45,6 +45,8 @@ class Desk(ABC, Generic[Report, Reply]):
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
         self.health: dict[int, HostHealth] = {}
+        self.saving = False
+        """Whether the log has a pair, by all that this station knows."""
         settings = settings_for(site, cluster.protocol)
         self._cluster = cluster
         self._history = History.played(site) if cluster.lockstep else History.begin(site)
@@ -90,10 +92,12 @@ class Desk(ABC, Generic[Report, Reply]):
     def receive(self, peer: int, report: Report, now_s: float) -> None:
         """Raises DecodeError for a report that this peer cannot have made."""
         named = report.gateways()
-        if report.revision > self._history.site.revision:  # It may have gateways that this station has not.
-            named = {gateway for gateway in named if gateway < len(self._peer_of)}
-        if not named <= set(self._gateways_of[peer]):
-            raise DecodeError("a report on another peer's gateway")
+        if strangers := named.difference(self._gateways_of[peer]):
+            if self._history.has(report.revision, report.digest):
+                raise DecodeError("a report on another peer's gateway")
+            # Its revision may have other gateways than any that this station knows.
+            taken = strangers.intersection(range(len(self._peer_of)))
+            report.told = [answer for answer in report.told if answer.gateway not in taken]
         if not all(
             0 <= answer.round < self._rounds and 0 <= answer.slot <= self._round_slots
             for answer in report.told
@@ -179,7 +183,7 @@ class ClockDesk(Desk[Report, Reply]):
     def _replies(self, words: Words, common: Reply) -> list[tuple[int, Reply]]:
         replies = super()._replies(words, common)
         for peer, reply in replies:
-            reply.revisions = self._dispatch.owed(peer)
+            self._dispatch.fill(peer, reply)
         return replies
 
     def lead(self, term: int | None, next_round: int) -> None:
@@ -190,7 +194,7 @@ class ClockDesk(Desk[Report, Reply]):
         self._due.update(self._running, self._ready)
 
     def _receive(self, peer: int, report: Report, now_s: float) -> None:
-        sound = self._dispatch.hear(peer, report)
+        sound = self._dispatch.hear(peer, report, now_s, self.saving and self._term is not None)
         if not sound or (self._dispatch.lacks(report) and not report.running):
             self._due.add(peer)
             return

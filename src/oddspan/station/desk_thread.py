@@ -80,7 +80,7 @@ class DeskThread(Worker):
         if (term := duty.term if duty else None) != self._term:
             self._term = term
             desk.lead(term, duty.next_round if duty else 0)
-        faults = []
+        desk.saving, faults = replica_node.status.saving, []
         for _ in range(len(self._reports)):
             peer, report, arrived_s = self._reports.popleft()
             try:

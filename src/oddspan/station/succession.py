@@ -55,7 +55,7 @@ class Succession:
         self._conductor.tick(slot)
 
     def receive(self, answer: Answer) -> None:
-        if answer.revision == self._site.revision:
+        if answer.revision == self._site.revision and self._history.has(answer.revision, answer.digest):
             self._conductor.receive(answer)
         elif answer.revision > self._site.revision:
             self._early[answer.round].append(answer)
@@ -85,15 +85,15 @@ class Succession:
 
     def _changes(self) -> dict[int, int]:
         """The later revisions that it knows to be in force, by round. In lockstep each comes on time."""
-        later = self._history.revisions[self._site.revision + 1 :]
         if self._lockstep:
+            later = self._history.revisions[self._site.revision + 1 :]
             return {each.scripted: each.number for each in later if each.scripted is not None}
-        known = {each.number for each in later}
         named = {
-            number: known.intersection(a.revision for a in answers) for number, answers in self._early.items()
+            number: [each.revision for each in answers if self._history.has(each.revision, each.digest)]
+            for number, answers in self._early.items()
         }
         changes = {number: max(revisions) for number, revisions in named.items() if revisions}
-        return changes | {-1: self._judged} if self._judged in known else changes
+        return changes | {-1: self._judged} if self._judged > self._site.revision else changes
 
     def _has(self, gateway: int) -> bool:
         site = self._site

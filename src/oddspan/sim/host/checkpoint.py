@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import Struct
 
 from oddspan.net.files import write_whole
+from oddspan.net.hostlink import Mark
 from oddspan.sim import installer
 from oddspan.sim.medium import Medium, World
 from oddspan.site.history import History
@@ -40,10 +41,17 @@ class Checkpoint(Struct, frozen=True):
     """The history's, of revision 0 and of this one. An older checkpoint's seal says whose it is."""
     record: bytes = b""
     """The gauge's, from which lives are projected. Empty in an older checkpoint."""
+    marks: tuple[Mark, ...] = ()
+    """The revisions that may have written to the flash, as by letters from another host."""
 
     @classmethod
     def of(
-        cls, medium: Medium, survey: bytes = b"", digests: Sequence[bytes] = (), record: bytes = b""
+        cls,
+        medium: Medium,
+        survey: bytes = b"",
+        digests: Sequence[bytes] = (),
+        record: bytes = b"",
+        marks: Sequence[Mark] = (),
     ) -> "Checkpoint":
         """`digests` are the history's, up to the revision that the medium plays."""
         meters = medium.world.meters
@@ -52,11 +60,12 @@ class Checkpoint(Struct, frozen=True):
         counts = meters.rounds, radio, rest, earlier, meters.last_change_slot
         revision, ends = (len(digests) - 1, (digests[0], digests[-1])) if digests else (0, None)
         flashed = installer.FLASH_VERSION, survey
-        return cls(medium.now, medium.flash(), *counts, *flashed, revision, ends, record)
+        return cls(medium.now, medium.flash(), *counts, *flashed, revision, ends, record, tuple(marks))
 
     def fits(self, history: History) -> bool:
-        """Whether its revision is one of these. A log that was restored from a backup may lack it."""
-        return not self.digests or history.digests[self.revision : self.revision + 1] == [self.digests[1]]
+        """Whether its revisions are among these. A log that was restored from a backup may lack them."""
+        own = [Mark(self.revision, self.digests[1])] if self.digests else []
+        return all(mark.among(history.digests) for mark in (*own, *self.marks))
 
     @property
     def sensors(self) -> list[int]:

@@ -14,7 +14,7 @@ from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Address, Cluster, Role, host_index, host_name
 from oddspan.net.health import Gauge, HostHealth, single_parents
-from oddspan.net.hostlink import Heard, HostToStation, Outage, StationToHost
+from oddspan.net.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
 from oddspan.net.port import NEVER
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.sim.border import Border, Crossing
@@ -103,7 +103,9 @@ class Host(ABC):
     def _handlers(self) -> dict[Role, Handler]:
         return {
             "station": Handler(StationToHost, self._reply, self._station_up, self._station_down),
-            "host": Handler(Crossing | Heard, self._from_neighbour, self._neighbour_up, self._neighbour_down),
+            "host": Handler(
+                Crossing | Heard | Plays, self._from_neighbour, self._neighbour_up, self._neighbour_down
+            ),
         }
 
     @abstractmethod
@@ -130,7 +132,7 @@ class Host(ABC):
         self._hear_station(station, reply)
         self._wake.set()
 
-    def _from_neighbour(self, name: str, message: Crossing | Heard) -> None:
+    def _from_neighbour(self, name: str, message: Crossing | Heard | Plays) -> None:
         if (host := host_index(name)) not in self._border.neighbours:
             raise DecodeError("frames from a host that is no radio neighbour")
         if isinstance(message, Crossing):
@@ -142,7 +144,7 @@ class Host(ABC):
     def _crossing(self, host: int, crossing: Crossing) -> None:
         self._border.receive(host, crossing, self._medium.now if self._running else 0)
 
-    def _meet(self, host: int, heard: Heard) -> None:
+    def _meet(self, host: int, heard: Heard | Plays) -> None:
         raise DecodeError("a paced host's words in a lockstep run")
 
     def _cross(self, host: int, crossing: Crossing) -> None:

@@ -18,23 +18,27 @@ import asyncio
 import logging
 import math
 import time
+from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 from time import time as wall_s
 from typing import Final
+
+from msgspec import structs
 
 from oddspan.errors import DecodeError
 from oddspan.log.trouble import Trouble
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
-from oddspan.net.hostlink import Heard, HostToStation, StationToHost
-from oddspan.net.port import REPORT_S, Notice, stage
+from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
+from oddspan.net.port import NEVER, REPORT_S, stage
 from oddspan.net.revisions import Follower
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
 from oddspan.sim.host.host import Host
+from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.share import Share
@@ -68,7 +72,12 @@ class PacedHost(Host):
         self._folder, self._follower = folder, Follower(site)
         self._history = self._follower.history
         """The revisions that it has prepared for."""
-        self._notices: list[tuple[str, list[Notice]]] = []
+        self._notices: list[tuple[str, StationToHost]] = []
+        self._informed = False
+        """It has all the revisions of the stations that it reaches, and reaches some."""
+        self._stale = False
+        """Its nodes hold letters of a revision that the log lacks."""
+        self._marks = Marks()
         self._no_scratch = Trouble("there is room for scratch files again, and the revision is played")
         self._scratch_retry_s = -math.inf
         self._border = Border({}, self._cross)
@@ -96,12 +105,27 @@ class PacedHost(Host):
         flash = usable.flash_for(share.world.nodes, share.installer.fingerprint) if usable else None
         self._recommissioned = checkpoint is not None and flash is None
         self._world = share.with_flash(flash or share.installer.commission())
+        self._marks.held = list(usable.marks) if usable and flash else []
         self._around, self._latest, self._changes = dict(share.around), share, list[Change]()
         self._saved_slot = checkpoint.slot if checkpoint else 0
         if checkpoint:
             checkpoint.restore(self._world)
         if checkpoint and checkpoint.record and flash:
             self._gauge.record.load(checkpoint.record)
+
+    def _enter(self, share: Share) -> None:
+        super()._enter(share)
+        if self._running:
+            self._mark_own()
+
+    def _mark_own(self) -> None:
+        revision, digests = self._share.site.revision, self._history.digests
+        self._marks.add([Mark(revision, digests[revision])], digests)
+        self._tell_neighbours(self._border.neighbours)
+
+    def _tell_neighbours(self, hosts: Iterable[int]) -> None:
+        for host in hosts:
+            self._endpoint.send(host_name(host), Plays(self._marks.held, self._share.world.manner))
 
     def _install(self) -> None:
         """Ahead of time, for a start in round 0."""
@@ -125,18 +149,26 @@ class PacedHost(Host):
         self._latest = latest
         return changes
 
-    async def _follow_revisions(self) -> bool:
-        """Returns whether it must start afresh, as the site that it played was not the log's."""
+    async def _follow_revisions(self, starting: bool = False) -> bool:
+        """Returns whether it must start afresh, as the site that it played was not the log's.
+
+        A host that is `starting` prepares for nothing until it has them all.
+        """
         replaced = False
         while self._notices:
-            station, notices = self._notices.pop(0)
+            station, reply = self._notices.pop(0)
             try:
-                replaced |= await asyncio.to_thread(self._follower.take, notices)
+                replaced |= await asyncio.to_thread(self._follower.take, reply)
             except DecodeError as error:
                 self._endpoint.refuse(station, f"sent a bad message: {error}")
-        if replaced and self._running:
+            self._report_due_s = -math.inf
+        if starting and self._awaits_revisions():
+            return False
+        self._informed = bool(self._replies) and not self._awaits_revisions()
+        self._stale |= self._informed and self._marks.foreign(self._follower.history.digests)
+        if (replaced or self._stale) and self._running:
             self._lived, self._running = max(self._lived, self._medium.now + 1), False
-        while self._follower.history is not self._history:
+        while self._follower.history is not self._history or self._stale:
             if self._running and time.monotonic() < self._scratch_retry_s:
                 break
             try:
@@ -150,11 +182,15 @@ class PacedHost(Host):
                 return not self._running
         return False
 
+    def _awaits_revisions(self) -> bool:
+        return bool(self._notices) or any(reply.more for reply in self._replies.values())
+
     async def _take_up_revisions(self) -> None:
         """After a failure it may be tried again."""
         known = set(self._border.neighbours)
         number = max(self._clock(), self._medium.now if self._running else 0) // self._world.round_slots
         if afresh := not self._running:
+            self._answers.clear()
             await asyncio.to_thread(self._furnish, number)
             self._renew_border()
             await asyncio.to_thread(self._install)
@@ -164,7 +200,7 @@ class PacedHost(Host):
             (self._changes.append if afresh else self._medium.plan)(change)
         for host in self._border.neighbours.keys() - known:
             self._greet(host)
-        self._history, self._report_due_s = self._follower.history, -math.inf
+        self._history, self._stale, self._report_due_s = self._follower.history, False, -math.inf
 
     def _greet(self, host: int) -> None:
         """A new radio neighbour."""
@@ -202,7 +238,11 @@ class PacedHost(Host):
     def _snapshot(self) -> Checkpoint:
         digests = self._history.digests[: self._share.site.revision + 1]
         return Checkpoint.of(
-            self._medium, self._share.installer.fingerprint, digests, self._gauge.record.dump()
+            self._medium,
+            self._share.installer.fingerprint,
+            digests,
+            self._gauge.record.dump(),
+            self._marks.held,
         )
 
     def _report(self, report: HostToStation) -> None:
@@ -221,10 +261,12 @@ class PacedHost(Host):
     async def _learn_clock(self) -> int:
         meet_until_s = time.monotonic() + MEET_S
         while True:
-            await self._follow_revisions()
-            now_s = time.monotonic()
-            if not self._notices and (
-                clocks := [reply.clock for reply in self._replies.values() if reply.clock is not None]
+            await self._follow_revisions(starting=True)
+            now_s, prepared = time.monotonic(), self._follower.history is self._history
+            if (
+                prepared
+                and not self._awaits_revisions()
+                and (clocks := [reply.clock for reply in self._replies.values() if reply.clock is not None])
             ):
                 return max(*clocks, self._saved_slot)
             met = self._met >= self._border.neighbours.keys()
@@ -253,6 +295,7 @@ class PacedHost(Host):
         slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
         self._pace = Pace(self._medium, slots_per_s, started_s)
         self._running, self._started_s = True, started_s
+        self._mark_own()
         self._note_round()
         self._report_due_s = -math.inf
 
@@ -268,6 +311,9 @@ class PacedHost(Host):
         call = self._replies[voice].call if (voice := self._voice()) else 0
         if report or now_s >= self._report_due_s or self._reported.slot < call <= medium.now:
             report = self._dress(report or HostToStation(medium.now, waiting=self._reported.waiting))
+            digests = self._history.digests
+            told = [] if self._marks.foreign(digests) else report.told
+            report.told = [structs.replace(answer, digest=digests[answer.revision]) for answer in told]
             self._answers.update((told.gateway, told) for told in report.told)
             self._report_due_s = now_s + next_turn_s(self._cluster, self._index, now_s - self._started_s)
             self._report(report)
@@ -320,8 +366,9 @@ class PacedHost(Host):
     def _hear_station(self, station: str, reply: StationToHost) -> None:
         if self._running and reply.words:
             self._step()  # The time that the station took has passed in the mesh too.
-        if reply.revisions:
-            self._notices.append((station, reply.revisions))
+        if reply.revisions or reply.kept:
+            self._notices.append((station, reply))
+            self._informed = False
         self._replies[station] = reply
         if self._running:
             self._pace.hear(reply.pace)
@@ -356,16 +403,26 @@ class PacedHost(Host):
             self._heed(self._voice())
         self._wake.set()
 
-    def _from_neighbour(self, name: str, message: Crossing | Heard) -> None:
+    def _from_neighbour(self, name: str, message: Crossing | Heard | Plays) -> None:
         """A host may be a neighbour under a revision that this one has not got yet, or has skipped."""
-        if isinstance(message, Heard) and (host := host_index(name)) not in self._border.neighbours:
+        if not isinstance(message, Crossing) and (host := host_index(name)) not in self._border.neighbours:
             self._greet(host)
         super()._from_neighbour(name, message)
 
     def _crossing(self, host: int, crossing: Crossing) -> None:
-        super()._crossing(host, crossing)
+        refused = bool(crossing.frames or crossing.acks) and not self._admits(host, crossing)
+        self._border.receive(host, crossing, NEVER if refused else self._medium.now if self._running else 0)
         if self._running:
             self._pace.hear_neighbour(self._border.neighbours[host])
+
+    def _admits(self, host: int, crossing: Crossing) -> bool:
+        slot, digests = (crossing.frames or crossing.acks)[0][0], self._follower.history.digests
+        world = self._medium.world_in(slot) if self._running else self._world
+        if (marks := self._marks.admit(host, world.manner, digests, self._informed)) is None:
+            return False
+        if self._marks.add(marks, digests):
+            self._tell_neighbours(self._border.neighbours)
+        return True
 
     def _cross(self, host: int, crossing: Crossing) -> None:
         if host in self._met and self._booted >= self._lived:
@@ -374,8 +431,11 @@ class PacedHost(Host):
     def _neighbour_up(self, name: str) -> None:
         if neighbour := self._border.neighbours.get(host_index(name)):
             self._endpoint.send(name, Heard(neighbour.last_frame_from + 1))
+            self._tell_neighbours([host_index(name)])
 
-    def _meet(self, host: int, heard: Heard) -> None:
+    def _meet(self, host: int, heard: Heard | Plays) -> None:
+        if isinstance(heard, Plays):
+            return self._marks.note(host, heard)
         # After a first meeting, the frames that it speaks of may be this life's own.
         if host not in self._met:
             self._met.add(host)
@@ -385,6 +445,7 @@ class PacedHost(Host):
         self._border.neighbours[host].last_frame_to = heard.before - 1
         if self._running:
             self._border.repeat(host)
+        return None
 
     def _neighbour_down(self, name: str) -> None:
         if neighbour := self._border.neighbours.get(host_index(name)):

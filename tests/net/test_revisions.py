@@ -1,0 +1,97 @@
+"""Peers come to the log's revisions, from wherever they are."""
+
+import msgspec
+import pytest
+from msgspec import structs
+
+from harness.sites import edit_site, random_site, with_cells
+from oddspan.mesh.wire import Answer
+from oddspan.net import revisions
+from oddspan.net.config import Cluster, Station
+from oddspan.net.port import GatewayToStation, StationToGateway
+from oddspan.net.revisions import AHEAD_S, Dispatch, Follower
+from oddspan.site.history import History, Revision
+from oddspan.site.load import load_site
+from oddspan.station.pacing import gateway_desk
+
+
+@pytest.fixture
+def site(tmp_path):
+    return random_site(tmp_path / "site", "star", 8)
+
+
+def history_of(site, *zeros):
+    history = History.begin(site)
+    for number, zero in enumerate(zeros, 1):
+        folder = edit_site(site.folder, site.folder.parent / "edit", sensors=with_cells("zero", S0=zero))
+        history = history.then(Revision(number, load_site(folder, need_readings=False).files))
+    return history
+
+
+def report_of(history, slot=0, **fields):
+    return GatewayToStation(slot, revision=history.site.revision, digest=history.digests[-1], **fields)
+
+
+def converse(dispatch, follower, seconds, whole=True):
+    """A report and a reply each second. Returns the replies."""
+    replies = [StationToGateway() for _ in range(seconds)]
+    for now_s, reply in enumerate(replies):
+        dispatch.hear(0, report_of(follower.history), now_s, whole)
+        dispatch.fill(0, reply)
+        follower.take(reply)
+    return replies
+
+
+def following(history):
+    converse(Dispatch(history), follower := Follower(history.local), 20)
+    assert follower.history.digests == history.digests
+    return follower
+
+
+@pytest.mark.parametrize("logged", [(), (1,), (7,), (1, 7), (7, 2, 3), (7, 8, 9, 10)])
+def test_a_peer_comes_back_to_a_restored_log(site, logged):
+    follower, log = following(history_of(site, 1, 2, 3)), history_of(site, *logged)
+    converse(Dispatch(log), follower, 8)
+    assert follower.history.digests == log.digests and follower.in_force(0).revision == len(logged)
+
+
+@pytest.mark.parametrize(("whole", "seconds"), [(False, 100), (True, int(AHEAD_S))])
+def test_a_station_that_may_only_be_behind_takes_nothing_away(site, whole, seconds):
+    follower = following(history_of(site, 1, 2))
+    converse(Dispatch(history_of(site, 1)), follower, seconds, whole)
+    assert follower.history.site.revision == 2
+
+
+def test_the_leader_sends_again_what_another_station_took_away(site):
+    dispatch, follower = Dispatch(history_of(site, 1, 2)), Follower(site)
+    converse(dispatch, follower, 3)
+    follower.take(StationToGateway(kept=1))
+    converse(dispatch, follower, 1)
+    assert follower.history.site.revision == 2
+
+
+def test_no_message_grows_with_the_history(site, monkeypatch):
+    monkeypatch.setattr(revisions, "BATCH_BYTES", 1000)
+    log, follower = history_of(site, *range(1, 40)), Follower(site)
+    replies = converse(Dispatch(log), follower, 20)
+    assert follower.history.digests == log.digests and replies[0].more and not replies[-1].more
+    assert max(len(msgspec.msgpack.encode(reply)) for reply in replies) < 2000
+
+
+@pytest.mark.parametrize(("zero", "judged"), [(1, [1]), (7, [])])
+def test_an_answer_that_came_early_is_judged_only_under_its_own_revision(site, zero, judged):
+    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
+    desk.lead(3, 0)
+    peer = history_of(site, 1)
+    answer = Answer(0, 0, 9, [], [], [], [], [], 0, 0, last=True, revision=1)
+    desk.receive(0, report_of(peer, 9, told=[structs.replace(answer, digest=peer.digests[1])]), 0)
+    assert desk.drain(0)[1] == []
+    desk.follow(history_of(site, zero), 0)
+    assert [decision.revision for decision in desk.drain(0)[1]] == judged
+
+
+def test_a_peer_is_not_dropped_for_a_gateway_of_a_lost_revision(site):
+    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
+    desk.follow(history_of(site, 7), 0)
+    desk.receive(0, report_of(history_of(site, 1), dark=[1]), 0)
+    assert desk.drain(0)[0][0][1].revisions

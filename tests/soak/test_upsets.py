@@ -1,0 +1,63 @@
+"""Re-sorted gateways, a host that is cut off across the first revision, and a restore to before one."""
+
+from collections import Counter
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from harness.log.stations import BrokenPromise
+from harness.soak.revisions import Plan
+from harness.soak.simulation import simulate
+from harness.soak.upsets import EVERYTHING, KINDS
+from oddspan.sim.host.marks import Marks
+from oddspan.site.history import History
+
+SMALL = {"stormy_rounds": 24, "speed": 10, "round_seconds": 30, "sensors": 30, "hosts": 2, "revisions": 2}
+CALM = SMALL | {"mesh_faults": 0, "process_faults": 0, "gateways": 1, "upsets": KINDS}
+CALM |= {"revision_kinds": ["new_season"], "wrong_survey": 0, "capacity_mah": None}
+WRONG = "miscounted|wrong|outside|without a reading"
+
+
+def test_upsets_among_other_faults_break_no_promise():
+    faults = sum((simulate(seed, **SMALL | EVERYTHING).faults for seed in range(8)), Counter())
+    assert min(faults[kind] for kind in (*KINDS, "sort_gateways")) >= 3
+
+
+def test_a_cut_off_host_that_holds_a_lost_revision_is_never_judged_by_it():
+    assert sum(simulate(seed, **CALM).faults["restore"] for seed in range(6)) >= 4
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        patch.object(Marks, "admit", lambda *_: []),
+        patch.object(History, "has", lambda history, revision, digest: revision < len(history.digests)),
+    ],
+    ids=["hosts hear any neighbour", "revisions go by number"],
+)
+def test_the_upsets_find_a_planted_bug(bug):
+    with bug, pytest.raises(BrokenPromise, match=WRONG + "|not complete"):
+        for seed in range(40):
+            simulate(seed, **CALM)
+
+
+def test_a_cut_off_host_is_not_heard_while_it_reads_by_other_settings():
+    """The revision makes a marker of what one sensor on each host reads."""
+    write, steps = Plan.write, Plan.steps
+
+    def marking(plan, folder, settings):
+        write(plan, folder, settings.replace("[channels.", "[readings]\nmissing = [7]\n[channels.", 1))
+
+    def blanked(plan, values):
+        return steps(plan, values + [float("nan") if plan.kinds and each == 7 else 0 for each in values])
+
+    def sevens(scenario):
+        return np.tile(np.arange(scenario.sensors) % 2 * 7.0, (scenario.rounds, 1))
+
+    fixed = CALM | {"upsets": ["cut_off_host"], "revisions": 1, "revision_kinds": ["new_query"]}
+    with patch.multiple(Plan, write=marking, steps=blanked), patch("harness.soak.scenario._readings", sevens):
+        assert sum(simulate(seed, **fixed).faults["cut_off_host"] for seed in range(4)) == 4
+        with patch.object(Marks, "admit", lambda *_: []), pytest.raises(BrokenPromise, match=WRONG):
+            for seed in range(4):
+                simulate(seed, **fixed)
