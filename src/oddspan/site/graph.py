@@ -9,17 +9,18 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.table import Table
+from oddspan.site.formats.table import Table, shown
 from oddspan.site.model import Links, hop_bytes
 from oddspan.site.settings import Radio
 
+_COLUMNS: Final = ("a", "b", "loss")
 TIE_BYTES: Final = 1e-7
 """Added for each gateway row, so that equal paths lead to the same gateway on every machine."""
 
 
-def read_links(path: Path, find: Callable[[str], int], encoding: str | None) -> Links:
-    """A link may be listed twice, either way round, if its loss is the same."""
-    table = Table(path, ["a", "b", "loss"], encoding)
+def read_links(path: Path, find: Callable[[str], int], encoding: str | None) -> tuple[Links, list[str]]:
+    """And notices. A link may be listed twice, either way round, if its loss is the same."""
+    table = Table(path, _COLUMNS, encoding)
     keys, losses, numbers = [np.empty(0, np.int64)], [np.empty(0)], [np.empty(0, np.int32)]
     for rows in table.batches(limits.MAX_LINKS):
         a, b, loss = rows.look_up("a", find), rows.look_up("b", find), rows.shares("loss")
@@ -38,7 +39,8 @@ def read_links(path: Path, find: Callable[[str], int], encoding: str | None) -> 
             second,
             f"row {first} gives this link the loss {loss[index - 1]:g}; a link has one loss, both ways",
         )
-    return Links(key >> 32, key & 0xFFFFFFFF, loss).where(~repeat)
+    unread = [f"not read: the column {shown(name)}" for name in table.headings if name not in ("", *_COLUMNS)]
+    return Links(key >> 32, key & 0xFFFFFFFF, loss).where(~repeat), unread + table.notices
 
 
 def links_in_range(settings_path: Path, positions: NDArray[np.float64], radio: Radio) -> Links:

@@ -51,14 +51,15 @@ class TableSite(Site):
             return [stored[name] for name in arrays]
 
     def _write_mesh(self, paths: dict[str, Path], file: IO[bytes]) -> None:
+        notices: list[str] = []
         if "links.csv" in paths:
-            links = graph.read_links(
+            links, notices = graph.read_links(
                 paths["links.csv"], Index(self.names, "node", _LISTED_IN).find, self._encoding
             )
         else:
             links = graph.links_in_range(paths["site.toml"], self._roster.positions, self._radio)
         home, raw_bytes = graph.cheapest_paths(links, self.sensors, self.gateways)
-        np.savez(file, a=links.a, b=links.b, loss=links.loss, home=home, raw_bytes=raw_bytes)
+        np.savez(file, a=links.a, b=links.b, loss=links.loss, home=home, raw_bytes=raw_bytes, notices=notices)
 
     @cached_property
     def _links(self) -> Links:
@@ -175,12 +176,12 @@ class TableSite(Site):
     def check(self) -> list[str]:
         notices = self._roster.notices + self._mesh_notices()
         notices += [f"{self._readings_path}: {notice}" for notice in self._contents.notices]
-        if self.events and self.rounds:
+        if "events.csv" in self.paths:
             notices += event_notices(self.paths["events.csv"], self)
         return notices
 
     def _mesh_notices(self) -> list[str]:
-        notices = []
+        notices = [f"{self.paths.get('links.csv', 'links.csv')}: {each}" for each in self._mesh("notices")[0]]
         if (self.home < 0).any():
             notices.append(f"sensors with no path to a gateway: {some(self.names, self.home < 0)}")
         hops = round(self.raw_bytes(np.arange(self.sensors)).max() / float(hop_bytes(np.array(0.0))))

@@ -76,8 +76,8 @@ def test_the_entries_used_longest_ago_make_room(tmp_path, cache_folder, monkeypa
     (table := tmp_path / "table").touch()
     entries = []
     for number in range(3):
-        with cache.cached([table], number, lambda file: file.write(bytes(100))) as file:
-            entries.append(file.name)
+        cache.cached([table], number, lambda file: file.write(bytes(100))).close()
+        entries += {path for path in cache_folder.iterdir() if not path.suffix} - set(entries)
         os.utime(entries[-1], (number, number))
     assert [os.path.exists(entry) for entry in entries] == [False, True, True]
 
@@ -88,3 +88,36 @@ def test_the_time_of_round_0_is_kept_in_the_cache(site_with, monkeypatch):
     first.check()
     monkeypatch.delattr(recording, "SpoolWriter")
     assert load_site(first.folder).start.isoformat() == "2027-07-02T06:00:00+00:00"
+
+
+def damage(cache_folder, change):
+    for entry in (path for path in cache_folder.iterdir() if not path.suffix):
+        entry.write_bytes(change(entry.read_bytes()))
+
+
+DAMAGE = {
+    "a bit": lambda data: data[:7] + bytes([data[7] ^ 1]) + data[8:],
+    "zeros": lambda data: bytes(40) + data[40:],
+    "cut": lambda data: data[: len(data) // 2],
+    "emptied": lambda data: b"",
+}
+
+
+@pytest.mark.parametrize("kind", DAMAGE)
+def test_a_damaged_entry_is_built_again_even_while_it_is_in_use(site_with, cache_folder, kind):
+    site = site_with()
+    notices = site.check()
+    damage(cache_folder, DAMAGE[kind])
+    assert facts(site) == ([6000], [0.5])
+    damage(cache_folder, DAMAGE[kind])
+    later = load_site(site.folder)
+    assert (later.check(), facts(later)) == (notices, ([6000], [0.5]))
+
+
+def test_a_damaged_entry_is_not_mended_from_other_readings(site_with, cache_folder):
+    site = site_with()
+    site.check()
+    damage(cache_folder, DAMAGE["a bit"])
+    (site.folder / "readings.csv").write_text("round,H1\n0,1\n")
+    with pytest.raises(UserError, match="damaged, and they have changed since"):
+        site.readings([0])(0)

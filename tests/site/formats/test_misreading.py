@@ -207,3 +207,16 @@ def test_times_that_were_packed_away_keep_their_rows(load, monkeypatch):
     assert_array_equal(column(load(text)), np.arange(20))
     with pytest.raises(UserError, match="row 42: time 'x'"):
         load(text + "x,007,1\n")
+
+
+def test_numbered_rounds_are_dated_by_the_settings_and_the_others_are_noted(load):
+    site = load("round,007\n0,1\n1,2\n", start_time=START, interval_seconds=3600, time_format="s")
+    assert site.time_of(1) == START + timedelta(hours=1)
+    assert "not used, as it has nothing to apply to: time_format" in site.notes
+
+
+def test_what_is_not_read_of_the_links_is_noted(site_with, clean):
+    notes = "\n".join(
+        site_with(links_csv="V4,G,0\n" + clean["links.csv"].replace("loss", "loss,back")).check()
+    )
+    assert "links.csv: not read: the column 'back'" in notes and "links.csv: left out" in notes

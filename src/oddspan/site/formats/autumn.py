@@ -1,5 +1,6 @@
 """The hour that local time passes twice as summer time ends, told apart by the order of the rows."""
 
+from itertools import compress
 from typing import Final
 
 import numpy as np
@@ -10,9 +11,11 @@ from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times
 
 NEAR_US: Final = 6 * 3600 * SECOND_US
 """The rows within this time of the hour show the order. Records further apart keep their round either way."""
+_OUT_OF_ORDER_US: Final = 120 * SECOND_US
+"""The sensors' own clocks may differ by this much in a file that is in order."""
 _UNTOLD: Final = (
     "occurs twice as summer time ends, and the rows around it do not show which is meant; "
-    "put the rows in order of time, give every time its offset, or delete this row"
+    "put the rows in order of time, delete this row, or set time_zone to the offset that all the times have"
 )
 
 
@@ -70,7 +73,9 @@ class RepeatedHour:
             below = np.minimum.accumulate(np.where(stages < 0, 4, stages)[way][::-1])[::-1]
             if (above <= below).all() and {1, 2} <= set(stages.tolist()):
                 placed = np.where(below <= 1, 1, np.where(above >= 2, 2, 0))[way]
-                self._passes[rows[twice & (placed > 0)]] = placed[twice & (placed > 0)]
+                times = (first + shift * (placed == 2))[way][(~twice | (placed > 0))[way]]
+                if (np.diff(times) >= -_OUT_OF_ORDER_US).all():
+                    self._passes[rows[twice & (placed > 0)]] = placed[twice & (placed > 0)]
 
 
 def _passes(first: Times, shift: Times, stages: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -84,6 +89,10 @@ def _passes(first: Times, shift: Times, stages: NDArray[np.int64]) -> NDArray[np
         if (np.diff(sides[way]) >= 0).all():
             for split in _splits(on_clock[way], sides[way] == 1, hour_us):
                 found.append(np.where(np.arange(count) < split, 1, 2)[way])
+    if count == len(first) == len(np.unique(first)):
+        # No row outside the hour shows the order, so only an even run from one pass into the other can.
+        even = (len(set(np.diff(first + shift * (each == 2)))) == 1 < len(set(each)) for each in found)
+        found = list(compress(found, even)) if count > 3 else []
     return found[0] if len({tuple(each) for each in found}) == 1 else np.zeros(count, np.int64)
 
 

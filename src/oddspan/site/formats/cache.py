@@ -1,8 +1,8 @@
 """Work on a site's large tables, done once for all the processes of a machine.
 
 An entry is named by a digest of the tables' bytes and of the code that reads them, so it cannot be stale, and
-it appears whole or not at all. Deleting any entry at any time is safe. Small tables, and machines without a
-writable cache, use a nameless scratch file instead.
+it appears whole or not at all. Every read is checked, and a damaged entry is built again. Deleting any entry
+at any time is safe. Small tables, and machines without a writable cache, use a nameless scratch file instead.
 """
 
 import fcntl
@@ -12,10 +12,12 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import IO, Final
 
 from oddspan.errors import UserError
+from oddspan.site.formats.sealed import SealedFile, seal
 
 WORTHWHILE_BYTES: Final = 500_000
 KEPT_BYTES: Final = 1_000_000_000
@@ -33,11 +35,26 @@ def cached(
     settings: object,
     build: Callable[[IO[bytes]], None],
     scratch: Callable[[], IO[bytes]] = tempfile.TemporaryFile,
-) -> IO[bytes]:
+) -> SealedFile:
     """A file that holds what `build` writes, which must depend only on `tables` and `settings`."""
-    if sum(table.stat().st_size for table in tables) >= WORTHWHILE_BYTES:
-        with suppress(OSError, RuntimeError):  # the second: this user has no home
-            return _shared(tables, settings, build)
+
+    def sealed(file: IO[bytes]) -> None:
+        build(file)
+        seal(file)
+
+    return SealedFile(partial(_opened, tables, settings, sealed, scratch))
+
+
+def _opened(
+    tables: list[Path],
+    settings: object,
+    build: Callable[[IO[bytes]], None],
+    scratch: Callable[[], IO[bytes]],
+    anew: bool,
+) -> IO[bytes]:
+    with suppress(OSError, RuntimeError):  # the second: this user has no home
+        if sum(table.stat().st_size for table in tables) >= WORTHWHILE_BYTES:
+            return _shared(tables, settings, build, anew)
     try:
         file = scratch()
         try:
@@ -51,7 +68,9 @@ def cached(
     return file
 
 
-def _shared(tables: list[Path], settings: object, build: Callable[[IO[bytes]], None]) -> IO[bytes]:
+def _shared(
+    tables: list[Path], settings: object, build: Callable[[IO[bytes]], None], anew: bool
+) -> IO[bytes]:
     folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "oddspan", "sites")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     code = sorted(Path(__file__).parents[1].rglob("*.py"))
@@ -59,6 +78,8 @@ def _shared(tables: list[Path], settings: object, build: Callable[[IO[bytes]], N
     entry = folder / key
     with entry.with_suffix(".lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
+        if anew:
+            entry.unlink(missing_ok=True)
         if not entry.exists():
             _evict(folder)
             with tempfile.NamedTemporaryFile(dir=folder) as file:
@@ -69,7 +90,7 @@ def _shared(tables: list[Path], settings: object, build: Callable[[IO[bytes]], N
                     raise UserError(f"{tables[-1].parent} changed while it was being read; try again")
                 os.link(file.name, entry)
         os.utime(entry)
-        return entry.open("rb")
+        return entry.open("rb", buffering=0)
 
 
 def _digest(paths: Iterable[Path], settings: object) -> str:

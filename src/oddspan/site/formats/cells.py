@@ -4,8 +4,9 @@ The file is sparse: a cell that was never written has nearness 0, and is no read
 """
 
 import os
-from collections.abc import Callable
-from itertools import pairwise
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain, pairwise
+from tempfile import TemporaryFile
 from typing import IO, Final
 
 import numpy as np
@@ -13,6 +14,9 @@ from numpy.typing import NDArray
 
 BLOCK_CELLS: Final = 2**16
 """Cells within one such block are stored with one read and one write."""
+REGION_CELLS: Final = 2**19
+SPARSE: Final = 8
+"""Records are scattered if they span this many cells each."""
 
 Rounding = Callable[[NDArray[np.float64], NDArray[np.int64]], NDArray[np.float64]]
 """Of values, given the indices of the records that they are compared with."""
@@ -25,14 +29,21 @@ class Clash(ValueError):
         self.index = index
 
 
+def cell_type(timed: bool) -> np.dtype[np.void]:
+    return np.dtype([("nearness", "<u4" if timed else "u1"), ("value", "<f8")])
+
+
+def values_of(cells: NDArray[np.void]) -> NDArray[np.float64]:
+    return np.where(cells["nearness"] > 0, cells["value"], np.nan)
+
+
 class Cells:
-    def __init__(self, file: IO[bytes], nearness: str, value: str) -> None:
-        self._file, self.dtype = file, np.dtype([("nearness", nearness), ("value", value)])
+    def __init__(self, file: IO[bytes], timed: bool) -> None:
+        self._file, self.dtype = file, cell_type(timed)
         self.passed_over = 0
 
     def values(self, start: int, count: int) -> NDArray[np.float64]:
-        cells = self._read(start, count)
-        return np.where(cells["nearness"] > 0, cells["value"], np.nan)
+        return values_of(self._read(start, count))
 
     def put(
         self,
@@ -79,3 +90,40 @@ class Cells:
         size = count * self.dtype.itemsize
         data = os.pread(self._file.fileno(), size, start * self.dtype.itemsize)
         return np.frombuffer(data.ljust(size, b"\0"), self.dtype)
+
+
+def by_region(batches: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
+    """The same records, which have a `place`, in batches that each touch a small part of the table.
+
+    Each batch of a file that is sorted by sensor would rewrite the whole. So from the first that is
+    scattered, they wait in a scratch file, in runs that are sorted by region.
+    """
+    remaining = filter(len, batches)
+    for first in remaining:
+        if np.ptp(first["place"]) > SPARSE * len(first) + BLOCK_CELLS:
+            break
+        yield first
+    else:
+        return
+    with TemporaryFile() as scratch:
+        runs = []
+        for run in _gathered(chain([first], remaining)):
+            regions = run["place"] // REGION_CELLS
+            runs.append(scratch.tell() + run.itemsize * np.append(0, np.bincount(regions).cumsum()))
+            scratch.write(run.take(np.argsort(regions, kind="stable")).tobytes())
+        scratch.flush()
+        for region in range(max(map(len, runs)) - 1):
+            spans = (run[region : region + 2] for run in runs if region + 1 < len(run))
+            parts = (os.pread(scratch.fileno(), high - low, low) for low, high in spans if low < high)
+            yield from _gathered(np.frombuffer(part, first.dtype) for part in parts)
+
+
+def _gathered(parts: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
+    held, count = [], 0
+    for part in parts:
+        held.append(part)
+        if (count := count + len(part)) >= REGION_CELLS:
+            yield np.concatenate(held)
+            held, count = [], 0
+    if held:
+        yield np.concatenate(held)

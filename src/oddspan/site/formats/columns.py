@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
+from oddspan.site.formats.numerals import is_empty
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.table import Rank, heading, of_a_record, shown
 from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
@@ -50,7 +51,10 @@ def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> R
             return "time"
         if _sensor_and_unit(cell, sensors)[0] is not None:
             return "sensor"
-        return "time" if role(cell) in ("time", "date") else "number" if of_a_record(cell) else role(cell)
+        if role(cell) in ("time", "date"):
+            return "time"
+        no_reading = cell and (is_empty(cell) or cell in (stated.missing or ()))
+        return "number" if no_reading or of_a_record(cell) else role(cell)
 
     own, headings = [kind(cell.strip()) for cell in cells], stated.headings or {}
     plain = "number" not in own
@@ -58,7 +62,7 @@ def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> R
     timed = "time" in (*own, *given) or bool(stated.time_column)
     # Each record of a long file names a sensor too.
     named = "sensor" in given or ("sensor" in own and (plain or "time" in own))
-    if not named and "time" not in own:
+    if not (named or "time" in own) or not any(own):
         return ()
     wide_enough = max(headings, default=0) <= len(own)
     known, filled = sum(map(own.count, ("time", "sensor", "value"))), len(own) - own.count("")

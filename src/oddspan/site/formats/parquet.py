@@ -33,6 +33,8 @@ def _reading(path: Path) -> Iterator[None]:
 
 
 class ParquetSource(Source):
+    needless = ("header_row", "first_row", "decimal_mark")
+
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
         check_size(path, limits.MAX_READINGS_BYTES)
         with _reading(path):

@@ -86,6 +86,8 @@ class Written:
 
 class Source(ABC):
     first_row = 1
+    needless: tuple[str, ...] = ()
+    """The settings that mean nothing for this kind of file."""
 
     def __init__(self, path: Path, columns: Columns, numerals: Numerals) -> None:
         self.path, self.columns, self.numerals = path, columns, numerals
@@ -100,6 +102,12 @@ class Source(ABC):
         return self.stamps.numbered(
             list(map(_joined, *parts)) if len(parts) > 1 else parts[0] if parts else []
         )
+
+    def unused(self, stated: ReadingsSettings) -> list[str]:
+        keys = self.needless
+        if not self.columns.clock:
+            keys += ("time_format", "date_order", "am_pm") + ("time_zone",) * (not stated.start_time)
+        return [f"not used, as it has nothing to apply to: {key}" for key in keys if getattr(stated, key)]
 
     @abstractmethod
     def batches(self) -> Iterator[Batch]: ...

@@ -5,8 +5,7 @@ The site's file is read once, in batches, and a host then fetches its part of on
 any zero or resolution.
 """
 
-import os
-import weakref
+from collections.abc import Iterator
 from datetime import datetime
 from typing import IO, Final
 
@@ -16,10 +15,12 @@ from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.cells import Cells, Clash
+from oddspan.site.formats.cells import Cells, Clash, by_region, cell_type, values_of
+from oddspan.site.formats.clock import start_of
 from oddspan.site.formats.columns import mixed_units
 from oddspan.site.formats.markers import Markers
 from oddspan.site.formats.roster import Roster, some
+from oddspan.site.formats.sealed import SealedFile
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.table import shown
 from oddspan.site.formats.timed import TimedReadings
@@ -29,6 +30,9 @@ from oddspan.site.model import Readings, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_set
 
 _ANEW: Final = "that needs a new data folder"
+_RECORD: Final = np.dtype(
+    [("place", "i8"), ("value", "f8"), ("nearness", "u4"), ("row", "u4"), ("stamp", "u4")]
+)
 
 
 class Contents(Struct):
@@ -36,24 +40,18 @@ class Contents(Struct):
     notices: list[str]
     start: datetime | None = None
     interval_s: float | None = None
-    """None if the file has no times."""
     timeline: Timeline | None = None
+    """None if the file has no times."""
     heard: bool = False
     """Whether any sensor has any reading."""
 
 
-def _cells(file: IO[bytes], timed: bool) -> Cells:
-    return Cells(file, "<u4" if timed else "u1", "<f8")
-
-
 class Spool:
-    def __init__(self, file: IO[bytes], sensors: int) -> None:
-        weakref.finalize(self, file.close)
-        file.seek(-8, os.SEEK_END)
-        size = int.from_bytes(file.read(8))
-        file.seek(-8 - size, os.SEEK_END)
-        self.contents = msgpack.decode(file.read(size), type=Contents)
-        self._cells, self._sensors = _cells(file, self.contents.interval_s is not None), sensors
+    def __init__(self, file: SealedFile, sensors: int) -> None:
+        size = int.from_bytes(file.read_at(file.size - 8, 8))
+        self.contents = msgpack.decode(file.read_at(file.size - 8 - size, size), type=Contents)
+        self._file, self._sensors = file, sensors
+        self._cell = cell_type(self.contents.timeline is not None)
 
     def readings(self, nodes: ArrayLike) -> Readings:
         numbers = np.asarray(nodes, np.int64)
@@ -64,8 +62,9 @@ class Spool:
         def in_round(number: int) -> NDArray[np.float64]:
             steps = np.full(len(numbers), np.nan)
             if number < self.contents.rounds:
-                values = self._cells.values(number * self._sensors + first, last + 1 - first)
-                steps[is_sensor] = values[sensors - first]
+                start, size = number * self._sensors + first, self._cell.itemsize
+                cells = np.frombuffer(self._file.read_at(start * size, (last + 1 - first) * size), self._cell)
+                steps[is_sensor] = values_of(cells)[sensors - first]
             return steps
 
         return in_round
@@ -81,14 +80,14 @@ class SpoolWriter:
         self._source, self._roster, self._channels, self._file = source, roster, settings.channels, file
         self._sensors = len(roster.zero)
         self._resolution = np.array([channel.resolution for channel in self._channels])[roster.channel_of]
-        self._timed = None
+        self._stated, self._timed = settings.readings, None
         if source.columns.clock or source.columns.by_rows:
             round_seconds = settings.round_slots / SLOTS_PER_SECOND
             grid = within.timeline if within else None
             self._timed = TimedReadings(source, self._sensors, settings.readings, round_seconds, grid)
         if within and (within.timeline is None) != (self._timed is None):
             raise UserError(f"{source.path}: rounds cannot begin or cease to go by its times; {_ANEW}")
-        self._cells = _cells(file, self._timed is not None)
+        self._cells = Cells(file, self._timed is not None)
         self._markers = Markers(settings.readings.missing, len(self._channels))
         self._rounds = 0
         self._out_of_range = 0
@@ -96,7 +95,7 @@ class SpoolWriter:
         self._sensor_heard = np.zeros(self._sensors, bool)
         self._round_heard = np.zeros(limits.MAX_ROUNDS, bool)
 
-    def write(self) -> None:
+    def _records(self) -> Iterator[NDArray[np.void]]:
         timed = self._timed
         for batch, nearness in timed.batches() if timed else ((b, None) for b in self._source.batches()):
             if self._within:
@@ -105,16 +104,23 @@ class SpoolWriter:
                 self._beyond |= bool((rounds != batch.rounds).any())
                 batch = batch._replace(rounds=rounds, values=values)
             self._count_rounds(batch)
-            self._add(batch, nearness)
+            yield self._checked(batch, nearness)
+
+    def write(self) -> None:
+        for records in by_region(self._records()):
+            self._store(records)
         if not self._rounds:
             raise UserError(f"{self._source.path} has no readings")
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {_ANEW}")
-        if timed:
+        if timed := self._timed:
             contents.timeline = timed.timeline
             contents.interval_s = timed.timeline.interval_us / SECOND_US
             contents.start = as_datetime(timed.timeline.start_us) if timed.stamps.dated else None
+        else:
+            contents.interval_s = self._stated.interval_seconds
+            contents.start = as_datetime(start_of(self._stated, [])[0]) if self._stated.start_time else None
         encoded = msgpack.encode(contents)
         self._file.seek(self._rounds * self._sensors * self._cells.dtype.itemsize)
         self._file.write(encoded + len(encoded).to_bytes(8))
@@ -122,6 +128,7 @@ class SpoolWriter:
     def _notices(self) -> list[str]:
         names, channel_of = self._roster.names, self._roster.channel_of
         notices = self._source.notices + (self._timed.notices if self._timed else [])
+        notices += self._source.unused(self._stated)
         notices += self._markers.suspected(self._source.error)
         notices += mixed_units(
             (self._channels[channel_of[sensor]].name, names[sensor], unit)
@@ -149,7 +156,7 @@ class SpoolWriter:
                 batch.rows[last], f"{size} pass the limit of {limits.MAX_READINGS:,} readings"
             )
 
-    def _add(self, batch: Batch, nearness: NDArray[np.uint32] | None) -> None:
+    def _checked(self, batch: Batch, nearness: NDArray[np.uint32] | None) -> NDArray[np.void]:
         # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
         rows, sensors, values = batch._replace(values=self._markers.blanked(batch.values)).stated()
         self._markers.see(values, self._roster.channel_of[sensors], lambda index: batch.rows[rows[index]])
@@ -162,20 +169,29 @@ class SpoolWriter:
         self._round_heard[batch.rounds[rows[~bad]]] = True
         finite = np.isfinite(values)
         rows, sensors, values = rows[finite], sensors[finite], values[finite]
-        rounds = batch.rounds[rows]
+        records = np.zeros(len(rows), _RECORD)
+        records["place"], records["value"] = batch.rounds[rows] * self._sensors + sensors, values
+        records["row"], records["nearness"] = np.asarray(batch.rows)[rows], 1
+        if nearness is not None:
+            records["nearness"], records["stamp"] = nearness[rows], batch.stamps[rows]
+        return records
+
+    def _store(self, records: NDArray[np.void]) -> None:
+        names, zeros = self._roster.names, self._roster.zero
+        rounds, sensors = np.divmod(records["place"], self._sensors)
         try:
             self._cells.put(
-                rounds * self._sensors + sensors,
-                1 if nearness is None else nearness[rows],
-                values,
+                records["place"].copy(),
+                records["nearness"],
+                records["value"],
                 lambda values, at: np.rint((values - zeros[sensors[at]]) / self._resolution[sensors[at]]),
             )
         except Clash as clash:
-            row, when = rows[clash.index], f"round {rounds[clash.index]}, with another value"
+            record, when = records[clash.index], f"round {rounds[clash.index]}, with another value"
             if self._timed:
-                stamp = self._timed.written(batch.stamps[row])
+                stamp = self._timed.written(int(record["stamp"]))
                 when = f"{shown(stamp)}, with another value; {why_twice(stamp)}"
                 if self._source.notices:
                     when += f"; if milliseconds have a column, {how_to_set('time_column')} to all three"
             cause = f"duplicate reading of {names[sensors[clash.index]]!r} for {when}"
-            raise self._source.error(batch.rows[row], cause) from None
+            raise self._source.error(int(record["row"]), cause) from None

@@ -28,7 +28,8 @@ MONTHS: Final = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
 COMPARED_ROWS: Final = 10
 """A last cell was cut if it is shorter than its like in each of so many rows above."""
 _A_TIME: Final = re.compile(
-    rf"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-−+\d])\d\d?:\d\d|^\d{{8}}|(?i:(\b|\d)({MONTHS})[a-z]*\W*\d\d?\W*\d)"
+    rf"^\s*[-+.,]*\d[-+.,:/%eE\d ]*$|(?<![-−+\d])\d\d?:\d\d|^\d{{8}}"
+    rf"|(?i:(\b|\d)({MONTHS})[a-z]*\W*\d\d?\W*\d)"
 )
 _SETTING: Final = re.compile(r"\s*[^\W\d][^=:]*(=|(?<!\d):)")
 """Such as `T0 =08:50:00` or `Zero: 08:50`, which catman writes for each column under the header."""
@@ -142,7 +143,7 @@ class Table:
             self._head += takewhile(self._describes_columns, lines[len(self._head) :])
         self.own_header, self.header = header, headed(path, header, stated)
         self.headings = [name(cell) for cell in self.header]
-        self.title = self._cells(next(filter(str.strip, self._head)))
+        self.title = self._cells(next(filter(str.strip, self._head), ""))
         self.numerals = Numerals(self.separator, stated.decimal_mark, stated.missing or ())
         self._odd_rows: dict[str, list[int]] = {}
         self._is_record: Callable[[list[str]], bool] = self._fills_needed

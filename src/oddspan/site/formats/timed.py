@@ -70,6 +70,8 @@ class TimedReadings:
             self.stamps = read_stamps(
                 source.stamps, source.columns.label, self._settings, source.numerals, step_us
             )
+            if self._settings.time_zone and source.columns.clock and not self.stamps.dated:
+                self.notices.append("not used, as time elapsed has no date without start_time: time_zone")
             rows, indices, series, filled = self._near_repeated_hour(scratch)
             self._hour = RepeatedHour(self.stamps, indices, series)
             self._hour.settle(self.stamps)

@@ -75,12 +75,12 @@ def usual_interval(series: Sequence[Series]) -> tuple[int, bool] | None:
     found = sorted(_interval(each) for each, _ in own)
     common = [each for each in found if share(each[0]) >= FAIR_SHARE] or found
     kept_to = [interval_us for interval_us, regular in common if regular]
-    if not kept_to or share(kept_to[0]) < 0.5:
-        # Sensors that miss many of their records still keep to the interval, in multiples of it.
-        short = gaps[np.searchsorted(shares, FAIR_SHARE) - 1]
-        short = _interval(gaps[np.abs(gaps - short) <= 2 * JITTER * short])[0]
-        shorter = short < (1 - JITTER) * min([*kept_to, STRAY_US])
-        if shorter and share(short, range(1, 11)) >= 1 - FAIR_SHARE:
+    # Sensors that miss many of their records still keep to the interval, in multiples of it.
+    short = gaps[np.searchsorted(shares, FAIR_SHARE) - 1]
+    short = _interval(gaps[np.abs(gaps - short) <= 2 * JITTER * short])[0]
+    if short < (1 - JITTER) * min([*kept_to, STRAY_US]) and share(short, range(1, 11)) >= 1 - FAIR_SHARE:
+        of_rows_us, regular = _interval(np.diff(np.unique(np.concatenate([each.times for each in series]))))
+        if not kept_to or share(kept_to[0]) < 0.5 or (regular and abs(of_rows_us - short) <= JITTER * short):
             return short, True
     return (kept_to[0], True) if kept_to else common[0]
 

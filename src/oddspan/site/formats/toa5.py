@@ -198,7 +198,7 @@ class _Import:
                 f"holds at most {MAX_CELLS:,} readings. Check the timestamps, or raise --every"
             )
         with TemporaryFile() as scratch:
-            cells = Cells(scratch, "<u4", "<f8")
+            cells = Cells(scratch, timed=True)
             for sensor, own in enumerate(fields.values()):
                 self._put(cells, sensor * rounds, timeline, own)
             values = np.column_stack([cells.values(n * rounds, rounds) for n in range(len(fields))])
