@@ -5,12 +5,14 @@ import time
 from contextlib import aclosing
 from email.utils import formatdate
 
+import httpx
 import pytest
 
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, small_site
 from oddspan.alarms import webhook
 from oddspan.alarms.receiver import LONGEST_WAIT_S, Receiver, Undelivered
+from oddspan.net.outbound import route_to
 from oddspan.results import Results
 from tests.web.receiver import changes, receiving
 
@@ -92,3 +94,32 @@ def test_missing_certificates_are_logged_and_cost_the_lead_but_not_the_alarms(
         eventually(lambda: not cluster.backends[0].fit)
         assert get(f"{cluster.urls[0]}/api/alarms")["counts"]["new"] == 1
     assert "the webhook failed: SSL_CERT_FILE or a proxy" in caplog.text
+
+
+def test_a_password_in_the_url_follows_a_redirect_within_its_origin_and_no_further(hook):
+    with receiving() as moved:
+        moved.status, moved.headers = 308, {"Location": f"{moved.url}hook/"}
+        with_password = moved.url.replace("//", "//bridge:secret@")
+        with pytest.raises(Undelivered):
+            post(with_password)
+        assert moved.logins == ["Basic YnJpZGdlOnNlY3JldA=="] * 6
+        moved.headers = {"Location": hook.url}
+        post(with_password)
+    assert hook.logins == [None]
+
+
+@pytest.mark.parametrize("name", ["http_proxy", "all_proxy"])
+@pytest.mark.parametrize("exempt", ["localhost,10.0.0.0/8,fd00::/8", "[::1]"])
+def test_the_proxy_is_used_whatever_else_is_exempt_from_it(hook, monkeypatch, name, exempt):
+    monkeypatch.setenv("http_proxy", "")
+    monkeypatch.setenv(name, hook.url.removeprefix("http://"))
+    monkeypatch.setenv("no_proxy", exempt)
+    post("http://pager.invalid/hook")
+    assert hook.accepted == [{"sequence": 1}]
+
+
+@pytest.mark.parametrize("exempt", ["*", "pager.invalid", "other, .invalid", "pager.invalid:8080"])
+def test_an_exempt_host_gets_no_proxy(monkeypatch, exempt):
+    monkeypatch.setenv("http_proxy", "http://127.0.0.1:1")
+    monkeypatch.setenv("no_proxy", exempt)
+    assert route_to(httpx.URL("http://pager.invalid:8080/hook"))["proxy"] is None

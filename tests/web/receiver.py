@@ -15,6 +15,7 @@ def receiving():
             status = server.status
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             (server.accepted if status == 204 else server.refused).append(body)
+            server.logins.append(self.headers["Authorization"])
             self.send_response(status)
             for name, value in server.headers.items():
                 self.send_header(name, value)
@@ -25,6 +26,7 @@ def receiving():
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         server.status, server.accepted, server.refused, server.headers = 204, [], [], {}
+        server.logins = []
         server.url = f"http://127.0.0.1:{server.server_port}/"
         threading.Thread(target=server.serve_forever, args=(0.02,)).start()
         yield server

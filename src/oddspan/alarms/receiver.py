@@ -31,7 +31,7 @@ class Receiver:
     def __init__(self, url: str) -> None:
         logging.getLogger("httpx").setLevel(logging.WARNING)  # It would log the URL.
         self._url = url
-        self._clients: dict[tuple[str, str], httpx.AsyncClient] = {}
+        self._clients: dict[tuple[str, bytes], httpx.AsyncClient] = {}
 
     async def post(self, body: bytes) -> None:
         """Returns once the receiver has accepted this JSON."""
@@ -48,18 +48,19 @@ class Receiver:
             await client.aclose()
 
     async def _last_answer(self, body: bytes) -> httpx.Response:
-        url, headers = httpx.URL(self._url), {"Content-Type": "application/json"}
+        url, headers = httpx.URL(self._url), httpx.Headers({"Content-Type": "application/json"})
         for _ in range(1 + MOST_REDIRECTS):
             async with self._client(url).stream("POST", url, content=body, headers=headers) as answer:
                 if answer.status_code not in _KEEPING_THE_BODY or answer.next_request is None:
                     return answer
             if url.scheme == "https" and answer.next_request.url.scheme != "https":
                 raise Undelivered("it redirects from HTTPS to plain HTTP")
-            url = answer.next_request.url
+            # These headers hold the login only within its origin.
+            url, headers = answer.next_request.url, answer.next_request.headers
         raise Undelivered(f"it redirects more than {MOST_REDIRECTS} times")
 
     def _client(self, url: httpx.URL) -> httpx.AsyncClient:
-        if (key := (url.scheme, url.host)) not in self._clients:
+        if (key := (url.scheme, url.netloc)) not in self._clients:
             try:
                 self._clients[key] = httpx.AsyncClient(timeout=TIMEOUT_S, **route_to(url))
             except (OSError, ValueError) as error:

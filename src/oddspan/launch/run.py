@@ -19,7 +19,7 @@ from oddspan.log.store import Reader
 from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
 from oddspan.net.files import exclusive
-from oddspan.sim.outputs import Part, merge, radio_rows, write_outputs
+from oddspan.sim.outputs import TRACE_FILE, Part, merge, radio_rows, write_outputs
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.web.sources import write_run
@@ -55,10 +55,11 @@ def run_site(
     if site.script and protocol != "detector":
         raise UserError(f"only the detector follows revisions: play {protocol} without the site's revisions/")
     folder = out / ".cluster"
+    results = folder / "results"
     with exclusive(out), Ports() as ports:
         if folder.exists():
             shutil.rmtree(folder)
-        folder.mkdir()
+        results.mkdir(parents=True)
         cluster = structs.replace(
             place(ports, site, [None] * len(STATIONS), hosts),
             lockstep=True,
@@ -71,14 +72,31 @@ def run_site(
         try:
             with launched(folder, site, cluster, START_TIME) as running:
                 parts = _await_end(running, rounds, progress)
-                write_run(StationSource(running.cluster.stations[0].local_url, patience_s=STALLED_S), out)
-            summary = _write_figures(history, running.cluster, merge(parts), out)
+                write_run(StationSource(running.cluster.stations[0].local_url, patience_s=STALLED_S), results)
+            summary = _write_figures(history, running.cluster, merge(parts), results)
+            _publish(results, out)
         except KeyboardInterrupt:
             shutil.rmtree(folder)
             raise
         # After a failure the folder stays, for the logs that the message names.
         shutil.rmtree(folder)
         return summary
+
+
+def _publish(results: Path, out: Path) -> None:
+    """An interruption takes effect once all files are replaced."""
+
+    def move() -> None:
+        if stale_trace:
+            (out / TRACE_FILE).unlink(missing_ok=True)
+        for path in list(results.iterdir()):
+            path.replace(out / path.name)
+
+    stale_trace = not (results / TRACE_FILE).exists()
+    try:
+        move()
+    finally:
+        move()
 
 
 def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -> list[Part]:

@@ -21,6 +21,7 @@ from oddspan.sim.trace import ACKS, ACTIONS, COLUMNS, ROW, Rows, Trace
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
+TRACE_FILE: Final = "trace.parquet"
 _PART: Final = "part.npz"
 _TRACE: Final = "trace"
 
@@ -182,9 +183,9 @@ def write_outputs(history: History, out: Path, whole: Part, radio: Sequence[Radi
             strict=True,
         )
         writer.writerows((site.names[sensor], *figures) for sensor, *figures in meters)
-    (out / "trace.parquet").unlink(missing_ok=True)
+    (out / TRACE_FILE).unlink(missing_ok=True)
     if whole.trace:
-        _write_trace(site, out / "trace.parquet", [row.round for row in radio], whole.trace)
+        _write_trace(site, out / TRACE_FILE, [row.round for row in radio], whole.trace)
 
 
 def _write_trace(site: Site, path: Path, rounds: list[int], rows: Callable[[int], Rows]) -> None:

@@ -1,0 +1,14 @@
+# An interrupted run mixed its files with an earlier run's
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** After Ctrl-C near a run's end, `rounds.jsonl` was new and the alarms were old. The report then omitted a crack that every round flagged.
+
+**Cause.** Each file was replaced as it was fetched.
+
+**Fix.** All are written in the run's own folder and then renamed, and an interruption does not stop the renaming. That needs room for both runs
+at once. Only SIGKILL or a power cut between two of the renames can still mix them.
+
+**Test.** `tests/launch/test_results.py`.
+
+**What was dropped.** Removing `rounds.jsonl` first would close that gap too, but a program that polls the file would find it gone.
