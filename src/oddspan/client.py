@@ -129,8 +129,13 @@ def follow(
                     after = (status.last_saved or 0) - 1
                 if after >= (saved := _saved(status)):
                     lack = f"has saved only {saved:,} rounds, and not round {after}"
-                    # A station that is saving trails the others for a moment at most.
-                    if status.saving and time.monotonic() - since_s > SILENCE_S:
+                    # A station that is saving seldom trails the others for more than a moment.
+                    lasting = status.saving and time.monotonic() - since_s > SILENCE_S
+                    # It answers 404 only once it has made sure that no other station has the round.
+                    if (
+                        lasting
+                        and client.get(f"{url}/api/rounds/{after}").status_code == httpx.codes.NOT_FOUND
+                    ):
                         raise UserError(f"{url} {lack}: {_ANOTHER_LOG}")
                     short_since_s[url] = since_s if status.saving else time.monotonic()
                     raise httpx.HTTPError(f"it {lack}")

@@ -56,3 +56,15 @@ def test_a_reboot_or_two_are_not_taken_for_recurring_charge(charges):
 )
 def test_costs_that_recur_count_in_full(charges):
     assert recurring_uc(charges) == pytest.approx(np.mean(charges))
+
+
+def test_the_share_of_raw_leaves_out_a_restart_and_outlasts_a_revision():
+    sensors, charge_uc = np.arange(4), np.full(4, 100.0)
+    gauge = Gauge(0, sensors, sensors[:0])
+    gauge.reboot(80)
+    for round in range(80, 110):
+        gauge.report(round, 5000 if round < 84 else 110, 1000, charge_uc, charge_uc)
+    revised = Gauge(0, sensors, sensors[:0])
+    revised.take_over(gauge)
+    report = revised.report(110, 220, 1000, charge_uc, charge_uc)
+    assert report.air_bytes_total / report.raw_bytes_total == pytest.approx(0.12)

@@ -4,6 +4,7 @@ import csv
 import json
 import subprocess
 import sys
+from dataclasses import replace
 from datetime import UTC, date, datetime
 from itertools import count, islice
 from types import SimpleNamespace
@@ -83,8 +84,11 @@ def test_follow_says_so_when_a_new_log_lacks_its_round_or_has_another_in_its_pla
     assert next(oddspan.follow(cluster.urls, after=1, digest=cluster.entries[1].digest.hex())).round == 2
 
 
-def test_follow_waits_for_a_station_that_is_cut_off_behind_its_round(cluster, monkeypatch):
+@pytest.mark.parametrize("saving", [False, True], ids=["cut off", "slow to catch up"])
+def test_follow_waits_for_a_station_that_is_cut_off_behind_its_round(cluster, monkeypatch, saving):
     backend, asked = cluster.backends[0], count()
+    backend.status = lambda: replace(type(backend).status(backend), saving=saving or not backend.frozen)
+    monkeypatch.setattr("oddspan.web.service.CATCH_UP_S", 0.1)
     backend.frozen = cluster.tip
     cluster.save(times=3)
     # Each look at the clock finds a minute gone, and the station is back after ten.

@@ -81,6 +81,7 @@ class Gauge:
     def take_over(self, old: "Gauge") -> None:
         """Carry on from the gauge of its first sensors."""
         self.record, self._settled_round = old.record, old._settled_round
+        self._air_bytes, self._raw_bytes = old._air_bytes, old._raw_bytes
         self.record.grow(len(self._sensors))
 
     def reboot(self, round: int) -> None:
@@ -97,9 +98,9 @@ class Gauge:
         left_share: NDArray[np.float64] | float = 1,
     ) -> HostHealth:
         """Call once a round, with that round's bytes, each sensor's charge in it, and what it has left."""
-        self._air_bytes += air_bytes
-        self._raw_bytes += raw_bytes
         if round >= self._settled_round:
+            self._air_bytes += air_bytes
+            self._raw_bytes += raw_bytes
             self.record.add(radio_uc, total_uc)
         loads = self.record.loads(self._sensors, self._rings)
         left = np.broadcast_to(left_share, len(self._sensors))[np.isin(self._sensors, loads.sensor)]
