@@ -3,7 +3,9 @@
 import json
 import socket
 import ssl
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.client import HTTPResponse
 
@@ -12,8 +14,10 @@ import pytest
 
 from harness.web.fake import served
 from harness.web.helpers import bridge, eventually, http, small_site, stream
+from oddspan.alarms.index import AlarmIndex
 from oddspan.client import StationSource
 from oddspan.web import door, pages, server
+from oddspan.web.service import Service
 from tests.web.test_safety import self_signed
 
 ASK = b"GET /api/rounds?limit=1000 HTTP/1.1\r\nHost: localhost\r\n"
@@ -96,3 +100,40 @@ def test_a_page_is_asked_for_again_if_its_connection_was_closed_meanwhile(tmp_pa
         eventually(lambda: StationSource(cluster.urls[0]).saved() == 3)
         monkeypatch.setattr(httpx.Client, "send", fail_once)
         assert len(list(StationSource(cluster.urls[0]).rounds(range(3)))) == 3
+
+
+def test_an_action_does_not_queue_behind_the_readers_of_lists(tmp_path, monkeypatch):
+    asked, order, release, ask, act = [], [], threading.Event(), Service.ask, AlarmIndex.act
+
+    def read(*_):
+        release.wait(60)
+        order.append("read")
+        time.sleep(0.05)
+        return []
+
+    with served(small_site(tmp_path), tmp_path) as cluster, ThreadPoolExecutor(21) as pool:
+        cluster.save(outliers=[2], times=3)
+        url = f"{cluster.urls[0]}/api"
+        (alarm,) = eventually(lambda: http.get(f"{url}/alarms").json().get("alarms"))
+        monkeypatch.setattr(AlarmIndex, "events", read)
+        monkeypatch.setattr(AlarmIndex, "act", lambda *args: order.append("act") or act(*args))
+        monkeypatch.setattr(Service, "ask", lambda *args: asked.append(args) or ask(*args))
+        for _ in range(20):
+            pool.submit(http.get, f"{url}/events")
+        eventually(lambda: len(asked) == 20)
+        action = pool.submit(http.post, f"{url}/alarms/acknowledge", json={"alarms": [alarm["id"]]})
+        eventually(lambda: len(asked) == 21)
+        release.set()
+        assert action.result().is_success
+    assert order.index("act") < 20
+
+
+def test_clients_that_leave_before_their_page_are_not_logged(tmp_path, caplog):
+    with served(bridge(tmp_path, 1), tmp_path) as cluster:
+        cluster.save(status="refused", times=100)
+        for _ in range(10):
+            with socket.create_connection(("127.0.0.1", cluster.options[0].port)) as client:
+                client.sendall(ASK + b"\r\n")
+                client.recv(1)
+        assert http.get(f"{cluster.urls[0]}/api/status").is_success
+    assert caplog.messages == []

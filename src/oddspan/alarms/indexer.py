@@ -10,7 +10,7 @@ import sqlite3
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -61,6 +61,7 @@ class AlarmIndexer:
         self._watch = watch
         self._path = folder / "derived.sqlite"
         self._thread = ThreadPoolExecutor(1, "index")
+        self._yielding = asyncio.Lock()
         self._index: AlarmIndex | None = None
         self._damage: Exception | None = None
         self._trouble = Trouble(f"{self._path} is up to date again, and alarms are served")
@@ -87,8 +88,11 @@ class AlarmIndexer:
         """
         return (self._indexing.stall or self.feeding.stall) if self._watch.serving else None
 
-    async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
-        """Asks an index that holds all that is saved so far."""
+    async def ask(self, question: Callable[[AlarmIndex], T], yielding: bool = False) -> T:
+        """Asks an index that holds all that is saved so far.
+
+        Those that are `yielding` reach its thread one at a time, so no other work waits for more than one.
+        """
         rounds, notes = self._watch.rounds, self._watch.status.notes
         try:
             async with asyncio.timeout(PATIENCE_S):
@@ -99,7 +103,8 @@ class AlarmIndexer:
                 f"alarms are worked out for {self.rounds:,} of {rounds:,} rounds so far"
             ) from None
         try:
-            return await self._use(question)
+            async with self._yielding if yielding else nullcontext():
+                return await self._use(question)
         except _DAMAGE as error:
             self._damage = error
             self._watch.changed.fire()

@@ -1,5 +1,6 @@
 """Large answers, sent so that slow readers cost the station little memory."""
 
+import asyncio
 from bisect import bisect_right
 from itertools import accumulate
 from typing import Final
@@ -48,6 +49,7 @@ class InPieces:
             if len(body := message.get("body", b"")) > WRITE_BYTES:
                 for start in range(0, len(body), WRITE_BYTES):
                     await send({**message, "body": body[start : start + WRITE_BYTES], "more_body": True})
+                    await asyncio.sleep(0)  # So that it learns if the client has left.
                 message = {**message, "body": b""}
             await send(message)
 

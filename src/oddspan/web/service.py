@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from contextvars import ContextVar
 from time import time as wall_s
 from typing import Annotated, Final, TypeVar
 
@@ -39,6 +40,8 @@ LAGGING_ROUNDS: Final = 10
 """A host whose last report is this much older than the newest is taken to be down."""
 CATCH_UP_S: Final = 2.0
 """How long a request waits for the station to catch up. More delays its move to another station."""
+_only_reading = ContextVar("only_reading", default=False)
+"""However many clients read, actions and new rounds go first."""
 
 
 class Service:
@@ -122,7 +125,7 @@ class Service:
 
     async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
         self.require_serving()
-        return await self.indexer.ask(question)
+        return await self.indexer.ask(question, yielding=_only_reading.get())
 
     def reports(self) -> list[HostHealth]:
         reports = self.backend.health()
@@ -166,6 +169,7 @@ class Service:
 
 
 async def _service(request: Request) -> Service:
+    _only_reading.set(request.method == "GET")
     service: Service = request.app.state.service
     return service
 
