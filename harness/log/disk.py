@@ -24,6 +24,7 @@ class Image:
     state: State = field(default_factory=lambda: State(lost=True))
     chains: dict = field(default_factory=lambda: {"round": [], "note": []})
     pending: dict = field(default_factory=dict)
+    late: tuple = ()
 
 
 class FakeDisk:
@@ -112,11 +113,15 @@ class FakeStore:
             chain = image.chains[chain_of(record)]
             assert record.number == len(chain), "a saved record was written twice, or out of order"
             chain.append(record)
-        pending = image.pending | {draft.round: draft for draft in write.drafts}
+        pending = {number: draft for number, draft in image.pending.items() if number not in write.stale}
+        pending |= {draft.round: draft for draft in write.drafts}
         pending = {number: draft for number, draft in pending.items() if number >= write.state.saved.rounds}
         disk.damaged -= {(chain_of(record), record.number) for record in write.mended}
         proposed = write.state.proposal.records if write.state.proposal else ()
-        disk.write(Image(write.identity, write.state, image.chains, pending), (*write.records, *proposed))
+        late = (*image.late, *(draft.body for draft in write.late))
+        disk.write(
+            Image(write.identity, write.state, image.chains, pending, late), (*write.records, *proposed)
+        )
         self.sync()
 
     def sync(self):
@@ -155,6 +160,9 @@ class FakeStore:
 
     def pending_end(self):
         return max(self.disk.cached.pending, default=-1) + 1
+
+    def late(self):
+        return list(self.disk.cached.late)
 
     def note(self, note_id):
         found = [note.number for note in self.disk.cached.chains["note"] if note.id == note_id]

@@ -237,3 +237,32 @@ def test_a_new_station_does_not_decide_on_the_first_host_to_connect(desk):
 def test_a_report_that_its_host_cannot_have_made_is_refused(desk, report):
     with pytest.raises(DecodeError):
         desk.receive(0, HostToStation(0, **report), 0)
+
+
+def test_a_restarted_host_begins_after_the_rounds_that_another_station_has_brought(desk):
+    connect(desk, 3 * ROUND + 5)
+    desk.peer_down(0)
+    desk.peer_down(1)
+    desk.follow_log(20, 44, unsure=False)
+    tell(desk, 0, 40, 0, running=False)
+    assert tell(desk, 1, 40, 0, running=False)[0][0].clock == 44 * ROUND
+
+
+@pytest.mark.parametrize(("away_s", "wait_s"), [(5, 5), (3600, GATHER_S)])
+@pytest.mark.parametrize("returns", [False, True])
+def test_peers_that_forgot_the_clock_wait_a_while_for_a_station_that_may_know_it(
+    desk, away_s, wait_s, returns
+):
+    connect(desk, 3 * ROUND + 5)
+    desk.peer_down(0)
+    desk.peer_down(1)
+    desk.follow_log(3, 3, unsure=True)
+    tell(desk, 0, away_s, 0, running=False)
+    tell(desk, 1, away_s, 0, running=False)
+    assert tell(desk, 0, away_s + wait_s - 0.1, 0, running=False)[0][0].clock is None
+    if returns:
+        desk.follow_log(3, 9, unsure=False)
+    assert (
+        tell(desk, 0, away_s + wait_s - 0.1 * returns, 0, running=False)[0][0].clock
+        == (4 + 5 * returns) * ROUND
+    )

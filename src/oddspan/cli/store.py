@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,6 +11,7 @@ import typer
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
+    from oddspan.log.decision import Decision
     from oddspan.log.messages import Beat
     from oddspan.log.record import Tip
     from oddspan.net.config import Cluster
@@ -27,6 +29,9 @@ def verify(folder: Folder) -> None:
         print(f"{folder} is damaged:", *findings.faults, sep="\n  ")
         raise typer.Exit(1)
     print(f"{folder} is sound: {_contents(findings.saved)}")
+    if findings.late:
+        print("These records came too late to be saved. Sensors go by their numbers:")
+        print(*(f"  {_gist(decision)}" for decision in findings.late), sep="\n")
 
 
 def backup(
@@ -118,6 +123,17 @@ async def _hear_survivors(
     finally:
         await endpoint.close()
     return beats
+
+
+def _gist(decision: "Decision") -> str:
+    when = (
+        ""
+        if decision.time_ms is None
+        else f" of {datetime.fromtimestamp(decision.time_ms // 1000, UTC):%FT%TZ}"
+    )
+    outliers = ", ".join(str(each.sensor) for channel in decision.channels for each in channel.threshold)
+    found = f"beyond the threshold: {outliers}" if outliers else "none beyond the threshold"
+    return f"round {decision.round}{when}: {decision.status}, {decision.covered:,} sensors covered, {found}"
 
 
 def _contents(saved: "Tip") -> str:

@@ -6,11 +6,15 @@ leader either, so a station that is cut off never raises its term, and cannot un
 returns. A leader without a linked voter resigns. Among equals the best *rank* goes first, which avoids duels:
 the most gateways, then one that is *fit* to do a leader's whole job, then the furthest round, then the first
 in the cluster file. Gateways count for more, as an alarm can be sent late, and a round cannot be made late.
+Each station passes on the *standing* of the third, so ranks and pending rounds reach across one cut link.
 """
 
+import math
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
-from oddspan.log.messages import BATCH_ROUNDS, Beat
+from oddspan.log.messages import BATCH_ROUNDS, Beat, Standing
+from oddspan.log.patience import Patience
 from oddspan.log.replica import Replica, Role
 
 BEAT_S: Final = 0.2
@@ -20,8 +24,6 @@ LAGS_OF_SILENCE: Final = 3
 """A peer with a slow disk is given this many of its writes instead, if that is longer."""
 YIELD_S: Final = 3.0
 """A leader gives way to a follower that has for this long had more gateways, or as many and been fitter."""
-GRACE_S: Final = 3.0
-"""After a time without any leader, how long a missing station has to bring better records than refusals."""
 
 
 class Duty(NamedTuple):
@@ -35,13 +37,16 @@ class Duty(NamedTuple):
 
 
 class Election:
-    def __init__(self, replica: Replica, now_s: float) -> None:
+    def __init__(self, replica: Replica, now_s: float, poll: Callable[[], int]) -> None:
         self._replica = replica
         self._started_s = now_s
         self._heard_s: dict[int, float] = {}
         self._ever_saved = 0
         self._outranked_s: float | None = None
-        self._now_s = self._led_s = self._patient_until_s = now_s
+        self._now_s = self._led_s = self._alone_s = self._whole_s = now_s
+        self._gateways_before = 0
+        self._frontiers: dict[int, int] = {}
+        self.patience = Patience(now_s, poll)
         self.beats: dict[int, Beat] = {}
         """The last beat of each peer that is not silent."""
         self.gateways = 0
@@ -54,7 +59,9 @@ class Election:
         self._ever_saved = max(self._ever_saved, beat.report.state.saved.rounds)
 
     def tick(self, now_s: float) -> None:
-        self._now_s = now_s
+        if self.gateways > self._gateways_before:
+            self.patience.doubt(now_s)
+        self._now_s, self._gateways_before = now_s, self.gateways
         for peer, beat in list(self.beats.items()):
             if now_s - self._heard_s[peer] > max(SILENCE_S, LAGS_OF_SILENCE * beat.lag_s):
                 del self.beats[peer]
@@ -63,17 +70,44 @@ class Election:
         if replica.role >= Role.CANDIDATE:
             if not voters or self._outranked_for_long():
                 replica.resign()
-        elif voters and not self._near_leader and self._first_among(voters):
+        elif voters and not self._near_leader and self._first_among(self._rivals):
             self._outranked_s = None
             if now_s - self._led_s > SILENCE_S:
-                self._patient_until_s = now_s + GRACE_S
+                self.patience.doubt(now_s)
             replica.campaign()
         if self._near_leader:
             self._led_s = now_s
+        if not self.gateways or any(each.reach > 0 for each in self.present.values()):
+            self._alone_s = now_s
+        self._tell_patience()
+
+    def _tell_patience(self) -> None:
+        replica, absent = self._replica, self.absent
+        self._frontiers |= {peer: each.frontier for peer, each in self.present.items()}
+        if not absent:
+            self._whole_s = self._now_s
+        # Just after a station fell silent, this one has overheard all that the other had not yet decided.
+        recent = absent and self._now_s - self._whole_s < SILENCE_S
+        heard_from = max(self._frontiers.get(peer, 0) for peer in absent) if recent else None
+        leading = replica.role is Role.LEADER
+        self.patience.tick(self._now_s, replica.state.saved.rounds, leading, bool(absent), heard_from)
+        echoes = (beat.poll_echo or (None, 0) for beat in self.beats.values() if beat.standing)
+        self.patience.answered(
+            min((poll * (start == replica.start) for start, poll in echoes), default=math.inf)
+        )
 
     @property
-    def patient(self) -> bool:
-        return self._now_s < self._patient_until_s and len(self.linked) < len(self._replica.peers)
+    def present(self) -> dict[int, Standing]:
+        """The peers whose pending rounds can be had, at first or second hand."""
+        peers, found = self._replica.peers, dict[int, Standing]()
+        for peer, beat in self.linked.items():
+            found |= {third: beat.third for third in peers if third != peer and beat.third}
+        return found | {peer: each for peer, beat in self.beats.items() if (each := beat.standing)}
+
+    @property
+    def absent(self) -> list[int]:
+        present = self.present
+        return [peer for peer in self._replica.peers if peer not in present]
 
     @property
     def linked(self) -> dict[int, Beat]:
@@ -113,8 +147,8 @@ class Election:
 
     @property
     def horizon(self) -> int:
-        """The first round that neither this station nor a linked one has decided."""
-        return max(self.frontier, self._ever_saved, *(beat.frontier for beat in self.linked.values()))
+        """The first round that neither this station nor one that is present has decided."""
+        return max(self.frontier, self._ever_saved, *(each.frontier for each in self.present.values()))
 
     @property
     def duty(self) -> Duty | None:
@@ -125,7 +159,10 @@ class Election:
         # An emptied station that has heard nobody would refuse every round since the first.
         informed = bool(self._heard_s) or not replica.state.lost
         settled = informed and self._now_s - self._started_s >= SILENCE_S
-        if settled and not self._near_leader and self._first_among(self.linked):
+        present = self.present
+        first = not self._near_leader and self._first_among({peer: present[peer] for peer in self.linked})
+        # One that alone reaches the gateways may have no vote, and so no way to take the lead.
+        if settled and (first or self._now_s - self._alone_s >= SILENCE_S):
             return Duty(replica.index, self.horizon)
         return None
 
@@ -137,12 +174,16 @@ class Election:
     def _near_leader(self) -> bool:
         return self.leader is not None or any(beat.led for beat in self.linked.values())
 
-    def _first_among(self, peers: dict[int, Beat]) -> bool:
+    @property
+    def _rivals(self) -> dict[int, Standing]:
+        return {peer: each for peer, each in self.present.items() if each.votes}
+
+    def _first_among(self, peers: dict[int, Standing]) -> bool:
         mine = (self.reach, self.fit, self.frontier, -self._replica.index)
-        return all(mine > (beat.reach, beat.fit, beat.frontier, -peer) for peer, beat in peers.items())
+        return all(mine > (each.reach, each.fit, each.frontier, -peer) for peer, each in peers.items())
 
     def _outranked_for_long(self) -> bool:
-        if all((beat.reach, beat.fit) <= (self.reach, self.fit) for beat in self.voters.values()):
+        if all((each.reach, each.fit) <= (self.reach, self.fit) for each in self._rivals.values()):
             self._outranked_s = None
         elif self._outranked_s is None:
             self._outranked_s = self._now_s

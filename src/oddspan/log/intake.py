@@ -1,23 +1,31 @@
 """What waits to be saved, and the leader's choice among it.
 
 Every decision is first synced as a *draft* by the station that made it. A station offers its drafts to the
-leader, a window at a time. For each round the leader proposes the best draft that it and the stations linked
-to it hold, and a refusal if they have none but one of them has a later round. Revisions never go back, so a
+leader, a window at a time. For each round the leader proposes the best draft that it and the stations present
+hold, and a refusal if they have none but one of them has a later round. Revisions never go back, so a
 draft that was judged under an earlier one than the round before it does not count.
+
+A draft is *late* if its round was saved from a worse record, or from later readings: a gateway that restarts
+while the holder is away is given numbers that are taken. The holder's further drafts from before those
+readings are late too, so that rounds stay in order. Late drafts are kept apart, and never deleted.
 
 Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
 of a note until it is saved.
 """
 
 from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
+from dataclasses import replace
+from itertools import islice, takewhile
 from typing import Final, TypeVar
 
-from oddspan.log.calendar import Calendar, Sighting
+from msgspec import structs
+
+from oddspan.log.calendar import AGREEMENT_MS, Calendar, Sighting
 from oddspan.log.decision import Decision, dated, revision_of, time_of
-from oddspan.log.messages import BATCH_ROUNDS, MESSAGE_BYTES, Beat, Draft, Offer
-from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Note, Tip
-from oddspan.log.store import Reader
+from oddspan.log.messages import BATCH_ROUNDS, MESSAGE_BYTES, Beat, Draft, Offer, Standing
+from oddspan.log.patience import Patience
+from oddspan.log.record import MAX_NOTE_BYTES, Entry, LogRecord, Note, Tip
+from oddspan.log.store import Reader, Write
 
 MAX_WAITING_NOTES: Final = 256
 NOTES_IN_A_BEAT: Final = 16
@@ -39,7 +47,30 @@ def bounded(items: Iterable[_Bodied]) -> Iterator[_Bodied]:
 
 
 def draft_of(decision: Decision) -> Draft:
-    return Draft(decision.round, (_GRADES[decision.status], decision.covered), decision.encode())
+    return Draft(decision.round, _merit(decision), decision.encode())
+
+
+def _merit(decision: Decision) -> tuple[int, int]:
+    return _GRADES[decision.status], decision.covered
+
+
+def _precedes(body: bytes, time_ms: int | None) -> bool:
+    own_ms = time_of(body)
+    return own_ms is not None and time_ms is not None and own_ms < time_ms
+
+
+def _renumbered(draft: Draft, other: bytes) -> bool:
+    """Whether another record of its round is of later readings."""
+    other_ms = time_of(other)
+    return other_ms is not None and _precedes(draft.body, other_ms - AGREEMENT_MS)
+
+
+def _outdoes(draft: Draft, saved: bytes) -> bool:
+    """Whether the draft says anything that the saved record of its round does not."""
+    if draft.merit[0] == _GRADES["refused"] or dated(draft.body, time_of(saved)) == saved:
+        return False
+    apart = _renumbered(draft, saved) or _renumbered(structs.replace(draft, body=saved), draft.body)
+    return apart or draft.merit > _merit(Decision.decode(saved, explained=False))
 
 
 class Intake:
@@ -52,18 +83,51 @@ class Intake:
         self._refusal = refusal
         self._notes: dict[str, bytes] = {}
         self._unstored: dict[int, Draft] = {}
-        self.pending_end = store.pending_end()
+        self._late: dict[int, Draft] = {}
+        self._stale: set[int] = set()
+        """The rounds whose stored drafts no longer count."""
+        self.pending_end = 0
+        self.pending_ms: int | None = None
+        """The time of the last draft."""
+        self._find_end(store.pending_end())
+
+    def _find_end(self, end: int) -> None:
+        self.pending_end = end
+        self.pending_ms = next((time_of(draft.body) for draft in self._drafts(max(end - 1, 0), end)), None)
+
+    def _drafts(self, first: int, end: int) -> Iterator[Draft]:
+        """In order, stored or not."""
+        end = min(end, self.pending_end)
+        stored = takewhile(lambda draft: draft.round < end, self._store.drafts(first, max(end - first, 0)))
+        held = next(stored, None)
+        for number in range(first, end):
+            if draft := self._unstored.get(number):
+                yield draft
+            if held and held.round == number:
+                if not draft and number not in self._stale:
+                    yield held
+                held = next(stored, None)
 
     def add_draft(self, draft: Draft) -> None:
-        held = self._unstored.get(draft.round)
-        if held is None and draft.round < self.pending_end:
-            held = next(iter(self._store.drafts(draft.round, 1)), None)
-        if held is None or held.round != draft.round or held.merit < draft.merit:
+        held = next(self._drafts(draft.round, draft.round + 1), None)
+        if held and _renumbered(held, draft.body):
+            self._set_aside(draft if held.merit >= draft.merit else held)
+        if held is None or held.merit < draft.merit:
             self._unstored[draft.round] = draft
-            self.pending_end = max(self.pending_end, draft.round + 1)
+            if draft.round + 1 >= self.pending_end:
+                self.pending_end, self.pending_ms = draft.round + 1, time_of(draft.body)
+
+    def add_belated(self, draft: Draft, saved: Iterable[LogRecord]) -> None:
+        """For a round that is saved already, with its record if that can be read."""
+        if all(_outdoes(draft, record.body) for record in saved):
+            self._set_aside(draft)
+
+    def _set_aside(self, draft: Draft) -> None:
+        if draft.merit[0] > _GRADES["refused"]:
+            self._late[draft.round] = draft
 
     def keep(self) -> tuple[Draft, ...]:
-        """In place of `drain`, while nothing can be written."""
+        """The drafts that are not stored, while nothing can be written."""
         while len(self._unstored) > MAX_UNSTORED:
             del self._unstored[next(iter(self._unstored))]
         return tuple(self._unstored.values())
@@ -75,40 +139,77 @@ class Intake:
 
     def saved(self, records: Iterable[LogRecord]) -> None:
         """Call this with the records that are saved but not yet stored, after the last `add_note`."""
+        entries: dict[int, Entry] = {}
         for record in records:
             if isinstance(record, Note):
                 self._notes.pop(record.id, None)
             else:
+                entries[record.round] = record
                 self._calendar.saved = Sighting.of(record.round, time_of(record.body))
                 self.revision = revision_of(record.body)
+        if not entries:
+            return
+        renumbered, end = False, max(entries) + 1
+        for draft in list(self._drafts(min(entries), end)):
+            self.add_belated(draft, [entries[draft.round]])
+            self._unstored.pop(draft.round, None)
+            renumbered |= _renumbered(draft, entries[draft.round].body)
+        if renumbered:
+            self._drop_earlier(end)
 
-    def drain(self) -> list[Draft]:
-        drafts, self._unstored = list(self._unstored.values()), {}
-        return drafts
+    def _drop_earlier(self, first: int) -> None:
+        end = first
+        for draft in list(self._drafts(first, self.pending_end)):
+            if _precedes(draft.body, self._saved_ms):
+                self._set_aside(draft)
+                self._stale.add(draft.round)
+                self._unstored.pop(draft.round, None)
+            else:
+                end = draft.round + 1
+        self._find_end(end)
+
+    @property
+    def _saved_ms(self) -> int | None:
+        return self._calendar.saved.time_ms if self._calendar.saved else None
+
+    def vetted(self, beat: Beat, saved: int) -> Beat:
+        """Without a frontier that its sender will give up once it has caught up."""
+        theirs, last_ms = beat.report.state.saved.rounds, self._saved_ms
+        if (
+            theirs < saved
+            and beat.frontier_ms is not None
+            and last_ms is not None
+            and beat.frontier_ms < last_ms
+        ):
+            return structs.replace(beat, frontier=theirs)
+        return beat
+
+    def with_drafts(self, write: Write) -> Write:
+        """Adds all that the store has not taken yet. Call `stored` once it has."""
+        drafts, late = list(self._unstored.values()), list(self._late.values())
+        return replace(write, drafts=drafts, stale=sorted(self._stale), late=late)
+
+    def stored(self) -> None:
+        self._unstored, self._late, self._stale = {}, {}, set()
 
     @property
     def notes(self) -> tuple[tuple[str, bytes], ...]:
         return tuple(islice(self._notes.items(), NOTES_IN_A_BEAT))
 
     def offer(self, first: int) -> Offer:
-        if first >= self.pending_end:
-            return Offer(first, first + BATCH_ROUNDS, ())
-        stored = list(bounded(self._store.drafts(first, BATCH_ROUNDS)))
-        full = sum(len(draft.body) for draft in stored) >= MESSAGE_BYTES
-        end = min(first + BATCH_ROUNDS, stored[-1].round + 1) if full else first + BATCH_ROUNDS
-        drafts = {draft.round: draft for draft in stored} | self._unstored
-        return Offer(first, end, tuple(draft for draft in drafts.values() if first <= draft.round < end))
+        drafts = tuple(bounded(self._drafts(first, first + BATCH_ROUNDS)))
+        full = sum(len(draft.body) for draft in drafts) >= MESSAGE_BYTES
+        return Offer(first, drafts[-1].round + 1 if full else first + BATCH_ROUNDS, drafts)
 
-    def choose(self, tip: Tip, linked: Iterable[Beat], patient: bool) -> tuple[LogRecord, ...]:
-        """The records to propose after `tip`.
-
-        Rounds wait until every linked station has made its offer. While `patient`, only exact ones go.
-        """
+    def choose(self, tip: Tip, present: Iterable[Standing], patience: Patience) -> tuple[LogRecord, ...]:
+        """The records to propose after `tip`. Rounds wait until every station present has made its offer."""
         records: list[LogRecord] = []
-        before = self._calendar.saved
-        for draft in bounded(self._best_drafts(tip.rounds, linked)):
-            if patient and draft.merit[0] < _GRADES["complete"]:
-                break
+        before, holders = self._calendar.saved, [each for each in present if each.frontier > tip.rounds]
+        horizon = max([self.pending_end, *(each.frontier for each in holders)])
+        drafts = list(self._best_drafts(tip.rounds, horizon, holders))
+        refusals = [draft.round for draft in drafts if draft.merit[0] == _GRADES["refused"]]
+        inexact = [draft.round for draft in drafts if draft.merit[0] < _GRADES["complete"]]
+        for draft in bounded(drafts[: max(patience.limit(inexact, refusals, horizon) - tip.rounds, 0)]):
             body = dated(draft.body, self._calendar.infer(draft.round, before))
             before = Sighting.of(draft.round, time_of(body))
             records.append(tip.next_round(body))
@@ -118,18 +219,26 @@ class Intake:
             tip = tip.after(records[-1:])
         return tuple(records)
 
-    def _best_drafts(self, first: int, linked: Iterable[Beat]) -> Iterator[Draft]:
-        offers, horizon = [self.offer(first)], self.pending_end
-        for beat in linked:
-            if beat.frontier > first:
-                if beat.offer is None or beat.offer.first > first:
-                    return
-                offers.append(beat.offer)
-                horizon = max(horizon, beat.frontier)
-        drafts = sorted((draft for offer in offers for draft in offer.drafts), key=lambda draft: draft.merit)
-        revision = self.revision
+    def _best_drafts(self, first: int, horizon: int, holders: list[Standing]) -> Iterator[Draft]:
+        offers = [self.offer(first)]
+        for holder in holders:
+            if holder.offer is None or holder.offer.first > first:
+                return
+            offers.append(holder.offer)
+        held = [{draft.round: draft for draft in offer.drafts} for offer in offers]
+        # The holders that have yet to see the record before, and give up what is older.
+        unaware = {index for index, holder in enumerate(holders, 1) if holder.saved < first}
+        revision, last_ms = self.revision, self._saved_ms
         for number in range(first, min(horizon, *(offer.end for offer in offers))):
-            fit = [draft for draft in drafts if draft.round == number and revision_of(draft.body) >= revision]
-            best = fit[-1] if fit else Draft(number, (0, 0), self._refusal(number, revision))
-            revision = revision_of(best.body)
+            offered = {index: drafts[number] for index, drafts in enumerate(held) if number in drafts}
+            fit = [
+                draft
+                for index, draft in offered.items()
+                if revision_of(draft.body) >= revision
+                and not (index in unaware and _precedes(draft.body, last_ms))
+            ]
+            best = max(fit, key=lambda draft: (draft.merit, -(time_of(draft.body) or 0)), default=None)
+            best = best or Draft(number, (0, 0), self._refusal(number, revision))
+            unaware.update(index for index, draft in offered.items() if _renumbered(draft, best.body))
+            revision, last_ms = revision_of(best.body), time_of(best.body) or last_ms
             yield best

@@ -6,7 +6,8 @@ from msgspec import Meta, Struct
 
 from oddspan.log.calendar import Sighting
 from oddspan.log.record import Chain, Count, Identity, LogRecord, Tip
-from oddspan.log.replica import ReplicaReport
+from oddspan.log.replica import ReplicaReport, Role
+from oddspan.net.port import Milliseconds
 
 CHUNK_RECORDS: Final = 2048
 """The most records in one message of catching up. More is faster, and holds up the sender for longer."""
@@ -14,6 +15,8 @@ BATCH_ROUNDS: Final = 128
 """The most rounds in one proposal or offer. More clears a backlog in fewer syncs, with larger beats."""
 MESSAGE_BYTES: Final = 1 << 20
 """A list of records or drafts ends with the one that takes it past this size."""
+
+Reach = Annotated[int, Meta(ge=-1, le=2**62)]
 
 
 class Draft(Struct, frozen=True, array_like=True):
@@ -33,6 +36,17 @@ class Offer(Struct, frozen=True, array_like=True):
     drafts: tuple[Draft, ...]
 
 
+class Standing(Struct, frozen=True, array_like=True):
+    """What a station could do for the others. The fields are as in `Beat`."""
+
+    reach: Reach
+    fit: bool
+    votes: bool
+    saved: Count
+    frontier: Count
+    offer: Offer | None
+
+
 class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """Everything that a station has to say to one peer. Each beat replaces the last."""
 
@@ -44,14 +58,14 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """It leads or campaigns, or has a link both ways to a station that does."""
     pair: tuple[Annotated[int, Meta(ge=0, le=2)], ...] = ()
     """The leader and its partner, if it is the leader or linked to it and they can save."""
-    reach: Annotated[int, Meta(ge=-1, le=2**62)] = 0
-    """How many gateways it is connected to, or -1 while it is far behind."""
+    reach: Reach = 0
+    """How many gateways it is connected to, or -1 while it is far behind or cannot open its store."""
     frontier: Count = 0
     """The first round after all that it has saved or holds as pending."""
     lag_s: Annotated[float, Meta(ge=0, le=60)] = 0.0
     """How long its writes have lately kept it silent."""
     stalled: bool = False
-    """It cannot write, and takes no part but to answer those that recover."""
+    """It cannot write. It only answers those that recover, and offers its pending rounds."""
     offer: Offer | None = None
     notes: tuple[tuple[str, bytes], ...] = ()
     """Notes that wait to be saved, as id and body."""
@@ -65,6 +79,18 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """The number of its latest poll of how far the log may reach."""
     poll_echo: tuple[int, Count] | None = None
     """The start and the `poll` of the last beat that it heard from the receiver."""
+    frontier_ms: Milliseconds | None = None
+    """The time of its last pending round."""
+    third: Standing | None = None
+    """That of the station which neither sends nor gets this, passed on in case those two have no link."""
+
+    @property
+    def standing(self) -> Standing | None:
+        """None if the sender does not hear the receiver, or cannot tell what it holds."""
+        if not self.hears or (self.stalled and self.reach < 0):
+            return None
+        votes, saved = self.report.role is not Role.RECOVERING, self.report.state.saved.rounds
+        return Standing(self.reach, self.fit, votes, saved, self.frontier, self.offer)
 
 
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):

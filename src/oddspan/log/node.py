@@ -4,12 +4,13 @@ Inputs only queue, and may come from any thread. `step` takes them in, syncs wha
 only then returns the messages to send and updates `status`. It reads no clock and opens no socket.
 
 If a write fails the station *stalls*: it keeps that write, tries it again, and meanwhile acts as if paused,
-except that it tells its peers why, answers those that recover with its last synced state, and may stand in
-as conductor. It tells and answers too while its store cannot be opened, with the state that it can read
-there, if any. A store whose structure is damaged is set aside and the station starts again empty, which is
-just another start.
+except that it tells its peers why, answers those that recover with its last synced state, offers its pending
+rounds, and may stand in as conductor. It tells and answers too while its store cannot be opened, with the
+state that it can read there, if any. A store whose structure is damaged is set aside and the station starts
+again empty, which is just another start.
 """
 
+import logging
 import secrets
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -25,7 +26,7 @@ from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
 from oddspan.log.election import BEAT_S, Election
 from oddspan.log.intake import Intake, draft_of
-from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Patch
+from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Offer, Patch, Standing
 from oddspan.log.poll import Polls
 from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Tip
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
@@ -35,6 +36,8 @@ from oddspan.log.status import Status, hindrance
 from oddspan.log.store import BrokenStoreError, Span, Store, StoreError, Write
 from oddspan.log.transfer import Transfer
 from oddspan.log.trouble import Trouble, failed_write
+
+log = logging.getLogger(__name__)
 
 TICK_S: Final = 0.05
 """Call `step` at least this often, and soon after any input."""
@@ -89,6 +92,7 @@ class ReplicaNode:
         self._stand_in: StandIn | None = None
         self._held: Sequence[Draft] = ()
         """The drafts that its disk has not taken."""
+        self._late = 0
         self._open = False
         self._replica = Replica(self._index, len(self._names), State(), 0)
         """Until the store is first open, it only remembers what to echo."""
@@ -149,13 +153,15 @@ class ReplicaNode:
             raise UserError(f"{self._store.path.parent} {fault}")
         self._identity = identity
         self._synced = Write(identity, state)
-        self._stuck, self._stand_in, self._held = None, None, ()
+        self._stuck, self._stand_in = None, None
         self._replica = Replica(self._index, len(self._names), state, self._new_start())
-        self._election = Election(self._replica, now_s)
+        self._election = Election(self._replica, now_s, self._polls.renew)
         self._intake = Intake(self._store, self._refusal, self._calendar)
         self._transfer = Transfer(self._store)
         self._calendar.saved = None
         self._intake.saved(self._last_round(state.saved.rounds))
+        for draft in self._held:
+            self._add_draft(draft)
         self._strangers: dict[int, str] = {}
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[LogRecord] = []
@@ -177,6 +183,8 @@ class ReplicaNode:
     def _give_up(self, error: StoreError, now_s: float) -> None:
         reason = f"its store cannot be used: {error}"
         self.status = Status(self.status.name, self.status.identity, reason=reason, stalled=True)
+        if self._open:
+            self._held = self._intake.keep()
         self._open, self._retry_s = False, now_s + RETRY_S
         self._synced, self._stuck, self._stand_in = Write(None, State(lost=True)), None, None
         try:
@@ -197,17 +205,17 @@ class ReplicaNode:
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
         self._follow_notes()
-        intake.saved(replica.unstored)
         self._take_decisions()
+        intake.saved(replica.unstored)
 
         election.gateways = self.gateways
         election.fit = self.fit and self._transfer.broken is None
         election.frontier = max(replica.state.saved.rounds, intake.pending_end)
         election.tick(now_s)
         if replica.can_propose:
-            replica.propose(intake.choose(replica.state.saved, election.linked.values(), election.patient))
+            replica.propose(intake.choose(replica.state.saved, election.present.values(), election.patience))
 
-        if not self._write(Write(self._identity, replica.state, replica.drain(), intake.drain()), now_s):
+        if not self._write(Write(self._identity, replica.state, replica.drain()), now_s):
             return []
         self._stand_in, self._held = None, ()
         self._mend()
@@ -226,9 +234,16 @@ class ReplicaNode:
             self._calendar.sight(witness, sighting)
         start_ms = 1000 * self._identity.start_s if self._identity else 0
         for _ in range(decided):
-            if (decision := self._decisions.popleft()).round >= self._replica.state.saved.rounds:
-                time_ms = self._calendar.date(decision.round, start_ms)
-                self._intake.add_draft(draft_of(structs.replace(decision, time_ms=time_ms)))
+            decision = self._decisions[0]
+            time_ms = self._calendar.date(decision.round, start_ms)
+            self._add_draft(draft_of(structs.replace(decision, time_ms=time_ms)))
+            self._decisions.popleft()
+
+    def _add_draft(self, draft: Draft) -> None:
+        if draft.round >= self._synced.state.saved.rounds:
+            self._intake.add_draft(draft)
+        elif draft.merit > (0, 0):
+            self._intake.add_belated(draft, self._transfer.check(Span("round", draft.round, 1)))
 
     def _take(self, peer: int, message: Message, now_s: float) -> Message | None:
         if isinstance(message, Beat):
@@ -262,7 +277,7 @@ class ReplicaNode:
             replica.answers.pop(peer, None)
             return
         self._strangers.pop(peer, None)
-        self._election.hear(peer, beat, now_s)
+        self._election.hear(peer, self._intake.vetted(beat, replica.state.saved.rounds), now_s)
         replica.receive(peer, beat.report)
         if beat.sighting:
             self._calendar.sight(self._names[peer], beat.sighting)
@@ -296,8 +311,10 @@ class ReplicaNode:
                         saved.set_result(None)
 
     def _write(self, write: Write, now_s: float) -> bool:
+        write = self._intake.with_drafts(write)
         unchanged = (write.identity, write.state) == (self._synced.identity, self._synced.state)
-        if unchanged and not (write.records or write.drafts):
+        if unchanged and not (write.records or write.drafts or write.late or write.stale):
+            self._stuck = None
             return True
         try:
             self._store.write(write)
@@ -317,9 +334,17 @@ class ReplicaNode:
                     reason=f"it cannot write to its store: {error}",
                     stalled=True,
                     revision=was.revision,
+                    late=was.late,
                 )
             return False
         self._synced, self._stuck, self._wrote_s = Write(write.identity, write.state), None, now_s
+        self._intake.stored()
+        if late := [draft.round for draft in write.late]:
+            self._late += len(late)
+            log.error(
+                "its records of %d of the rounds %d to %d came too late to be saved; %s keeps them apart",
+                *(len(late), min(late), max(late), self._store.path),
+            )
         return True
 
     def _mend(self) -> None:
@@ -359,8 +384,17 @@ class ReplicaNode:
             report = ReplicaReport(
                 self._synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer)
             )
-            return Beat(
-                self._synced.identity, report, hears=True, reach=reach, frontier=frontier, stalled=True
+            stalled = Beat(self._synced.identity, report, True, reach=reach, frontier=frontier, stalled=True)
+            if self._stand_in is None:
+                return stalled
+            beats = self._stand_in.beats(now_s)
+            theirs = beats.get(peer)
+            return structs.replace(
+                stalled,
+                hears=theirs is not None,
+                offer=self._offer(theirs, beats),
+                poll_echo=(theirs.report.start, theirs.poll) if theirs else None,
+                frontier_ms=self._intake.pending_ms,
             )
 
         return self._beats(beat, now_s) + sends
@@ -369,7 +403,7 @@ class ReplicaNode:
         """Returns its reach and its frontier."""
         if self._decisions:
             self._take_decisions()
-            self._held = (*(self._stuck.drafts if self._stuck else ()), *self._intake.keep())
+            self._held = self._intake.keep()
         frontier = max(self._replica.state.saved.rounds, self._intake.pending_end)
         duty = stand_in.duty(self.gateways, frontier, now_s)
         # Only the conductor tells of pending rounds, or each station would send the same alarms.
@@ -409,7 +443,6 @@ class ReplicaNode:
 
     def _beat(self, peer: int) -> Beat:
         election, theirs = self._election, self._election.beats.get(peer)
-        leads = theirs is not None and theirs.report.role >= Role.CANDIDATE
         return Beat(
             self._identity,
             self._replica.report(peer),
@@ -419,14 +452,26 @@ class ReplicaNode:
             reach=election.reach,
             frontier=election.frontier,
             lag_s=round(median(self._lags_s) * 4) / 4,
-            offer=self._intake.offer(theirs.report.state.saved.rounds) if theirs and leads else None,
+            offer=self._offer(theirs, election.beats) if self._replica.role < Role.CANDIDATE else None,
             notes=self._intake.notes,
             fit=election.fit,
             sound=self._transfer.fault is None,
             sighting=self.sighted[0] if self.sighted else None,
             poll=self._polls.number,
             poll_echo=(theirs.report.start, theirs.poll) if theirs else None,
+            frontier_ms=self._intake.pending_ms,
+            third=self._third(peer),
         )
+
+    def _offer(self, theirs: Beat | None, beats: dict[int, Beat]) -> Offer | None:
+        """For the leader or, with no link to that, for a station that has one."""
+        leaders = [beat for beat in beats.values() if beat.hears and beat.report.role >= Role.CANDIDATE]
+        if theirs and (theirs.report.role >= Role.CANDIDATE or (theirs.led and not leaders)):
+            return self._intake.offer(theirs.report.state.saved.rounds)
+        return None
+
+    def _third(self, peer: int) -> Standing | None:
+        return next((beat.standing for third, beat in self._election.beats.items() if third != peer), None)
 
     def _beats(self, make: Callable[[int], Beat], now_s: float) -> list[tuple[int, Message]]:
         """News goes at once, and is repeated in case it was lost."""
@@ -464,5 +509,8 @@ class ReplicaNode:
             awaiting=tuple(names[station] for station in awaiting),
             reason=reason,
             revision=self._intake.revision,
+            absent=bool(election.absent),
+            holding_back=election.patience.long,
+            late=self._late,
             damage=(fault := self._transfer.fault) and f"its log has a fault: {fault}",
         )

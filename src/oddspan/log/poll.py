@@ -28,11 +28,15 @@ class Polls:
         self._asked.append(bound)
         return bound
 
+    def renew(self) -> int:
+        """Returns the number of a new poll."""
+        self.number += 1
+        return self.number
+
     def begin(self) -> None:
         """Numbers the new polls, and forgets those that have ended or were cancelled."""
         for _ in range(len(self._asked)):
-            self.number += 1
-            self._open.append((self.number, self._asked.popleft()))
+            self._open.append((self.renew(), self._asked.popleft()))
         self._open = [(number, bound) for number, bound in self._open if not bound.done()]
 
     def settle(self, replica: Replica, voters: Iterable[Beat]) -> None:

@@ -1,7 +1,8 @@
-"""Who conducts while no station can write. Nothing that it decides is saved until its disk takes it.
+"""Who conducts while it cannot write. What it decides waits in memory, and is offered to any leader.
 
-Rounds must still be judged then, or damage would raise no alarm. A station that can write always conducts
-instead. Of those that cannot, the one with the most gateways does, and then the first in the cluster file.
+Rounds must still be judged then, or damage would raise no alarm. A station that can write conducts instead,
+unless it has no gateway. Of the others, the one with the most gateways does, and then the first in the
+cluster file.
 """
 
 from oddspan.log.election import SILENCE_S, Duty
@@ -19,10 +20,14 @@ class StandIn:
     def hear(self, peer: int, beat: Beat, now_s: float) -> None:
         self._heard[peer] = beat, now_s
 
+    def beats(self, now_s: float) -> dict[int, Beat]:
+        """The last of each peer that is not silent."""
+        return {peer: beat for peer, (beat, heard_s) in self._heard.items() if now_s - heard_s <= SILENCE_S}
+
     def duty(self, gateways: int, frontier: int, now_s: float) -> Duty | None:
-        beats = {peer: beat for peer, (beat, heard_s) in self._heard.items() if now_s - heard_s <= SILENCE_S}
         first = all(
-            beat.stalled and (gateways, -self._index) > (beat.reach, -peer) for peer, beat in beats.items()
+            (gateways, -self._index) > (beat.reach, -peer) if beat.stalled else beat.reach <= 0 < gateways
+            for peer, beat in self.beats(now_s).items()
         )
         if not first or now_s - self._since_s < SILENCE_S:
             return None

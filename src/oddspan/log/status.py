@@ -31,6 +31,12 @@ class Status(Struct, frozen=True):
     """That of the last saved round."""
     damage: str | None = None
     """What is known to be wrong in its store, though it can still be written."""
+    absent: bool = False
+    """A station may hold pending rounds that this one knows nothing of."""
+    holding_back: bool = False
+    """It leads, but keeps a backlog for an absent station to better."""
+    late: int = 0
+    """How many of its decisions have come too late to be saved, since its start."""
 
     @property
     def last_saved(self) -> int | None:
@@ -38,7 +44,7 @@ class Status(Struct, frozen=True):
 
     @property
     def saving(self) -> bool:
-        return bool(self.pair)
+        return bool(self.pair) and not self.holding_back
 
 
 def hindrance(
@@ -54,6 +60,10 @@ def hindrance(
 
     if replica.role is not Role.RECOVERING:
         absent = [peer for peer in replica.peers if peer not in election.voters]
+        if saving and election.patience.long:
+            return election.absent, (
+                f"waiting for better records of rounds that it did not hear: {explained(election.absent)}"
+            )
         if saving:
             return [], None
         if len(absent) < len(replica.peers):

@@ -42,6 +42,8 @@ _TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
     "round": ("rounds", Entry),
     "note": ("notes", Note),
 }
+_LATE: Final = "late"
+"""In place of a chain, in the table `damaged`."""
 _BROKEN: Final = (
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
@@ -76,6 +78,10 @@ class Write:
     drafts: Sequence[Draft] = ()
     mended: Sequence[LogRecord] = ()
     """Sound copies of saved records. They replace only rows that are damaged."""
+    stale: Sequence[int] = ()
+    """The rounds whose earlier drafts are no longer pending."""
+    late: Sequence[Draft] = ()
+    """Drafts that will never be saved, and are kept apart."""
 
 
 class Span(NamedTuple):
@@ -144,6 +150,13 @@ class Reader:
                     return msgspec.msgpack.decode(value, type=Draft).round + 1
         return 0
 
+    def late(self) -> list[bytes]:
+        """The encoded decisions that came too late to be saved, by round."""
+        query = "SELECT DISTINCT number, digest, body FROM damaged WHERE chain = ? ORDER BY number"
+        with self._connection() as db:
+            rows = db.execute(query, (_LATE,)).fetchall()
+        return [body for _, digest, body in rows if digest == digest_of(_LATE, body)]
+
     def note(self, note_id: str) -> Note | None:
         with self._connection() as db:
             found = db.execute("SELECT number FROM notes WHERE id = ?", (note_id,)).fetchone()
@@ -211,10 +224,14 @@ class Store(Reader):
             if stored != write.state.saved:
                 _insert(db, write.records)
             set_head(db, write.identity, write.state)
+            for draft in write.late:
+                row = (_LATE, draft.round, b"", digest_of(_LATE, draft.body), draft.body)
+                db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", row)
+            db.executemany("DELETE FROM pending WHERE number = ?", ((number,) for number in write.stale))
             for draft in write.drafts:
                 value = msgspec.msgpack.encode(draft)
-                row = (draft.round, value, digest_of("pending", value))
-                db.execute("INSERT OR REPLACE INTO pending VALUES (?, ?, ?)", row)
+                digest = digest_of("pending", value)
+                db.execute("INSERT OR REPLACE INTO pending VALUES (?, ?, ?)", (draft.round, value, digest))
             db.execute("DELETE FROM pending WHERE number < ?", (write.state.saved.rounds,))
             for record in write.mended:
                 _mend(db, record, stored)

@@ -11,6 +11,7 @@ from typing import Final, get_args
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.log.decision import Decision
 from oddspan.log.messages import Beat
 from oddspan.log.record import Chain, Identity, Note, Tip
 from oddspan.log.replica import Role, State
@@ -41,6 +42,8 @@ Progress = Callable[[int, int], None]
 class Findings:
     saved: Tip
     faults: list[str]
+    late: Sequence[Decision] = ()
+    """What its station decided too late to be saved."""
 
 
 def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findings:
@@ -48,7 +51,7 @@ def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findi
     reader = Reader(folder)
     if not reader.path.is_file():
         raise UserError(f"{folder} is not a station's folder or a backup: it has no {FILE}")
-    saved, faults = Tip(), []
+    saved, faults, late = Tip(), [], []
     try:
         identity, state = reader.head()
         if identity is None:
@@ -63,13 +66,14 @@ def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findi
             faults += (
                 line for (line,) in db.execute(f"PRAGMA integrity_check({MAX_FAULTS})") if line != "ok"
             )
+        late = [Decision.decode(body, explained=False) for body in reader.late()]
     except BrokenStoreError as error:
         faults.append(str(error))
     except StoreError as error:
         if not faults:
             raise UserError(f"cannot read {reader.path}, so it was not checked: {error}") from None
         faults.append(f"the check stopped: {error}")
-    return Findings(saved, faults)
+    return Findings(saved, faults, late)
 
 
 def _chain_faults(reader: Reader, chain: Chain, origin: Tip, saved: Tip, progress: Progress) -> Iterator[str]:

@@ -23,6 +23,9 @@ from oddspan.station.replica_thread import ReplicaThread
 
 HUNG_S: Final = 15.0
 """A thread whose step takes longer has stalled. The others have long given such a station up."""
+_LATE: Final = (
+    "its records of {:,} rounds came too late to be saved: `oddspan verify` on its folder lists them"
+)
 
 
 def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
@@ -67,6 +70,7 @@ class StationBackend:
             "log": hung or (status.reason if status.stalled else status.damage),
             "rounds": standstill,
         }
+        late = _LATE.format(status.late) if status.late else None
         return Status(
             name=status.name,
             leader=status.leader,
@@ -80,7 +84,7 @@ class StationBackend:
             notes=status.notes,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
-            warning=self._pair.revisions.warning,
+            warning="; ".join(filter(None, (self._pair.revisions.warning, late))) or None,
             stalls={part: cause for part, cause in stalls.items() if cause},
         )
 

@@ -3,6 +3,7 @@
 A *peer* is the process at the port's other end: a gateway, or a host that simulates any number of them.
 """
 
+import math
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Sequence
@@ -89,6 +90,10 @@ class Desk(ABC, Generic[Report, Reply]):
     def lead(self, term: int | None, next_round: int) -> None:
         """As `Conductor.lead`."""
 
+    @abstractmethod
+    def follow_log(self, saved: int, horizon: int, unsure: bool) -> None:
+        """Rounds before `horizon` are decided. If `unsure`, an absent station may hold more."""
+
     def receive(self, peer: int, report: Report, now_s: float) -> None:
         """Raises DecodeError for a report that this peer cannot have made."""
         named = report.gateways()
@@ -164,6 +169,9 @@ class ClockDesk(Desk[Report, Reply]):
         self._latest = 0
         """As `_clock`, but the log counts too, and so does any peer while no gateway is up."""
         self._start: int | None = None
+        self._unsure = False
+        self._ran_s = -math.inf
+        """When a running peer last reported."""
 
     @property
     def standstill(self) -> str | None:
@@ -188,10 +196,16 @@ class ClockDesk(Desk[Report, Reply]):
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._term, self._next_round = term, next_round
-        # Peers that lost their disks may have been started in the past by a station that lost its own.
-        self._latest = max(self._latest, (next_round - 1) * self._round_slots)
-        self._conductor.lead(term, next_round)
+        self.follow_log(next_round, next_round, self._unsure)
         self._due.update(self._running, self._ready)
+
+    def follow_log(self, saved: int, horizon: int, unsure: bool) -> None:
+        self._next_round, self._unsure = max(self._next_round, horizon), unsure
+        # Peers that forgot their clocks may have been started in the past, by a station that knew no better.
+        self._latest = max(self._latest, (horizon - 1) * self._round_slots)
+        if self._start is not None and self._start < horizon * self._round_slots:
+            self._start = None
+        self._conductor.lead(self._term, saved)
 
     def _receive(self, peer: int, report: Report, now_s: float) -> None:
         sound = self._dispatch.hear(peer, report, now_s, self.saving and self._term is not None)
@@ -209,7 +223,7 @@ class ClockDesk(Desk[Report, Reply]):
         if not self._running and self._start is None:
             self._gathering = _Gathering(set(self._peer_of), now_s + self._gather_s)
         self._ready.pop(peer, None)
-        self._start = None
+        self._start, self._ran_s = None, now_s
         self._running[peer] = report
         self._review(peer)
         if gathering := self._gathering:
@@ -275,7 +289,7 @@ class ClockDesk(Desk[Report, Reply]):
     def drain(self, now_s: float) -> tuple[list[tuple[int, Reply]], list[Decision]]:
         words, decisions = self._conductor.drain() if self._gathered(now_s) else ([], [])
         if decisions:
-            self._next_round = decisions[-1].round + 1
+            self._next_round = max(self._next_round, decisions[-1].round + 1)
         return self._replies(words, self._reply(bool(decisions), now_s)), decisions
 
     @abstractmethod
@@ -289,6 +303,11 @@ class ClockDesk(Desk[Report, Reply]):
         """With no peer running, time goes on from the first round that nobody is known to have begun."""
         if self._start is None and self._ready and self._term is not None:
             known = max(self._next_round * self._round_slots, self._latest, *self._ready.values())
+            # An absent station may have numbered rounds meanwhile, and peers that forgot cannot say so. The
+            # wait for it costs no more readings than it could save.
+            forgot = known and self._unsure and not any(self._ready.values())
+            if forgot and now_s - self._ready_s < min(self._ready_s - self._ran_s, GATHER_S):
+                return None
             if len(self._ready) == self._peers or now_s - self._ready_s > (REGATHER_S if known else GATHER_S):
                 self._start = known + -known % self._round_slots
                 self._due.update(self._ready)

@@ -76,11 +76,14 @@ class DeskThread(Worker):
                 self._reports.clear()
             return None
         desk, replica_node = self.desk, self._pair.replica_node
-        duty = replica_node.status.duty
+        status = replica_node.status
+        duty = status.duty
         if (term := duty.term if duty else None) != self._term:
             self._term = term
             desk.lead(term, duty.next_round if duty else 0)
-        desk.saving, faults = replica_node.status.saving, []
+        if duty:
+            desk.follow_log(status.rounds, duty.next_round, status.absent)
+        desk.saving, faults = bool(status.pair), []
         for _ in range(len(self._reports)):
             peer, report, arrived_s = self._reports.popleft()
             try:

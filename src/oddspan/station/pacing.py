@@ -57,6 +57,9 @@ class LockstepDesk(_GrantingDesk):
     def lead(self, term: int | None, next_round: int) -> None:
         pass
 
+    def follow_log(self, saved: int, horizon: int, unsure: bool) -> None:
+        pass
+
     def _receive(self, peer: int, report: HostToStation, now_s: float) -> None:
         self._turns.put(*report.told, *report.outages)
         self._turns.reach(self._gateways_of[peer], report.slot)

@@ -1,0 +1,226 @@
+"""Verdicts that wait at one station are saved, or else kept apart: never thrown away."""
+
+import logging
+
+import pytest
+
+from harness.log.outages import Gateway, simulate
+from harness.log.stations import START_TIME, BrokenPromise, Stations
+from harness.log.workload import exact
+from oddspan.cli import store as commands
+from oddspan.log.calendar import Sighting
+from oddspan.log.decision import Decision, refused
+from oddspan.log.election import Election
+from oddspan.log.patience import GRACE_S, LEAST_WAIT_S
+from tests.log.test_pair import idle, settles, statuses
+from tests.log.test_store import real_stations
+
+
+def judging():
+    stations = Stations()
+    gateway = Gateway(stations)
+    stations.run(4, gateway)
+    assert stations.leader() == "a"
+    return stations, gateway
+
+
+def outage(seconds, holder="a"):
+    """The holder and the gateway are cut off from the others, and then the gateway alone is back."""
+    stations, gateway = judging()
+    stations.isolate(holder)
+    gateway.reach = {holder}
+    stations.run(seconds, gateway)
+    assert stations.leader() not in (None, holder)
+    gateway.reach = set("abc")
+    return stations, gateway
+
+
+def all_saved(stations, gateway):
+    assert settles(stations, gateway)
+    saved = statuses(stations)
+    return len(gateway.verdicts) > 10 and {saved[number] for number in gateway.verdicts} == {"complete"}
+
+
+def kept(stations, name):
+    return [Decision.decode(body).round for body in stations.machines[name].replica_node.reader.late()]
+
+
+@pytest.mark.parametrize("holder", "ac")
+@pytest.mark.parametrize("later_s", [0.7, 10, LEAST_WAIT_S - 2])
+def test_an_outage_s_verdicts_are_saved_though_the_gateway_is_back_before_their_holder(holder, later_s):
+    stations, gateway = outage(14, holder)
+    stations.run(later_s, gateway)
+    stations.heal()
+    assert all_saved(stations, gateway)
+
+
+def test_a_single_verdict_is_awaited_too():
+    stations = idle()
+    stations.isolate("c")
+    stations.run(30)
+    stations.decide("c", exact(0))
+    stations.decide("a", refused(0, "unheard"))
+    stations.run(GRACE_S - 1)
+    stations.heal()
+    assert settles(stations)
+    assert statuses(stations) == ["complete"]
+
+
+def test_a_holder_that_is_lost_again_while_it_hands_over_is_awaited():
+    stations, gateway = outage(300)
+    stations.run(1, gateway)
+    stations.heal()
+    assert stations.run_until(lambda: len(stations.rounds) > 100, 2, gateway)
+    stations.isolate("a")
+    stations.run(10, gateway)
+    stations.heal()
+    assert all_saved(stations, gateway)
+
+
+def test_a_leader_that_was_paused_takes_no_old_beat_for_news():
+    stations, gateway = judging()
+    stations.machines["a"].paused = True
+    stations.kill("c")
+    stations.run(15, gateway)
+    stations.isolate("b")
+    stations.machines["a"].paused = False
+    stations.run(1, gateway)
+    stations.heal()
+    assert all_saved(stations, gateway)
+
+
+def test_verdicts_reach_the_leader_through_the_third_station():
+    stations, gateway = outage(14)
+    stations.cuts = {("a", "b"), ("b", "a")}
+    assert all_saved(stations, gateway)
+    assert stations.leader() == "b"
+
+
+@pytest.mark.parametrize(("outage_s", "wait_s"), [(14, LEAST_WAIT_S), (80, 80), (140, 90)])
+def test_a_holder_that_stays_away_costs_a_stated_time_and_its_verdicts_are_kept(
+    outage_s, wait_s, caplog, monkeypatch
+):
+    monkeypatch.setattr("oddspan.log.patience.MOST_WAIT_S", 90)
+    stations, gateway = outage(outage_s)
+    held, saved = (
+        [number for number in gateway.verdicts if number >= len(stations.rounds)],
+        len(stations.rounds),
+    )
+    stations.kill("a")
+    stations.tick_s = 0.25
+    stations.run(wait_s - 3, gateway)
+    status = stations.status("b")
+    assert (len(stations.rounds), status.saving, status.awaiting) == (saved, False, ("a",))
+    assert "waiting for better records" in status.reason
+    assert stations.run_until(lambda: len(stations.rounds) >= gateway.due - 1, 20, gateway)
+    stations.tick_s = 0.05
+    stations.heal()
+    with caplog.at_level(logging.ERROR):
+        assert settles(stations, gateway)
+    assert kept(stations, "a") == [number for number in held if statuses(stations)[number] == "refused"]
+    assert stations.status("a").late == len(kept(stations, "a")) >= outage_s - 1
+    assert "came too late to be saved" in caplog.text
+
+
+@pytest.mark.parametrize("stored", [False, True])
+def test_a_station_whose_disk_stays_full_hands_over_its_verdicts(stored):
+    stations, gateway = judging()
+    if stored:
+        stations.isolate("a")
+        gateway.reach = {"a"}
+        stations.run(15, gateway)
+    for machine in stations.machines.values():
+        machine.disk.full = True
+    stations.run(30, gateway)
+    stations.cuts, gateway.reach = set(), set("abc")
+    for name in "bc":
+        stations.machines[name].disk.full = False
+    stations.run(6, gateway)
+    assert len(stations.rounds) >= gateway.due - 1
+    stations.heal()
+    assert all_saved(stations, gateway)
+
+
+def test_a_leader_gives_way_to_a_station_two_links_away_that_alone_has_the_gateway():
+    stations, gateway = judging()
+    stations.cuts, gateway.reach = {("a", "c"), ("c", "a")}, {"c"}
+    stations.run(8, gateway)
+    term = stations.status("c").term
+    stations.run(10, gateway)
+    assert (stations.leader(), stations.status("c").term) == ("c", term)
+    assert all_saved(stations, gateway)
+
+
+@pytest.mark.parametrize("fault", ["full disk", "no vote"])
+def test_a_station_that_cannot_lead_but_alone_has_the_gateway_judges_for_the_leader(fault):
+    stations, gateway = judging()
+    gateway.reach = {"c"}
+    if fault == "full disk":
+        stations.machines["c"].disk.full = True
+    else:
+        stations.cuts = {("a", "c"), ("c", "a")}
+        stations.kill("c")
+        stations.start("c")
+    stations.run(20, gateway)
+    assert stations.leader() == "a"
+    assert statuses(stations)[-10:] == ["complete"] * 10 and len(stations.rounds) >= gateway.due - 1
+
+
+def judge(stations, name, number, began_s):
+    sighting = Sighting(number, round(1000 * (START_TIME.timestamp() + began_s)))
+    stations.machines[name].replica_node.sighted = sighting, sighting
+    stations.decide(name, exact(number))
+    stations.run(0.5)
+
+
+@pytest.mark.parametrize("saved_meanwhile", [True, False])
+def test_readings_stay_in_order_if_a_restarted_gateway_was_given_numbers_that_were_taken(saved_meanwhile):
+    stations = idle()
+    judge(stations, "a", 0, 0)
+    for name in "a" if saved_meanwhile else "abc":
+        stations.isolate(name)
+    stations.run(4)
+    for number in range(1, 9):
+        judge(stations, "a", number, 30 * number)
+    for number in range(1, 4):
+        judge(stations, "b", number, 600 + 30 * number)
+    stations.heal()
+    assert settles(stations)
+    times_s = [each.time_ms / 1000 - START_TIME.timestamp() for each in stations.decisions()]
+    if saved_meanwhile:
+        assert (times_s, kept(stations, "a")) == ([0, 630, 660, 690], list(range(1, 9)))
+        assert stations.duty(stations.leader()).next_round == 4
+    else:
+        assert (times_s, kept(stations, "b")) == ([30 * number for number in range(9)], [1, 2, 3])
+
+
+def test_a_verdict_on_a_saved_round_is_kept_if_it_is_better_and_verify_lists_it(tmp_path, capsys):
+    stations, _ = real_stations(tmp_path)
+    assert settles(stations)
+    number = len(stations.rounds)
+    stations.decide("a", refused(number, "unheard"))
+    assert stations.run_until(lambda: len(stations.rounds) > number and stations.settled(), 5)
+    stations.decide("a", exact(statuses(stations).index("complete"), decided_slot=77))
+    stations.decide("a", exact(number))
+    stations.run(1)
+    assert kept(stations, "a") == [number]
+    stations.kill(*"abc")
+    commands.verify(tmp_path / "a")
+    assert f"round {number}: complete" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_faults_throw_no_verdict_away(seed):
+    stations, _ = simulate(seed)
+    assert len(stations.rounds) > 60
+
+
+def test_the_check_finds_a_leader_that_hears_only_its_voters(monkeypatch):
+    def present(election):
+        return {peer: beat.standing for peer, beat in election.linked.items()}
+
+    monkeypatch.setattr(Election, "present", property(present))
+    monkeypatch.setattr(Election, "absent", property(lambda _: []))
+    with pytest.raises(BrokenPromise, match="holds it exact"):
+        for seed in range(60):
+            simulate(seed)
