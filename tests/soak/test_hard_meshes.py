@@ -25,18 +25,15 @@ def test_the_mesh_recovers(case):
     assert result.statuses["complete"] and result.statuses["partial"]
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        *(40167, 50738, 51175, 50351, 70194, 102981, 103286),
-        pytest.param(
-            50740,
-            marks=known_issue("beacons seldom come by a rebooted sensor's one working link", BrokenPromise),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [40167, 50738, 51175, 50351, 70194, 102981, 103286])
 def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
     assert simulate(seed).statuses["complete"]
+
+
+@known_issue("beacons seldom come by a rebooted sensor's one working link", BrokenPromise)
+def test_a_rebooted_sensor_with_one_working_link_rejoins():
+    """Without the cluster's faults, whose draws shift with every message between stations."""
+    assert simulate(50740, process_faults=0).statuses["complete"]
 
 
 def test_a_long_round_whose_repairs_always_run_out_of_time():
