@@ -128,3 +128,12 @@ def test_a_run_keeps_its_roster_and_one_without_it_still_shows_the_gap(tmp_path)
     assert "12 sensors at x" in words(out)
     (out / "layouts.jsonl").unlink()
     assert "Availability 50.00%" in words(out)
+
+
+def test_a_lost_part_keeps_its_place_though_it_leaves_a_channel_too_few_readings(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(too_few=[1], unreached=[(10, 40)], times=4)
+        cluster.save(unreached=[(10, 40)], times=4)
+        text = words(cluster)
+    assert re.search("The longest loss of a part was of 30 sensors at x .*?, for 4 min", text)
+    assert "Too few readings to judge: vibration" in text and "A part was still blind at the end" in text

@@ -31,7 +31,7 @@ class Gap(NamedTuple):
     rounds: range
     what: Lack
     reasons: list[str]
-    """For `blind` rounds, the channels that had too few readings."""
+    """For `blind` rounds and a `part`, the channels that had too few readings."""
 
 
 class Slice(NamedTuple):
@@ -172,7 +172,9 @@ def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:
     blind = tuple(
         name for name in tally.too_few if nothing_judged or name not in losses.small[tally.revision]
     )
-    return ("blind", blind) if blind else ("part", ()) if losses.lacks_a_part(tally.round) else None
+    if losses.lacks_a_part(tally.round) and not nothing_judged:
+        return "part", blind
+    return ("blind", blind) if blind else None
 
 
 def _reach(period: Period, start_s: float, end_s: float, usual_s: float) -> tuple[float, float]:
