@@ -12,6 +12,7 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
+from oddspan.api.iso import parsed
 from oddspan.api.models import (
     Alarm,
     Event,
@@ -207,16 +208,10 @@ def _names_its_sensors(folder: Path) -> bool:
 def moment(when: When, time_of_day: time) -> datetime:
     if isinstance(when, str):
         try:
-            when = _parsed(when)
+            when = parsed(when)
         except ValueError:
             raise UserError(
                 f"{when!r} is not a date or time, such as 2027-03-02 or 2027-03-02T08:30Z"
             ) from None
     moment = when if isinstance(when, datetime) else datetime.combine(when, time_of_day)
     return moment if moment.tzinfo else moment.replace(tzinfo=UTC)
-
-
-def _parsed(text: str) -> date:
-    with suppress(ValueError):
-        return date.fromisoformat(text)
-    return datetime.fromisoformat(text)

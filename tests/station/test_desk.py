@@ -7,6 +7,7 @@ from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.health import Gauge
 from oddspan.net.hostlink import HostToStation, Outage
 from oddspan.net.transport import HOSTS_PER_S
 from oddspan.sim.host.paced import next_turn_s
@@ -266,3 +267,11 @@ def test_peers_that_forgot_the_clock_wait_a_while_for_a_station_that_may_know_it
         tell(desk, 0, away_s + wait_s - 0.1 * returns, 0, running=False)[0][0].clock
         == (4 + 5 * returns) * ROUND
     )
+
+
+def test_a_host_that_is_gone_no_longer_counts_as_reporting(desk):
+    sensors, charge_uc = np.arange(4), np.ones(4)
+    for host in 0, 1:
+        tell(desk, host, 0, 0, health=Gauge(host, sensors, sensors).report(0, 1, 10, charge_uc, charge_uc))
+    desk.peer_down(0)
+    assert list(desk.health) == [1]

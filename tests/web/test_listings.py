@@ -106,3 +106,11 @@ def test_a_refusal_sends_the_terminal_no_commands(monkeypatch, capsys):
     with pytest.raises(SystemExit):
         main.main()
     assert capsys.readouterr().err == "oddspan: ended by night shift\\x1b[2K\\nSaved works 1\n"
+
+
+@pytest.mark.parametrize("text", ["2027-03-02+01:00", "2027-03-02-05", "2027-03-02T08:30:00.000000 PM+01:00"])
+def test_what_only_resembles_a_time_is_refused(cluster, text):
+    cluster.save()
+    assert get(cluster, "events", since=text).status_code == 422
+    with pytest.raises(UserError, match="is not a date or time"):
+        oddspan.Results(cluster.urls[0]).select(start=text)

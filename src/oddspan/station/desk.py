@@ -119,6 +119,7 @@ class Desk(ABC, Generic[Report, Reply]):
 
     def peer_down(self, peer: int) -> None:
         self._connected.difference_update(self._gateways_of[peer])
+        self.health.pop(peer, None)
 
     @abstractmethod
     def drain(self, now_s: float) -> tuple[list[tuple[int, Reply]], list[Decision]]:

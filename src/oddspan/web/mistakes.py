@@ -8,6 +8,8 @@ from typing import Annotated, Any, Final
 from pydantic import BeforeValidator
 from pydantic_core import PydanticKnownError
 
+from oddspan.api.iso import parsed
+
 MOST_TOLD: Final = 3
 _LONGEST_NAME: Final = 60
 _A_TIME: Final = "must be a date and time, such as 2027-03-08T22:00Z"
@@ -38,9 +40,9 @@ _WORDS: Final = {
 
 def _from_iso(given: object) -> datetime:
     """Left to itself, pydantic takes any number for Unix seconds, even the date 20270308."""
-    if isinstance(given, str) and not (given.isdigit() and len(given) != len("20270308")):
+    if isinstance(given, str):
         with suppress(ValueError):
-            return datetime.fromisoformat(given.upper())
+            return datetime.fromisoformat(parsed(given).isoformat())
     raise PydanticKnownError("datetime_type")
 
 
