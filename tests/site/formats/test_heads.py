@@ -109,3 +109,7 @@ def test_an_import_never_replaces_a_file_that_it_reads(site_with, name):
     with pytest.raises(UserError, match="which it reads"):
         import_toa5(folder, [folder / name], replace=True)
     assert (folder / name).read_text() == text
+
+
+def test_a_quote_that_the_header_leaves_open_ends_with_its_line(site_with, clean):
+    assert site_with(sensors_csv=clean["sensors.csv"].replace("zero", '"zero')).zero[0] == 12.5

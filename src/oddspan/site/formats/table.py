@@ -98,9 +98,11 @@ def _row(lines: Sequence[str], separator: str) -> tuple[list[str], int]:
     """The cells of the first row, and how many lines it takes."""
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
     try:
-        return next(reader, []), reader.line_num
+        cells, height = next(reader, []), reader.line_num
     except csv.Error:
-        return [], 1
+        cells, height = [], len(lines)
+    left_open = height > 1 and (not cells or "".join(lines[:height]).count('"') % 2)
+    return _row(lines[:1], separator) if left_open else (cells, height)
 
 
 def check_size(path: Path, max_bytes: int) -> None:
