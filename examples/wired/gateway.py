@@ -9,14 +9,14 @@ import csv
 import math
 import sys
 import threading
-from collections import deque
+import time
 from contextlib import suppress
 
 from oddspan import UserError
 from oddspan.gateway import Ask, Port
 
 
-def read_input(port: Port, arrived: deque[tuple[str, float]]) -> None:
+def read_input(port: Port, arrived: dict[str, tuple[float, float]]) -> None:
     # Not sys.stdin, which Python cannot close at exit while this thread is reading it.
     with open(0, encoding="utf-8-sig", errors="replace", closefd=False) as lines:
         for line in filter(str.strip, lines):
@@ -24,18 +24,21 @@ def read_input(port: Port, arrived: deque[tuple[str, float]]) -> None:
                 name, value = (cell.strip() for cell in next(csv.reader([line])))
                 if name not in port.sensors:
                     raise ValueError("no such sensor in sensors.csv")
-                arrived.append((name, float(value) if value else math.nan))
+                arrived[name] = time.monotonic(), float(value) if value else math.nan
             except (ValueError, csv.Error) as error:
                 print(f"left out {line.strip()!r}, as it is not `sensor,value`: {error}", file=sys.stderr)
 
 
 async def serve(port: Port) -> None:
-    arrived: deque[tuple[str, float]] = deque()
+    arrived: dict[str, tuple[float, float]] = {}
     threading.Thread(target=read_input, args=(port, arrived), daemon=True).start()
     await asyncio.sleep(port.site.round_seconds)  # so that the first round has its readings too
     async with port:
         async for round in port.rounds():
-            readings = dict(arrived.popleft() for _ in range(len(arrived)))
+            # After a wait for the stations, older lines belong to no round.
+            oldest_s = time.monotonic() - 1.25 * port.site.round_seconds
+            lines = {name: arrived.pop(name) for name in list(arrived)}
+            readings = {name: value for name, (time_s, value) in lines.items() if time_s >= oldest_s}
             port.tell(port.answer(round, readings))
             while isinstance(word := await port.hear(round), Ask):
                 port.tell(port.answer(round, readings, word))

@@ -28,7 +28,7 @@ __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of"]
 
 
 class Port:
-    """Keeps the connections and the slot clock of the gateway in this `row` of gateways.csv."""
+    """Keeps the connections and the slot clock of the gateway in this `row` of the first gateways.csv."""
 
     def __init__(self, cluster_file: str | os.PathLike[str], row: int = 0) -> None:
         self._cluster = cluster = load_cluster(Path(cluster_file))
@@ -36,6 +36,8 @@ class Port:
             raise UserError(f"{cluster_file} has gateways = {cluster.gateways}, so no gateway in row {row}")
         self.row = row
         self._follower = Follower(load_site(cluster.site, need_readings=False, live=True))
+        self._plan: list[bytes] = []
+        """That of the last Finish, if any."""
         self._adopt(self._follower.history.site)
         self._zero_s: float | None = None
         """The monotonic time of slot 0, once a station has told the clock."""
@@ -52,7 +54,10 @@ class Port:
         self.sensors = {site.names[sensor]: sensor for span in site.roster for sensor in range(*span)}
         """Each sensor's number, by name."""
         self._digest = self._follower.history.digests[site.revision]
-        self._own = set(site.members(self.row).tolist())
+        self._gateway = site.gateway_in(self.row)
+        """Its number. None while the site has no gateway for this row."""
+        self._own = set() if self._gateway is None else set(site.members(self._gateway).tolist())
+        self._plan = [plan for plan in self._plan if len(Query.decode(plan).lanes) == site.lane_count]
 
     async def __aenter__(self) -> Self:
         handler = Handler(StationToGateway, self._receive, lambda _: self._report(self._told), self._forget)
@@ -88,7 +93,7 @@ class Port:
 
         A name that is not in the roster is passed over: a revision may retire it, or add it later.
         """
-        site, queries = self.site, ask.queries if ask else []
+        site, queries = self.site, ask.queries if ask else self._plan
         values = {self.sensors[name]: value for name, value in readings.items() if name in self.sensors}
         heard = np.array(sorted(values.keys() - set(ask.exclude if ask else ())), np.int64)
         steps = to_steps(
@@ -116,7 +121,8 @@ class Port:
     def tell(self, answer: Answer) -> None:
         """Send it to every station, and to any that connects before the next."""
         digest = self._digest if answer.revision == self.site.revision else b""
-        self._told = [structs.replace(answer, digest=answer.digest or digest)]
+        own = structs.replace(answer, gateway=self._gateway, digest=answer.digest or digest)
+        self._told = [] if self._gateway is None else [own]
         self._report(self._told)
 
     async def hear(self, round: int) -> Ask | Finish | None:
@@ -124,6 +130,8 @@ class Port:
         while self.slot < (round + 1) * self.site.round_slots:
             station = max(self._terms, key=self._terms.__getitem__, default="")
             if (word := self._words.pop(station, None)) and word.round == round:
+                if isinstance(word, Finish) and word.plan:
+                    self._plan = [word.plan]
                 return word
             await self._wait(round + 1)
         return None
@@ -151,7 +159,8 @@ class Port:
         self._endpoint.send_all(self._cluster.station_names, report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
-        self._follower.take(reply)
+        if self._follower.take(reply):
+            self._told = []
         if reply.revisions or reply.kept:
             self._report([])
         if reply.clock is not None and (self._zero_s is None or reply.clock > self.slot):

@@ -1,20 +1,27 @@
 """The example gateway and real stations, with no simulator and no readings in the site."""
 
+import asyncio
+import runpy
 import shutil
 import subprocess
 import sys
 import threading
-from contextlib import suppress
+import time
+from contextlib import nullcontext, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
 from oddspan import UserError
+from oddspan.detect.query import Lane, Query
 from oddspan.gateway import Port
 from oddspan.launch.ports import Ports
+from oddspan.mesh.wire import Finish
 from oddspan.net.config import load_cluster
+from oddspan.net.port import StationToGateway
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "wired"
 LINES = (EXAMPLE / "lines.csv").read_bytes()
@@ -127,10 +134,33 @@ def test_a_cluster_file_that_does_not_fit_the_gateways_is_refused(cluster):
     with pytest.raises(UserError, match="no gateway in row 1"):
         Port(cluster, 1)
     assert_refused(oddspan("host", "--cluster", cluster, "--index", 0), "no hosts")
-    edit(cluster, "gateways = 1", "gateways = 2")
-    assert oddspan("keys", "--cluster", cluster).returncode == 0
-    assert_refused(oddspan("station", "--cluster", cluster, "--name", "a"), "but the site has 1")
-    edit(cluster, "gateways = 2", "gateways = 1\nspeed = 2")
+    edit(cluster, "gateways = 1", "gateways = 1\nspeed = 2")
     assert_refused(oddspan("keys", "--cluster", cluster), "real gateways keep real time")
     edit(cluster, "gateways = 1", "")
     assert_refused(oddspan("keys", "--cluster", cluster), "either [hosts]")
+
+
+def test_a_gateway_opens_each_round_with_the_last_plan(cluster):
+    port, plan = Port(cluster), Query((Lane(),)).encode()
+    port._receive("a", StationToGateway(term=1, words=[(0, 0, Finish(0, 1, plan))]))
+    assert isinstance(asyncio.run(port.hear(0)), Finish)
+    assert port.answer(1, {"H1": 600}).queries == [plan]
+
+
+def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch):
+    example, told = runpy.run_path(str(EXAMPLE / "gateway.py")), []
+
+    class Waited(nullcontext):
+        site, answer = SimpleNamespace(round_seconds=2), staticmethod(lambda round, readings: readings)
+        tell, hear = told.append, staticmethod(lambda round: asyncio.sleep(0))
+
+        async def rounds(self):
+            yield 0
+
+    def arrive(target, args, daemon):
+        args[1].update(H1=(time.monotonic() - 30, 1.0), H2=(time.monotonic() + 30, 2.0))
+        return SimpleNamespace(start=lambda: None)
+
+    monkeypatch.setitem(example["serve"].__globals__, "threading", SimpleNamespace(Thread=arrive))
+    asyncio.run(example["serve"](Waited()))
+    assert told == [{"H2": 2.0}]

@@ -12,7 +12,7 @@ import pytest
 from harness.processes import assert_exact, assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_readings, random_site, with_cells, write_site
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.net.port import Notice
+from oddspan.net.port import Notice, StationToGateway
 from oddspan.sim import installer
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import Revision
@@ -188,7 +188,7 @@ def test_a_host_with_an_edited_folder_finds_its_checkpoint_once_it_is_told_revis
     first = Notice(Revision(0, site.files), 0)
     host = host_of(chain(tmp_path / "site", [2, 1, 0]), tmp_path)
     assert kept(host) == (False, [0, 0, 0])
-    assert host._follower.take([first])
+    assert host._follower.take(StationToGateway(revisions=[first]))
     host._furnish(0)
     assert kept(host) == (True, [100, 101, 102])
 

@@ -63,9 +63,9 @@ def touched(scenario):
 def test_a_revision_takes_effect_in_time_and_costs_no_sensor_that_it_does_not_touch(tmp_path, kind, seed):
     scenario, _, decisions = revised(tmp_path, kind, seed)
     assert unreached(decisions[0]) == touched(scenario)
-    assert all(
-        each.status in ("complete", "partial") and unreached(each) <= touched(scenario) for each in decisions
-    )
+    assert all(unreached(each) <= touched(scenario) for each in decisions)
+    for each in decisions:
+        assert each.status in ("complete", "partial") if each.covered else "its letter" in each.reason
     assert {each.status for each in decisions[PROMISED_ROUNDS:]} == {"complete"}
 
 

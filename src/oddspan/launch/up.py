@@ -79,9 +79,9 @@ def _edits(site: Site, folder: Path) -> Revision | None:
         elif marker.read_bytes().strip() != site.fingerprint.encode():
             raise UserError(f"{folder} {ANOTHER_SITE}")
         return None
-    if longest.matches(site.files):
+    if longest.has_folder():
         return None
-    revision = longest.draft(site.files)
+    revision = longest.draft(longest.folder_files())
     if longest.then(revision).site.roster[0][0] >= longest.site.sensors:
         raise UserError(
             f"{folder} holds the rounds of another site, with none of these sensors: name a new folder."

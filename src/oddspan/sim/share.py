@@ -13,7 +13,7 @@ from oddspan.sim.medium import Change, World
 from oddspan.sim.world import Boot, build_world, hosts_around
 from oddspan.site.history import History
 from oddspan.site.model import Event, Site
-from oddspan.station.setup import settings_for
+from oddspan.station.setup import follows_revisions, settings_for
 
 
 @dataclass(frozen=True)
@@ -36,7 +36,7 @@ class Share:
     """Under one revision. `before` is the share under an earlier one, which is being played."""
 
     def __init__(self, site: Site, staging: Staging, before: "Share | None" = None) -> None:
-        if site.revision and staging.protocol != "detector":
+        if site.revision and not follows_revisions(staging.protocol):
             raise UserError(
                 f"only the detector follows revisions; {staging.protocol} plays a site without any"
             )

@@ -82,6 +82,10 @@ def _nodes(old: Site, new: Site) -> Iterator[str]:
     for change, nodes in groups.items():
         yield from _listing("sensor", change, nodes[nodes < new.sensors], new.names.__getitem__)
         yield from _listing("gateway", change, nodes[nodes >= new.sensors], new.names.__getitem__)
+    for gateway in (groups["added"][groups["added"] >= new.sensors] - new.sensors).tolist():
+        if new.rows[gateway] != gateway:
+            name = new.names[new.sensors + gateway]
+            yield f"gateway {name}, if it is a real one, runs as row {new.rows[gateway]}"
     yield from _sensors(old, new, stayed[stayed < old.sensors])
 
 

@@ -61,7 +61,7 @@ def links_in_range(settings_path: Path, positions: NDArray[np.float64], radio: R
     return Links(key >> 32, key & 0xFFFFFFFF, np.full(len(key), radio.loss))
 
 
-def _search(links: Links, cost: NDArray[np.float64], size: int, roots: NDArray[np.int64]) -> Any:
+def search(links: Links, cost: NDArray[np.float64], size: int, roots: NDArray[np.int64]) -> Any:
     from scipy.sparse import csr_array
     from scipy.sparse.csgraph import dijkstra
 
@@ -76,7 +76,7 @@ def cheapest_paths(
     links = links.where(links.loss < 1)
     cost = hop_bytes(links.loss) + TIE_BYTES * np.maximum(links.b - sensors, 0)
     size = sensors + gateways
-    total, _, source = _search(links, cost, size, np.arange(sensors, size))
+    total, _, source = search(links, cost, size, np.arange(sensors, size))
     home = np.where(source < 0, -1, source - sensors).astype(np.int32)
     raw = np.where(home < 0, 0, total - TIE_BYTES * home)
     raw[sensors:] = 0
@@ -115,6 +115,6 @@ def cut_into_slices(
     hops[-1] = 1
     for _ in range(2):
         end = np.where(np.isfinite(hops), hops, -1).argmax()
-        hops = _search(links, ones, size, np.array([end]))[0]
+        hops = search(links, ones, size, np.array([end]))[0]
     cuts = [slice_ranks(ranks, size, hosts, gateways) for ranks in (_ranks(along), _ranks(hops, along))]
     return min(cuts, key=lambda owner: int((owner[links.a] != owner[links.b]).sum()))

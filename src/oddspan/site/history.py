@@ -59,6 +59,8 @@ class History:
         history = cls.begin(local)
         while revision := history.next_scripted():
             history = history.then(revision)
+            if isinstance(site := history.site, RevisedSite):
+                site.read_events()
         history.check_readings()
         return history
 
@@ -117,6 +119,17 @@ class History:
         except UserError as error:
             revision = self.revisions[site.revision].comment
             raise UserError(f"{self.local.folder / revision}: {error}") from None
+
+    def folder_files(self) -> SiteFiles:
+        """The folder's own, and on top those of its `revisions/` that have been played."""
+        files, played = self.local.files, {each.scripted for each in self.revisions}
+        for number, paths in self.local.script.items():
+            files = files.replacing(paths) if number in played else files
+        return files
+
+    def has_folder(self) -> bool:
+        """Whether the folder has no edit that the log lacks."""
+        return self.matches(self.local.files) or self.matches(self.folder_files())
 
     def matches(self, files: SiteFiles) -> bool:
         """Whether these files mean the same as some revision's."""

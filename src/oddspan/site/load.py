@@ -27,7 +27,9 @@ def load_site(
     files = find_files(Path(folder))
     if live:
         files = {name: path for name, path in files.items() if not name.startswith("readings.")}
-    return _open(Path(folder), files, need_readings and not live, lenient)
+    site = _open(Path(folder), files, need_readings and not live, lenient)
+    site.endless |= live and bool(site.settings.bridge)
+    return site
 
 
 def open_files(files: SiteFiles, saved: bool = True) -> Site:
@@ -35,7 +37,7 @@ def open_files(files: SiteFiles, saved: bool = True) -> Site:
     if saved and "site.toml" in files.packed:
         settings = parse_settings(files.content("site.toml").decode("utf-8-sig"), Path("site.toml"))
         files = files if settings.readings.encoding else files.legible()
-    site = _open(Path("the revision"), files.held(), need_readings=False, name=files.folder_name)
+    site = _open(Path("the revision"), files.held(), need_readings=False, name=files.folder_name or "site")
     site.files, site.paths = files, {}
     return site
 

@@ -18,7 +18,10 @@ from typing import TYPE_CHECKING, Final, Literal, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from oddspan.errors import UserError
+from oddspan.site import limits
 from oddspan.site.files import SiteFiles, read_script
+from oddspan.site.held import HeldFile
 from oddspan.site.settings import SLOTS_PER_SECOND, Channel, SiteSettings
 from oddspan.site.survey import Extent, Survey
 
@@ -31,6 +34,8 @@ SURVEY_FOREIGN: Final = 2000
 """A gateway is told of at least this many sensors beyond its own, so that it can adopt them."""
 SPARE_HOPS: Final = 6
 """A new tree has time to grow so far beyond the depth that a mesh was timed for."""
+RETRIED_HOPS: Final = 3
+"""Beyond a roomy mesh's depth, timing allows for a path whose hops each count as so many."""
 
 Action = Literal[
     "sensor_off",
@@ -138,6 +143,15 @@ class Site(ABC):
         return SiteFiles.read(self.folder.resolve().name, self.paths)
 
     @cached_property
+    def events_file(self) -> Path | None:
+        """As it was when first read, so that no later revision depends on the folder."""
+        try:
+            path = self.paths.get("events.csv")
+            return HeldFile.of(str(path), path.read_bytes()) if path else None
+        except OSError as error:
+            raise UserError(f"{error.filename}: {error.strerror}") from None
+
+    @cached_property
     def script(self) -> dict[int, dict[str, Path]]:
         """The files of each `revisions/ROUND/`, by rising round."""
         return read_script(self.folder) if "site.toml" in self.paths else {}
@@ -146,6 +160,15 @@ class Site(ABC):
     def roster(self) -> list[tuple[int, int]]:
         """The numbers of the sensors that are in use, as ranges without their stops."""
         return [(0, self.sensors)]
+
+    @cached_property
+    def rows(self) -> list[int]:
+        """By gateway, the `row` of the real gateway's process. A later one takes over from a retired one."""
+        return list(range(self.gateways))
+
+    def gateway_in(self, row: int) -> int | None:
+        used = self.in_use(self.sensors + np.arange(self.gateways))
+        return next((gateway for gateway, own in enumerate(self.rows) if own == row and used[gateway]), None)
 
     @cached_property
     def order(self) -> NDArray[np.int64] | None:
@@ -344,9 +367,21 @@ class Site(ABC):
         ends = np.sort(np.concatenate([links.a, links.b]))
         degree = np.searchsorted(ends, nodes, "right") - np.searchsorted(ends, nodes)
         sensors, usual_loss = nodes < self.sensors, np.median(links.loss) if len(ends) else 0
-        hops = self.raw_bytes(nodes).max() / float(hop_bytes(np.array(usual_loss)))
-        counts = hops, np.median(degree[sensors]), degree[sensors].max(), degree[~sensors].max()
+        hops = self.raw_bytes(nodes) / float(hop_bytes(np.array(usual_loss)))
+        if hops.max() > limits.ROOMY_HOPS:
+            # No timing brings in a sensor behind a nearly dead link, and all others would wait for it.
+            fewest = self._fewest_hops(nodes, links)
+            hops = np.where(hops > limits.ROOMY_HOPS + RETRIED_HOPS * fewest, fewest, hops)
+        counts = hops.max(), np.median(degree[sensors]), degree[sensors].max(), degree[~sensors].max()
         return Extent(*(max(1, round(float(count))) for count in counts))
+
+    def _fewest_hops(self, nodes: NDArray[np.int64], links: Links) -> NDArray[np.float64]:
+        from oddspan.site.graph import search
+
+        a, b, loss = links.where(np.isin(links.a, nodes) & np.isin(links.b, nodes))
+        among = Links(np.searchsorted(nodes, a), np.searchsorted(nodes, b), loss)
+        hops = search(among, np.ones(len(a)), len(nodes), np.flatnonzero(nodes >= self.sensors))[0]
+        return np.where(np.isfinite(hops), hops, 0)
 
     def survey(self, gateway_row: int) -> Survey:
         gateway, own = self.sensors + gateway_row, self.members(gateway_row)

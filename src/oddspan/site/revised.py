@@ -6,18 +6,22 @@ log and on the air. So `sensors` counts numbers, and `roster` says which of them
 leaves a gap, and so does a gateway. Gateways keep their rows, and channels their *lanes* in a query.
 """
 
+import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import cached_property
-from itertools import count
+from itertools import count, filterfalse
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from oddspan.errors import UserError
 from oddspan.site.formats.events import read_events
 from oddspan.site.model import Event, Links, Readings, Site, ranges_of
+
+log = logging.getLogger(__name__)
 
 Ints = NDArray[np.int64]
 
@@ -43,6 +47,19 @@ class RevisedSite(Site):
             self.lane_count = max(previous.lane_count, max(self.lanes) + 1)
             if previous.renumbered or not listed.has_nodes_of(previous):
                 self._renumber(previous)
+                self.rows = self._rows(previous)
+            else:
+                self.rows = previous.rows
+
+    def _rows(self, previous: Site) -> list[int]:
+        """A new gateway takes the first row that no other in use has."""
+        used = np.flatnonzero(self.in_use(self.sensors + np.arange(self.gateways))).tolist()
+        rows = [*previous.rows, *range(previous.gateways, self.gateways)]
+        stayed = [g for g in used if g < previous.gateways and previous.in_use([previous.sensors + g])[0]]
+        vacant = filterfalse({rows[gateway] for gateway in stayed}.__contains__, count())
+        for gateway in sorted(set(used).difference(stayed)):
+            rows[gateway] = next(vacant)
+        return rows
 
     def _renumber(self, previous: Site) -> None:
         listed, before = self._listed, np.arange(previous.sensors + previous.gateways)
@@ -216,8 +233,24 @@ class RevisedSite(Site):
 
     @cached_property
     def events(self) -> list[Event]:
-        path = self._local.paths.get("events.csv")
-        return read_events(path, self, self.find) if path else []
+        """A saved revision must be played. If the file does not fit it, the folder's events that do apply."""
+        local = self._local
+        try:
+            return self.read_events()
+        except UserError as error:
+            log.error("under revision %d, some events are left out: %s", self.revision, error)
+
+        def own(node: int) -> int | None:
+            found = self.find(local.names[node]) if node >= 0 else node
+            fits = node < 0 or (found >= 0 and (found < self.sensors) == (node < local.sensors))
+            return found if fits else None
+
+        ends = ((event, own(event.a), own(event.b)) for event in local.events)
+        return [event._replace(a=a, b=b) for event, a, b in ends if a is not None and b is not None]
+
+    def read_events(self) -> list[Event]:
+        path = self._local.events_file
+        return read_events(path, self, self.find, self._local) if path else []
 
     def values(self, nodes: ArrayLike) -> Readings:
         nodes = np.asarray(nodes, np.int64)

@@ -99,8 +99,7 @@ class TableSite(Site):
 
     @cached_property
     def events(self) -> list[Event]:
-        path = self.paths.get("events.csv")
-        return read_events(path, self, self.find) if path else []
+        return read_events(self.events_file, self, self.find) if self.events_file else []
 
     @property
     def rounds(self) -> int:

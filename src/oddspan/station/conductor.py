@@ -270,7 +270,9 @@ class Conductor:
             return self._now >= self._round.asked[gateway]
         if (took := self._took(gateway)) >= slots:
             return self._now >= start + max(self._arrivals[number].values()) + grace
-        return self._now >= start + max(round(FIRST_ANSWER * slots), took + 2 * grace)
+        # A pass costs wired gateways nothing, so theirs is not put off for one that is known to be slow.
+        by_radio = any(report.answer.branches for report in self._heard.values())
+        return self._now >= start + max(round(FIRST_ANSWER * slots), by_radio * took + 2 * grace)
 
     def _took(self, gateway: int) -> int:
         """For its first Answer in the last round: all of that round, if it was silent throughout."""
@@ -299,9 +301,11 @@ class Conductor:
         evaluation = this.evaluator.best(this.queries, reports, alive)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if evaluation and not evaluation.reached:
-            decision = refused(
-                this.number, "no sensor was reached", self._roster.sensors, len(self._channels), slot
+            outdated = any(answer.outdated for answer in evaluation.answers.values())
+            reason = (
+                "no sensor has had its letter of the revision yet" if outdated else "no sensor was reached"
             )
+            decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
         elif evaluation:
             unfinished = "the round ended with readings still in doubt"
             decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc)

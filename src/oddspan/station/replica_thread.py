@@ -31,7 +31,7 @@ class ReplicaThread(Worker):
             channels=len(site.channels),
             calendar=Calendar.of(site, lambda: self.revisions.known.site),
         )
-        self.revisions = Revisions(self.replica_node, site)
+        self.revisions = Revisions(self.replica_node, site, cluster)
         self.handler = Handler(Message, self._receive)
         self.subscribers: list[Callable[[], None]] = [self._log_standing]
         """Called on the event loop after the replica node's status has changed."""

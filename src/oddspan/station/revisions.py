@@ -13,9 +13,11 @@ from oddspan.errors import UserError
 from oddspan.log.node import ReplicaNode
 from oddspan.log.revisions import notes_of, read_revisions
 from oddspan.log.store import StoreError
+from oddspan.net.config import Cluster
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
+from oddspan.station.setup import follows_revisions
 
 log = logging.getLogger(__name__)
 
@@ -27,14 +29,14 @@ AT_A_START: Final = "saved by `oddspan up`"
 class Revisions:
     """Any thread may use it, but only `known` is sure not to block."""
 
-    def __init__(self, node: ReplicaNode, local: Site) -> None:
+    def __init__(self, node: ReplicaNode, local: Site, cluster: Cluster | None = None) -> None:
         self.known = History.begin(local)
         """As last read. Until the log's revision 0 is, the folder stands in for it."""
         self.saved = 0
         """How many revisions have been read from the log."""
         self.warning: str | None = None
-        """That the folder has edits which no revision holds."""
-        self._node = node
+        """That the folder has edits which no revision holds, or the cluster file too few gateways."""
+        self._node, self._cluster = node, cluster
         self._notes = 0
         self._lock = threading.Lock()
         self._own: Future[Revision] | None = None
@@ -62,6 +64,7 @@ class Revisions:
             raise Unavailable(f"this station does not have revision {base}")
         if base < self.saved - 1:
             raise _conflict(history.revisions[base + 1])
+        self._require_playable()
         revision = structs.replace(history.draft(files, comment), operator=operator)
         if not revision.changes:
             raise UserError(f"nothing differs from revision {base}")
@@ -94,9 +97,11 @@ class Revisions:
                 raise UserError(f"{self._node.reader.path.parent} {fault}")
             return history.revisions[0]
         if self.saved <= (folder_as or 0):
-            return history.draft(local.files, AT_A_START)
+            self._require_playable()
+            return history.draft(history.folder_files(), AT_A_START)
         if next(history.unplayed(), horizon) < horizon and not self._faulty_script:
             try:
+                self._require_playable()
                 return history.next_scripted()
             except UserError as error:
                 log.warning("%s; neither it nor a later one is played", error)
@@ -105,10 +110,21 @@ class Revisions:
 
     def _compare(self, history: History) -> None:
         history.require_round(history.local)
-        self._compared, self._matched = True, self._matched or history.matches(history.local.files)
+        self._compared, self._matched = True, self._matched or history.has_folder()
         self.warning = None
         if not self._matched:
             self.warning = f"{history.local.folder} has edits that are not in force; see `oddspan revise`"
+        site, processes = history.site, self._cluster.gateways if self._cluster else 0
+        for gateway, row in enumerate(site.rows):
+            if 0 < processes <= row and site.in_use([site.sensors + gateway])[0]:
+                self.warning = (
+                    f"gateway {site.names[site.sensors + gateway]} cannot connect, as it runs as row {row}:"
+                    f" set gateways = {row + 1} in the cluster file, make its keys, and restart"
+                )
+
+    def _require_playable(self) -> None:
+        if (cluster := self._cluster) and not (cluster.gateways or follows_revisions(cluster.protocol)):
+            raise UserError(f"this cluster plays the protocol {cluster.protocol}, which follows no revisions")
 
     def _save(self, revision: Revision) -> Future[Revision]:
         outcome: Future[Revision] = Future()

@@ -7,7 +7,6 @@ from msgspec import structs
 
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
-from oddspan.errors import UserError
 from oddspan.mesh.baselines import raw
 from oddspan.mesh.settings import Protocol, Settings
 from oddspan.net.config import Cluster
@@ -56,12 +55,12 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
 
 def peer_of(cluster: Cluster, site: Site) -> list[int]:
     """For each gateway, the index of the process that speaks for it."""
-    rows = np.arange(site.gateways)
-    if not cluster.gateways:
-        rows = site.owner(len(cluster.host_addresses), site.sensors + rows, cluster.hosts.cut_across)
-    elif cluster.gateways != site.gateways and site.paths:  # A revision in the log may add one first.
-        raise UserError(
-            f"the cluster file says gateways = {cluster.gateways}, but the site has {site.gateways}"
-        )
-    peers: list[int] = rows.tolist()
+    if cluster.gateways:
+        return site.rows
+    gateways = site.sensors + np.arange(site.gateways)
+    peers: list[int] = site.owner(len(cluster.host_addresses), gateways, cluster.hosts.cut_across).tolist()
     return peers
+
+
+def follows_revisions(protocol: Protocol) -> bool:
+    return protocol == "detector"

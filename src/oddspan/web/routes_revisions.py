@@ -76,7 +76,7 @@ async def revise(station: Station, request: Proposal) -> Response:
 
     if not await repeated():
         require_saving(station)
-        await station.previews.changes(await _history(station), request.site_files)
+        await station.previews.check(await _history(station), request.site_files)
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_S):
                 await station.backend.revise(

@@ -44,6 +44,7 @@ from oddspan.sim.medium import Change, Medium
 from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.model import Site
+from oddspan.station.setup import follows_revisions
 
 log = logging.getLogger(__name__)
 
@@ -101,6 +102,8 @@ class PacedHost(Host):
         checkpoint = self._checkpoints.load()
         usable = checkpoint if checkpoint and checkpoint.fits(history) else None
         site = history.sites[usable.revision] if usable else self._follower.in_force(number)
+        if site.revision and not follows_revisions(cluster.protocol):
+            site, usable = history.sites[0], None
         self._enter(share := Share(site, self._staging))
         flash = usable.flash_for(share.world.nodes, share.installer.fingerprint) if usable else None
         self._recommissioned = checkpoint is not None and flash is None
@@ -141,6 +144,11 @@ class PacedHost(Host):
     def _prepare(self, number: int) -> list[Change]:
         """For the revisions that it has not planned yet. Of those that are due together, only the last."""
         changes, sites, latest = [], self._follower.history.sites, self._latest
+        if len(sites) > 1 and not follows_revisions(self._cluster.protocol):
+            log.warning(
+                "the protocol %s follows no revisions, so revision 0 is played", self._cluster.protocol
+            )
+            return []
         due = [max(each, number) for each in self._follower.due]
         for revision in range(latest.site.revision + 1, len(sites)):
             if due[revision + 1 : revision + 2] != [due[revision]]:

@@ -90,7 +90,7 @@ class BridgeSite(Site):
 
     @property
     def rounds(self) -> int:
-        return self._bridge.rounds or limits.MAX_ROUNDS
+        return limits.MAX_ROUNDS if self.endless else self._bridge.rounds or 0
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
@@ -102,7 +102,7 @@ class BridgeSite(Site):
 
     @cached_property
     def events(self) -> list[Event]:
-        return read_events(self._events_path, self, self.find) if self._events_path else []
+        return read_events(self.events_file, self, self.find) if self.events_file else []
 
     def find(self, name: str) -> int:
         try:

@@ -40,9 +40,11 @@ def _refuse_unread_names(rows: Rows, site: Site) -> None:
                     raise rows.error(rows.at(column).index(cell), cause)
 
 
-def read_events(path: Path, site: Site, find: Callable[[str], int]) -> list[Event]:
-    """An event is left out if `find` gives -1 for one of its names."""
-    table, _ = _table(path, site)
+def read_events(
+    path: Path, site: Site, find: Callable[[str], int], folder: Site | None = None
+) -> list[Event]:
+    """An event is left out if `find` gives -1 for one of its names. The file is in `folder`'s encoding."""
+    table, _ = _table(path, folder or site)
     actions = Index(ACTIONS, "action", f"the list {', '.join(ACTIONS)}")
     timed: list[tuple[Decimal, Event]] = []
     for rows in table.batches(limits.MAX_EVENTS):

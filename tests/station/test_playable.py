@@ -1,0 +1,158 @@
+"""Whatever is confirmed is played, and whatever cannot be played is refused before it is saved."""
+
+import asyncio
+import os
+import signal
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from harness.log.stations import Stations
+from harness.scenes import played, unreached
+from harness.sites import edit_site, with_cells, write_site
+from harness.soak.scenario import Scenario
+from harness.soak.simulation import World, simulated_time
+from oddspan.api.backend import Unavailable
+from oddspan.errors import UserError
+from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.site.bridge.site import BridgeSite
+from oddspan.site.files import SiteFiles
+from oddspan.site.history import History, Revision
+from oddspan.site.limits import MAX_ROUNDS
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
+from oddspan.station.revisions import Revisions
+from oddspan.station.setup import peer_of
+from oddspan.web import previews
+
+STATIONS = Station("a", "a:1"), Station("b", "b:1")
+
+
+@pytest.fixture
+def site(tmp_path):
+    links, channels = [(4, 0), (0, 1), (5, 2), (2, 3)], {"strain": {"k": 1, "threshold": 40}}
+    return write_site(tmp_path / "site", [[1, 2, 3, 4]] * 3, links, gateways=2, channels=channels)
+
+
+def files_of(site, **edits):
+    return load_site(edit_site(site.folder, site.folder.parent / "edit", **edits), need_readings=False).files
+
+
+def renaming(**names):
+    return lambda rows: [{key: names.get(cell, cell) for key, cell in row.items()} for row in rows]
+
+
+def tended(site, cluster):
+    stations = Stations(site=site.fingerprint, sensors=site.sensors)
+    revisions = Revisions(stations.machines["a"].replica_node, site, cluster)
+    assert stations.run_until(lambda: revisions.tend(0), 30)
+    return revisions
+
+
+def test_a_cluster_whose_protocol_follows_no_revisions_saves_none(site):
+    revisions = tended(site, Cluster("", STATIONS, Hosts(("h:1",)), protocol="classic"))
+    with pytest.raises(UserError, match="classic, which follows no revisions"):
+        revisions.propose(files_of(site, toml={"= 40": "= 50"}), 0, "")
+
+
+def test_hosts_of_such_a_protocol_play_on_if_the_log_holds_a_revision(tmp_path):
+    fixed = {
+        "sensors": 10,
+        "hosts": 1,
+        "speed": 30,
+        "round_seconds": 30,
+        "mesh_faults": 0,
+        "process_faults": 0,
+    }
+    scenario = Scenario(1, **fixed, revisions=1, revision_kinds=["new_query"], stormy_rounds=4)
+    scenario.protocol = "classic"
+    world = World(scenario, scenario.write(tmp_path), lambda line: None)
+    with simulated_time(world.now_s):
+        world.heal()
+        while len(world.saved) < 12 and world.now_s() < 100:
+            world.step()
+        world.close()
+    assert "revision-1" in [note.id for note in world.stations.notes]
+    assert (world.saved[-1].round, world.saved[-1].revision) == (11, 0) and world.saved[-1].covered
+
+
+def test_a_real_gateway_keeps_its_row_and_a_renamed_one_takes_over_its_own(site):
+    cluster, history = Cluster("", STATIONS, gateways=2), History.begin(site)
+    history = history.then(history.draft(files_of(site, gateways=renaming(G0="E"), links=renaming(G0="E"))))
+    assert "gateway E, if it is a real one, runs as row 0" in history.revisions[1].changes
+    assert (peer_of(cluster, history.site), history.site.gateway_in(0)) == ([0, 1, 0], 2)
+    fewer = files_of(site, gateways=lambda rows: rows[1:], links=renaming(G0="G1"))
+    history = history.then(history.draft(fewer))
+    assert (history.site.gateway_in(0), history.site.gateway_in(1)) == (None, 1)
+    assert peer_of(cluster, load_site(site.folder.parent / "edit", need_readings=False)) == [0]
+
+
+def test_a_gateway_that_has_no_process_is_a_warning(site):
+    assert "G1 cannot connect" in tended(site, Cluster("", STATIONS, gateways=1)).warning
+    assert tended(site, Cluster("", STATIONS, gateways=3)).warning is None
+
+
+def test_real_gateways_outlast_a_generated_sites_readings(tmp_path):
+    write_generated(tmp_path / "site", Bridge(sensors_per_span=100, rounds=2))
+    assert isinstance(site := load_site(tmp_path / "site", live=True), BridgeSite)
+    assert (site.rounds, load_site(site.folder).rounds) == (MAX_ROUNDS, 2)
+
+
+@pytest.mark.parametrize("protocol", ["detector", "planned"])
+@pytest.mark.parametrize("loss", [0.96, 0.9999])
+def test_a_nearly_dead_link_costs_only_the_sensor_behind_it(tmp_path, protocol, loss):
+    links = [(21 if sensor < 4 else sensor - 4, sensor) for sensor in range(20)]
+    write_site(tmp_path, np.ones((4, 21)), [*links, (19, 20)], loss=0.05)
+    edit_site(tmp_path, tmp_path, links=lambda rows: [*rows[:-1], rows[-1] | {"loss": loss}])
+    assert (site := load_site(tmp_path)).extent.hops == 6
+    assert unreached(played(site, protocol=protocol).decisions[-1]) <= {20}
+
+
+def test_a_revision_plays_the_events_as_they_were_read_whatever_its_names(site):
+    events = site.folder / "events.csv"
+    events.write_bytes(
+        "round,second,action,a,note\n1,0,sensor_off,S0,Süd\n2,0,sensor_off,S3,\n".encode("cp1252")
+    )
+    first = History.begin(site).revisions[0]
+    swap = renaming(S0="G0", G0="S0")
+    swapped = files_of(site, sensors=swap, gateways=swap, links=swap)
+    with (site.folder / "site.toml").open("a") as file:
+        file.write('\n[readings]\nencoding = "windows-1252"\n')
+    history = History.begin(load_site(site.folder), first)
+    assert [event.a for event in history.site.events] == [0, 3]
+    events.unlink()
+    assert [event.a for event in history.then(Revision(1, swapped)).site.events] == [3]
+
+
+def test_an_edit_of_the_folder_does_not_undo_its_played_revisions(site):
+    (site.folder / "revisions/1").mkdir(parents=True)
+    edited = edit_site(site.folder, site.folder.parent / "edit", sensors=with_cells("zero", S0=5))
+    (edited / "sensors.csv").rename(site.folder / "revisions/1/sensors.csv")
+    first, second = History.played(load_site(site.folder)).revisions
+    edit_site(site.folder, site.folder, toml={"= 40": "= 50"})
+    history = History.begin(load_site(site.folder), first).then(second)
+    assert not history.has_folder()
+    revision = history.draft(history.folder_files())
+    assert revision.changes == ("channel strain, threshold: from 40 to 50",)
+    assert history.then(revision).has_folder()
+
+
+def test_a_check_that_is_stopped_is_not_blamed_on_the_files(site):
+    spawn = asyncio.create_subprocess_exec
+
+    async def stopped(*arguments, **options):
+        child = await spawn(*arguments, **options)
+        os.kill(child.pid, signal.SIGTERM)
+        return child
+
+    with patch.object(asyncio, "create_subprocess_exec", stopped), pytest.raises(Unavailable):
+        asyncio.run(previews.Previews().changes(History.begin(site), site.files))
+
+
+def test_a_reader_that_fails_is_not_blamed_on_memory(site, monkeypatch):
+    nameless = SiteFiles("", files_of(site, toml={"= 40": "= 50"}).packed)
+    assert asyncio.run(previews.Previews().changes(History.begin(site), nameless))
+    monkeypatch.setattr(previews, "open_files", lambda *_, **__: 1 / 0)
+    assert "ZeroDivisionError" in str(previews._read(previews._Job(nameless, 4, 0, 0)))
