@@ -14,6 +14,7 @@ from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.ports import Ports
+from oddspan.log.decision import time_of
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
@@ -47,7 +48,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
     """Enters once the stations serve. `tell` hears of trouble, also from another thread."""
     with exclusive(folder), Ports() as ports:
         cluster = _plan(site, folder, options, ports)
-        if revision := _edits(site, folder):
+        if revision := _edits(site, folder, tell):
             cluster = structs.replace(cluster, site_revision=revision.number)
             tell(f"The site has been edited. Revision {revision.number} changes:")
             for change in revision.changes:
@@ -64,7 +65,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             description.unlink(missing_ok=True)
 
 
-def _edits(site: Site, folder: Path) -> Revision | None:
+def _edits(site: Site, folder: Path, tell: Callable[[str], None]) -> Revision | None:
     """How the site differs from the log's latest revision, unless it matches one of them."""
     longest: History | None = None
     for station in STATIONS:
@@ -79,7 +80,12 @@ def _edits(site: Site, folder: Path) -> Revision | None:
         elif marker.read_bytes().strip() != site.fingerprint.encode():
             raise UserError(f"{folder} {ANOTHER_SITE}")
         return None
+    for note in _skipped(longest.site, folder):
+        tell(note)
     if longest.has_folder():
+        if not longest.has_folder(latest := longest.site.revision):
+            cure = "to go back, use `oddspan revise`"
+            tell(f"Note: the site's folder is as an earlier revision, and {latest} stays in force; {cure}")
         return None
     revision = longest.draft(longest.folder_files())
     if longest.then(revision).site.roster[0][0] >= longest.site.sensors:
@@ -88,6 +94,23 @@ def _edits(site: Site, folder: Path) -> Revision | None:
             " To replace every sensor, use `oddspan revise`"
         )
     return revision
+
+
+def _skipped(site: Site, folder: Path) -> Iterator[str]:
+    """Rounds go on by number, so a logger's next download would lose its first records."""
+    for station in STATIONS:
+        with suppress(StoreError):
+            reader = Reader(folder / station)
+            saved = reader.head()[1].saved.rounds
+            for last in reader.rounds(saved - 1, 1) if saved else ():
+                time, saved_ms = site.time_of(last.round), time_of(last.body)
+                if time and saved_ms is not None and round(time.timestamp() * 1000) != saved_ms:
+                    yield (
+                        f"Note: these are other readings than the saved rounds', and their first {saved:,}"
+                        f" rounds, up to {time:%F %T} UTC, are not played. To have them judged, name a"
+                        " new data folder"
+                    )
+                return
 
 
 def _plan(site: Site, folder: Path, options: UpOptions, ports: Ports) -> Cluster:

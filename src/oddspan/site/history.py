@@ -127,16 +127,18 @@ class History:
             files = files.replacing(paths) if number in played else files
         return files
 
-    def has_folder(self) -> bool:
-        """Whether the folder has no edit that the log lacks."""
-        return self.matches(self.local.files) or self.matches(self.folder_files())
+    def has_folder(self, since: int = 0) -> bool:
+        """Whether the folder has no edit that the log's revisions from `since` on lack."""
+        return self.matches(self.local.files, since) or self.matches(self.folder_files(), since)
 
-    def matches(self, files: SiteFiles) -> bool:
-        """Whether these files mean the same as some revision's."""
-        if any(each.files.packed == files.packed for each in self.revisions):
+    def matches(self, files: SiteFiles, since: int = 0) -> bool:
+        """Whether these files mean the same as those of some revision from `since` on."""
+        if any(each.files.packed == files.packed for each in self.revisions[since:]):
             return True
         listed = open_files(files, saved=False)
-        return any(not differences(site, RevisedSite(listed, site, self.local)) for site in self.sites)
+        return any(
+            not differences(site, RevisedSite(listed, site, self.local)) for site in self.sites[since:]
+        )
 
     def unplayed(self) -> Iterator[int]:
         """The rounds of the folder's `revisions/` that come after every one that has been saved."""

@@ -6,6 +6,7 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
+from oddspan.site.formats.table import require_one_encoding
 from oddspan.site.model import Channel, Event, Site
 from oddspan.site.settings import parse_settings, read_settings, suggest
 
@@ -37,13 +38,20 @@ def open_files(files: SiteFiles, saved: bool = True) -> Site:
     if saved and "site.toml" in files.packed:
         settings = parse_settings(files.content("site.toml").decode("utf-8-sig"), Path("site.toml"))
         files = files if settings.readings.encoding else files.legible()
-    site = _open(Path("the revision"), files.held(), need_readings=False, name=files.folder_name or "site")
+    site = _open(
+        Path("the revision"), files.held(), need_readings=False, name=files.folder_name or "site", saved=saved
+    )
     site.files, site.paths = files, {}
     return site
 
 
 def _open(
-    folder: Path, files: dict[str, Path], need_readings: bool, lenient: bool = False, name: str | None = None
+    folder: Path,
+    files: dict[str, Path],
+    need_readings: bool,
+    lenient: bool = False,
+    name: str | None = None,
+    saved: bool = False,
 ) -> Site:
     if "site.toml" not in files:
         raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
@@ -66,6 +74,8 @@ def _open(
         raise UserError(f"{folder} has both readings.csv and readings.parquet; keep one")
     if need_readings and "readings.csv" not in files and "readings.parquet" not in files:
         raise UserError(f"{folder} has no readings.csv or readings.parquet")
+    if not saved:
+        require_one_encoding([files["sensors.csv"], files["gateways.csv"]], settings.readings.encoding)
     return TableSite(folder, settings, files, lenient)
 
 

@@ -11,9 +11,10 @@ from numpy import nan
 from numpy.testing import assert_array_equal
 
 from oddspan.errors import UserError
+from oddspan.site.files import SiteFiles
 from oddspan.site.formats import sources
 from oddspan.site.formats.toa5 import import_toa5
-from oddspan.site.load import load_site
+from oddspan.site.load import load_site, open_files
 
 START = datetime(2027, 3, 16, 8, tzinfo=UTC)
 AUTUMN = datetime(2027, 10, 31, 0, tzinfo=UTC)
@@ -220,3 +221,13 @@ def test_what_is_not_read_of_the_links_is_noted(site_with, clean):
         site_with(links_csv="V4,G,0\n" + clean["links.csv"].replace("loss", "loss,back")).check()
     )
     assert "links.csv: not read: the column 'back'" in notes and "links.csv: left out" in notes
+
+
+def test_an_encoding_for_the_readings_never_renames_sensors_but_saved_revisions_open(site_with, clean):
+    stated = clean["site.toml"] + '[readings]\nencoding = "windows-1252"'
+    with pytest.raises(UserError, match=r"sensors\.csv is UTF-8, but encoding"):
+        site_with(site_toml=stated)
+    site = site_with(site_toml=stated, sensors_csv="\ufeff" + clean["sensors.csv"])
+    assert site.names[1] == "Süd 2"
+    site.paths["sensors.csv"].write_text(clean["sensors.csv"], "utf-8")
+    assert open_files(SiteFiles.read("site", site.paths)).names[1] == "SÃ¼d 2"

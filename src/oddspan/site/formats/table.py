@@ -6,7 +6,7 @@ import json
 import re
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import chain, islice, takewhile
 from pathlib import Path
@@ -82,6 +82,19 @@ def open_text(path: Path, encoding: str | None) -> Iterator[TextIO]:
         raise UserError(f"{path} is not {encoding or 'UTF-8'} text; {cure}") from None
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None
+
+
+def require_one_encoding(paths: Iterable[Path], encoding: str | None) -> None:
+    """Every UTF-8 file is valid in a Windows encoding too, where it spells other names."""
+    for path in paths if encoding else ():
+        with open_text(path, encoding) as file, suppress(UnicodeError):
+            stated = file.read(limits.MAX_TABLE_BYTES)
+            with as_text(path.open("rb"), None) as plain:
+                if plain.read(limits.MAX_TABLE_BYTES) != stated:
+                    cure = (
+                        "save it as 'CSV UTF-8', with a byte-order mark, or save every table in one encoding"
+                    )
+                    raise UserError(f"{path} is UTF-8, but encoding = {encoding!r} applies to it too; {cure}")
 
 
 def logger_format(path: Path) -> str | None:
