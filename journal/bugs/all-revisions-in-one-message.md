@@ -14,7 +14,7 @@ A station put all that a peer lacked into one reply.
 
 ## Fix and cost
 
-A reply holds up to 2 MiB or 100 revisions, and the next waits for the peer's report. A starting host prepares only when
+A reply holds up to 1 MiB or 10 revisions, and the next waits for the peer's report. A starting host prepares only when
 it has them all.
 
 ## Test

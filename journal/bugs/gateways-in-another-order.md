@@ -23,7 +23,7 @@ that differs. That costs 14 bytes an Answer on the wire, and nothing on the air.
 
 ## Test
 
-`tests/station/test_ownership.py`, which also breaks `resurveyed` on purpose and finds only refusals.
+`tests/station/test_ownership.py`, which also keeps the gateways behind on purpose and finds only refusals.
 
 ## Attempts that failed
 

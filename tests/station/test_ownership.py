@@ -8,11 +8,11 @@ from msgspec import structs
 
 from harness.scenes import check, event, unreached
 from harness.sites import edit_site, write_site
+from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.wire import Answer, roll_of
 from oddspan.sim.local import play
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.site.revised import RevisedSite
 from oddspan.station.coverage import UNUSED, Roster
 
 BAND, DEAD, CRACKED = range(2, 62), 5, 6
@@ -49,7 +49,7 @@ def test_gateways_in_another_order_take_their_sensors_with_them(site):
 
 
 def test_gateways_that_mean_other_sensors_than_the_station_cost_only_coverage(site, monkeypatch):
-    monkeypatch.setattr(RevisedSite, "resurveyed", False)
+    monkeypatch.setattr(Absence, "resurveyed", lambda absence, *_: absence)
     assert {each.status for each in checked(site)[2:]} == {"refused"}
 
 

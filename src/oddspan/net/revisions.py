@@ -16,8 +16,8 @@ from oddspan.site.files import SiteFiles
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
-BATCH_BYTES: Final = 2 << 20
-BATCH_REVISIONS: Final = 100
+BATCH_BYTES: Final = 1 << 20
+BATCH_REVISIONS: Final = 10
 """A reply takes no further revision once it has reached either."""
 AHEAD_S: Final = 2.0
 """The leader's partner may tell a peer of a revision a moment before the leader has read it."""

@@ -24,6 +24,11 @@ def differences(old: Site, new: Site) -> list[str]:
     return lines
 
 
+def may_match(old: Site, new: Site) -> bool:
+    """False for most that differ, without a look at their tables."""
+    return old.tables_digest == new.tables_digest and not any((*_settings(old, new), *_channels(old, new)))
+
+
 def _settings(old: Site, new: Site) -> Iterator[str]:
     if old.name != new.name:
         yield f"the site's name: from {old.name!r} to {new.name!r}"

@@ -3,16 +3,15 @@
 import hashlib
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass, replace
-from functools import cached_property
-from itertools import accumulate
+from dataclasses import dataclass
+from itertools import pairwise
 from typing import Final, Self
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from oddspan.errors import UserError
-from oddspan.site.differences import differences
+from oddspan.site.differences import differences, may_match
 from oddspan.site.files import SCRIPT, SiteFiles
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.load import open_files
@@ -43,15 +42,16 @@ class History:
     """This machine's folder, whose readings and events serve every revision."""
     revisions: tuple[Revision, ...]
     sites: tuple[Site, ...]
+    digests: tuple[bytes, ...]
+    """By revision, of all up to it. The first covers the fingerprint, as machines may draw other bridges."""
 
     @classmethod
     def begin(cls, local: Site, first: Revision | None = None) -> Self:
         """Without `first`, the folder is revision 0."""
         first = first or Revision(0, local.files)
         unedited = first.files.packed == local.files.packed
-        return cls(
-            local, (first,), (local if unedited else RevisedSite(open_files(first.files), None, local),)
-        )
+        site = local if unedited else RevisedSite(first.files, None, local)
+        return cls(local, (first,), (site,), (_digest(site.fingerprint.encode(), first),))
 
     @classmethod
     def played(cls, local: Site) -> Self:
@@ -66,37 +66,35 @@ class History:
 
     def check_readings(self) -> list[str]:
         """As `Site.check`, for what the later revisions read."""
-        recording, revised = self.site.recording, [site.gauges for site in self.sites[1:] if site.gauges]
-        return recording.check(revised) if recording else []
+        revised = [site for before, site in pairwise(self.sites) if _reads_anew(site, before)]
+        return self.site.recording.check(revised) if self.site.recording else []
 
     @property
     def site(self) -> Site:
         """Under the latest revision. It has the name of every node that there has ever been."""
         return self.sites[-1]
 
-    @cached_property
-    def digests(self) -> list[bytes]:
-        """By revision, of all up to it. The fingerprint shows a machine that would draw another bridge."""
-        files, origin = (each.files.digest for each in self.revisions), self.sites[0].fingerprint.encode()
-        return [
-            *accumulate(files, lambda before, own: hashlib.sha256(before + own).digest()[:16], initial=origin)
-        ][1:]
-
     def has(self, revision: int, digest: bytes) -> bool:
         """Whether a peer's revision is this one's of that number. With no digest, the peer vouches for it."""
         return revision < len(self.digests) and digest in (b"", self.digests[revision])
 
     def first(self, count: int) -> Self:
-        return replace(self, revisions=self.revisions[:count], sites=self.sites[:count])
+        return type(self)(self.local, self.revisions[:count], self.sites[:count], self.digests[:count])
 
     def then(self, revision: Revision) -> Self:
         assert revision.number == len(self.revisions)
-        site = self._revised(revision.files, saved=True)
-        return replace(self, revisions=(*self.revisions, revision), sites=(*self.sites, site))
+        # A file that has not changed is held once.
+        before = {data: data for data in self.revisions[-1].files.packed.values()}
+        packed = {name: before.get(data, data) for name, data in revision.files.packed.items()}
+        revision = structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
+        site, digest = RevisedSite(revision.files, self.site, self.local), _digest(self.digests[-1], revision)
+        return type(self)(
+            self.local, (*self.revisions, revision), (*self.sites, site), (*self.digests, digest)
+        )
 
     def draft(self, files: SiteFiles, comment: str = "", scripted: int | None = None) -> Revision:
         """The next revision, which may have no changes. Raises UserError if the files cannot be one."""
-        site = self._revised(files, saved=False)
+        site = RevisedSite(files, self.site, self.local, open_files(files, saved=False))
         self.require_round(site)
         site.check()
         if scripted is None:
@@ -136,9 +134,8 @@ class History:
         if any(each.files.packed == files.packed for each in self.revisions[since:]):
             return True
         listed = open_files(files, saved=False)
-        return any(
-            not differences(site, RevisedSite(listed, site, self.local)) for site in self.sites[since:]
-        )
+        alike = (site for site in reversed(self.sites[since:]) if may_match(site, listed))
+        return any(not differences(site, RevisedSite(files, site, self.local, listed)) for site in alike)
 
     def unplayed(self) -> Iterator[int]:
         """The rounds of the folder's `revisions/` that come after every one that has been saved."""
@@ -156,16 +153,25 @@ class History:
                 raise UserError(f"{self.local.folder / where}: {error}") from None
         return None
 
-    def _revised(self, files: SiteFiles, saved: bool) -> Site:
-        return RevisedSite(open_files(files, saved), self.site, self.local)
+
+def _digest(before: bytes, revision: Revision) -> bytes:
+    return hashlib.sha256(before + revision.files.digest).digest()[:16]
+
+
+def _reads_anew(site: Site, before: Site) -> bool:
+    """Whether it reads other sensors, or by other settings."""
+    if not site.recording or site.settings.bridge:
+        return False
+    sensors = np.arange(site.sensors)
+    had = (sensors < before.sensors) & before.in_use(sensors.clip(max=before.sensors))
+    return site.settings.readings != before.settings.readings or bool((site.in_use(sensors) & ~had).any())
 
 
 def _require_readings(site: Site, before: Site) -> None:
-    """Only if it reads anything new. A full disk stops no revision."""
-    new, old = site.gauges, before.gauges
-    if site.recording and new and not (old and old.manner == new.manner and set(old.names) >= set(new.names)):
+    """A full disk stops no revision."""
+    if site.recording and _reads_anew(site, before):
         with suppress(NoScratchError):
-            site.recording.check([new])
+            site.recording.check([site])
 
 
 def _require_sound_k(site: Site, before: Site | None = None) -> None:

@@ -7,8 +7,9 @@ from typing import Final
 from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
 from oddspan.site.formats.table import require_one_encoding
+from oddspan.site.held import HeldFile
 from oddspan.site.model import Channel, Event, Site
-from oddspan.site.settings import parse_settings, read_settings, suggest
+from oddspan.site.settings import SiteSettings, read_settings, suggest
 
 __all__ = ["Channel", "Event", "Site", "load_site"]
 
@@ -33,11 +34,16 @@ def load_site(
     return site
 
 
+def settings_of(files: SiteFiles) -> SiteSettings:
+    if "site.toml" not in files.packed:
+        raise UserError("the revision has no site.toml")
+    return read_settings(HeldFile.of("site.toml", files.content("site.toml")), files.folder_name or "site")
+
+
 def open_files(files: SiteFiles, saved: bool = True) -> Site:
     """A revision's files as a site by themselves, without readings."""
-    if saved and "site.toml" in files.packed:
-        settings = parse_settings(files.content("site.toml").decode("utf-8-sig"), Path("site.toml"))
-        files = files if settings.readings.encoding else files.legible()
+    if saved and not settings_of(files).readings.encoding:
+        files = files.legible()
     site = _open(
         Path("the revision"), files.held(), need_readings=False, name=files.folder_name or "site", saved=saved
     )

@@ -98,10 +98,18 @@ def to_step(value: float, zero: float, resolution: float) -> int | None:
     return round(steps) if -(2**31) - 0.5 <= steps < 2**31 - 0.5 else None
 
 
+def edges_of(chosen: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """The starts and stops, in turn, of the ranges in which it is true."""
+    return np.flatnonzero(np.diff(chosen, prepend=False, append=False))
+
+
 def ranges_of(chosen: NDArray[np.bool_]) -> list[tuple[int, int]]:
     """Where it is true, as ranges without their stops."""
-    edges = np.flatnonzero(np.diff(chosen, prepend=False, append=False))
-    return [(start, stop) for start, stop in edges.reshape(-1, 2).tolist()]
+    return [(start, stop) for start, stop in edges_of(chosen).reshape(-1, 2).tolist()]
+
+
+def within(edges: NDArray[np.int64], numbers: ArrayLike) -> NDArray[np.bool_]:
+    return np.asarray(np.searchsorted(edges, np.asarray(numbers, np.int64), "right") % 2 == 1)
 
 
 class Site(ABC):
@@ -180,7 +188,19 @@ class Site(ABC):
 
     def last_with(self, sensor: int) -> "Site":
         """This site or, if the sensor is retired, the last revision's that had it."""
-        return self.previous.last_with(sensor) if self.previous and not self.in_use([sensor])[0] else self
+        site = self
+        while site.previous and not site.in_use([sensor])[0]:
+            site = site.previous
+        return site
+
+    def regauged(self, sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Which of them this revision has added, or given another zero, channel or resolution."""
+        return np.zeros(len(sensors), bool)
+
+    @cached_property
+    def tables_digest(self) -> bytes:
+        """Equal for rosters that mean the same, however they are written."""
+        return b""
 
     def addresses(self, nodes: ArrayLike) -> NDArray[np.int64]:
         """What the radios call these nodes. A sensor's address is its number."""
@@ -206,11 +226,7 @@ class Site(ABC):
     @cached_property
     def timed(self) -> "Site":
         """The revision whose depth the mesh's timing was made for. Another means that all is reinstalled."""
-        timed, *later = self.lineage()
-        for site in later:
-            if site.resurveyed and site.extent.hops > timed.extent.hops + SPARE_HOPS:
-                timed = site
-        return timed
+        return self
 
     def installed_after(self, revision: int) -> frozenset[int]:
         return frozenset[int]().union(*(site.installed for site in self.lineage()[revision + 1 :]))

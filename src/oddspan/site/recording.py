@@ -20,7 +20,7 @@ from oddspan.site.formats.cache import NoScratchError, cached
 from oddspan.site.formats.roster import Index, Roster
 from oddspan.site.formats.sources import CsvSource, Source
 from oddspan.site.formats.spool import Contents, Spool, SpoolWriter
-from oddspan.site.model import Readings
+from oddspan.site.model import Readings, Site
 from oddspan.site.settings import Channel, SiteSettings
 
 log = logging.getLogger(__name__)
@@ -123,11 +123,12 @@ class Recording:
                 return (self._copies.get(gauges.manner) or self._copy(self._first)).values(names)
         return lambda number: np.full(len(names), np.nan)
 
-    def check(self, revisions: Collection[Gauges]) -> list[str]:
+    def check(self, revisions: Collection[Site]) -> list[str]:
         """Raises UserError if any cannot read its sensors. Returns what the user should be told."""
         notices = []
-        for manner in dict.fromkeys(gauges.manner for gauges in revisions):
-            alike = _together(gauges for gauges in revisions if gauges.manner == manner)
+        for manner in dict.fromkeys(ascii(site.settings.readings) for site in revisions):
+            sites = (site for site in revisions if ascii(site.settings.readings) == manner)
+            alike = _together(site.gauges for site in sites if site.gauges)
             stated_s = alike.settings.readings.interval_seconds
             if stated_s not in (
                 None,

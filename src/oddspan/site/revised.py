@@ -1,140 +1,235 @@
-"""A site under one of its revisions, in numbers that never change.
+"""A site under one of its revisions, in numbers that never change: see numbering.py.
 
-Every name that the site has ever had keeps one *address*: its place in the list of revision 0's sensors,
-revision 0's gateways, and later nodes in the order of their coming. A sensor's address is its number, in the
-log and on the air. So `sensors` counts numbers, and `roster` says which of them are in use: a retired sensor
-leaves a gap, and so does a gateway. Gateways keep their rows, and channels their *lanes* in a query.
+Channels likewise keep their *lanes* in a query. What a revision changed is worked out once, and kept. Its
+tables are large, so only the few revisions that were last asked for hold them. The others read them again.
 """
 
 import logging
-from collections.abc import Sequence
+import threading
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import datetime
-from functools import cached_property
-from itertools import count, filterfalse
-from typing import Any
+from functools import cache, cached_property
+from itertools import count
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
+from oddspan.site.files import SiteFiles
 from oddspan.site.formats.events import read_events
-from oddspan.site.model import Event, Links, Readings, Site, ranges_of
+from oddspan.site.load import open_files, settings_of
+from oddspan.site.model import SPARE_HOPS, Event, Links, Readings, Site, edges_of, within
+from oddspan.site.numbering import Numbering
+from oddspan.site.recording import Gauges
 
 log = logging.getLogger(__name__)
 
 Ints = NDArray[np.int64]
 
 
-class RevisedSite(Site):
-    """`listed` is the revision's files, numbered in their own order. `local` gives readings and events."""
+OPEN_REVISIONS: Final = 8
+"""Beside the last two."""
+_TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "names", "order", "channel_of", "events"]
 
-    def __init__(self, listed: Site, previous: Site | None, local: Site) -> None:
-        super().__init__(local.folder, listed.settings, {})
-        self.previous, self._listed, self._local = previous, listed, local
-        self.files, self.endless = listed.files, local.endless
-        self.names, self.sensors, self.gateways = listed.names, listed.sensors, listed.gateways
-        self._numbers: Ints | None = None
-        """Of the listed nodes. None while those are their own, which spares a vast site any table."""
-        self._owners: dict[tuple[int, bool], Ints] = {}
-        self._first: Site = previous._first if isinstance(previous, RevisedSite) else previous or listed
-        self.gauges, self.recording = listed.gauges, (previous or local).recording
-        if self.recording and listed.gauges and not previous:
-            self.recording = self.recording.begun_with(listed.gauges)
+
+class _Listing(NamedTuple):
+    numbers: Ints
+    """Of the listed nodes."""
+    places: Ints
+    """Of each node in their list; -1 if it is retired."""
+    positions: NDArray[np.float64]
+
+
+class _Shelf:
+    """The saved revisions of one history that hold their tables. Any thread may use it."""
+
+    def __init__(self) -> None:
+        self.latest = 0
+        self._open: dict[RevisedSite, None] = {}
+        self._lock = threading.Lock()
+
+    def add(self, site: "RevisedSite") -> None:
+        with self._lock:
+            self._open[site] = None
+            for each in [each for each in self._open if abs(self.latest - each.revision) > 1][
+                :-OPEN_REVISIONS
+            ]:
+                del self._open[each]
+                for name in _TABLES:
+                    vars(each).pop(name, None)
+
+
+class RevisedSite(Site):
+    """`local` gives readings and events. A draft comes with `listed`: its files as a site by themselves."""
+
+    def __init__(
+        self, files: SiteFiles, previous: Site | None, local: Site, listed: Site | None = None
+    ) -> None:
+        super().__init__(local.folder, listed.settings if listed else settings_of(files), {})
+        self.previous, self._local, self.files, self.endless = previous, local, files, local.endless
+        self.revision = previous.revision + 1 if previous else 0
+        earlier = previous if isinstance(previous, RevisedSite) else None
+        self._shelf: _Shelf = earlier._shelf if earlier and not listed else _Shelf()
+        self._shelf.latest = self.revision
+        if listed:
+            self._listed = listed
+        self._first: Site = earlier._first if earlier else previous or self._listed
+        self._numbering: Numbering | None = earlier._numbering if earlier else None
+        """None while the listed nodes' numbers are their own, which spares a vast site any table."""
+        self._twin: Site = self
+        """The first of the last revisions that differ in nothing but queries, units, alarms and the like."""
+        self._regauged: Ints | None = None
+        self.recording = (previous or local).recording
         if previous:
-            self.revision = previous.revision + 1
             self.lanes = _lanes(previous, [channel.name for channel in self.channels])
             self.lane_count = max(previous.lane_count, max(self.lanes) + 1)
-            if previous.renumbered or not listed.has_nodes_of(previous):
-                self._renumber(previous)
-                self.rows = self._rows(previous)
-            else:
-                self.rows = previous.rows
+            self._follow(previous, earlier._twin if earlier else previous)
+        else:
+            self._count(self._listed)
+            self.tables_digest = self._listed.tables_digest
+            if self.recording and self.gauges:
+                self.recording = self.recording.begun_with(self.gauges)
 
-    def _rows(self, previous: Site) -> list[int]:
-        """A new gateway takes the first row that no other in use has."""
-        used = np.flatnonzero(self.in_use(self.sensors + np.arange(self.gateways))).tolist()
-        rows = [*previous.rows, *range(previous.gateways, self.gateways)]
-        stayed = [g for g in used if g < previous.gateways and previous.in_use([previous.sensors + g])[0]]
-        vacant = filterfalse({rows[gateway] for gateway in stayed}.__contains__, count())
-        for gateway in sorted(set(used).difference(stayed)):
-            rows[gateway] = next(vacant)
-        return rows
+    def _count(self, nodes: Site | Numbering) -> None:
+        self.sensors, self.gateways, self.rows = nodes.sensors, nodes.gateways, nodes.rows
+        self.renumbered = self._numbering is not None
 
-    def _renumber(self, previous: Site) -> None:
-        listed, before = self._listed, np.arange(previous.sensors + previous.gateways)
-        is_gateway, addresses = before >= previous.sensors, previous.addresses(before)
-        kept = np.flatnonzero(is_gateway | ~np.isin(addresses, addresses[is_gateway])).tolist()
-        known = {(node >= previous.sensors, previous.names[node]): int(addresses[node]) for node in kept}
-        own = [
-            known.setdefault((node >= listed.sensors, name), len(known))
-            for node, name in enumerate(listed.names)
-        ]
-        gateways = sorted(address for (gateway, _), address in known.items() if gateway)
-        names = {address: name for (_, name), address in known.items()}
-        self.sensors = 1 + max(address for (gateway, _), address in known.items() if not gateway)
-        self.gateways, self.renumbered = len(gateways), True
-        self._addresses = np.append(np.arange(self.sensors), gateways)
-        self.names = [names[address] for address in self._addresses.tolist()]
-        rows = np.searchsorted(gateways, own[listed.sensors :])
-        self._numbers = np.append(own[: listed.sensors], self.sensors + rows)
-        self._places = np.full(len(self.names), -1)
-        self._places[self._numbers] = np.arange(len(own))
-        self._by_name = {self.names[node]: node for node in np.argsort(self._places, kind="stable").tolist()}
-        self._positions = np.zeros((len(self.names), 3))
-        self._positions[self.numbers_of(previous)] = previous.positions(before)
-        self._positions[self._numbers] = listed.positions(np.arange(len(own)))
+    def _follow(self, previous: Site, twin: Site) -> None:
+        """Work out what has changed, while both revisions' tables are at hand."""
+        if _basis(self) == _basis(previous):
+            self._twin, self._regauged, self.resurveyed = twin, np.empty(0, np.int64), False
+            self._count(previous)
+            self.tables_digest = previous.tables_digest
+        else:
+            listed = self._listed
+            self.tables_digest = listed.tables_digest
+            if previous.renumbered or not listed.has_nodes_of(self._first):
+                self._numbering = Numbering(self._first, self._numbering, twin, listed)
+            self._count(self._numbering or previous)
+            if self._numbering and len(newcomers := self._numbering.newcomers):
+                self._numbering.anchor(self.links(newcomers))
+            if not self._vast:
+                self._regauged = edges_of(self._differ(twin, np.arange(self.sensors)))
+            self.resurveyed = self._is_resurveyed(twin)
+        self.timed = previous.timed
+        if self.resurveyed and self.extent.hops > self.timed.extent.hops + SPARE_HOPS:
+            self.timed = self
+        if not self._vast:
+            self.home = self._listed_home() if self.resurveyed else previous.home
+
+    @property
+    def _vast(self) -> bool:
+        """It is generated, and may be too large for any table."""
+        return bool(self.settings.bridge) and not self.renumbered
+
+    @cached_property
+    def _listed(self) -> Site:
+        self._shelf.add(self)
+        return open_files(self.files)
+
+    @cached_property
+    def _listing(self) -> _Listing:
+        assert self._numbering
+        self._shelf.add(self)
+        listed = self._listed
+        numbers, places = self._numbering.numbers(listed), np.full(self.sensors + self.gateways, -1)
+        places[numbers], positions = np.arange(len(numbers)), self._numbering.last_positions()
+        positions[numbers] = listed.positions(np.arange(len(numbers)))
+        return _Listing(numbers, places, positions)
+
+    @cached_property
+    def names(self) -> Sequence[str]:  # type: ignore[override]
+        self._shelf.add(self)
+        return self._numbering.names() if self._numbering else self._first.names
+
+    @cached_property
+    def _by_name(self) -> dict[str, int]:
+        """A node that is in use comes before a retired one of its name."""
+        self._shelf.add(self)
+        names, used = self.names, self.in_use(np.arange(self.sensors + self.gateways))
+        return {names[node]: node for node in np.argsort(used, kind="stable").tolist()}
+
+    @cached_property
+    def _owners(self) -> Callable[[int, bool], Ints]:
+        assert self._numbering
+        self._shelf.add(self)
+        return cache(self._numbering.owners)
+
+    @property
+    def gauges(self) -> Gauges | None:  # type: ignore[override]
+        return self._listed.gauges
 
     def _pick(self, look_up: Any, nodes: ArrayLike, absent: float) -> Any:
         """Ask the listed site about those of the nodes that it has."""
         nodes = np.asarray(nodes, np.int64)
-        if self._numbers is None:
+        if not self._numbering:
             return look_up(nodes)
-        places = self._places[nodes]
+        places = self._listing.places[nodes]
         found = look_up(places[places >= 0])
         picked = np.full(len(nodes), absent, found.dtype)
         picked[places >= 0] = found
         return picked
 
     def _own(self, listed: Ints) -> Ints:
-        return listed if self._numbers is None else self._numbers[listed]
+        return self._listing.numbers[listed] if self._numbering else listed
 
     def in_use(self, nodes: ArrayLike) -> NDArray[np.bool_]:
-        return np.asarray(self._pick(lambda places: places >= 0, nodes, False))
+        return self._numbering.in_use(nodes) if self._numbering else super().in_use(nodes)
 
     def addresses(self, nodes: ArrayLike) -> Ints:
-        nodes = np.asarray(nodes, np.int64)
-        return nodes if self._numbers is None else self._addresses[nodes]
+        return self._numbering.addresses(nodes) if self._numbering else super().addresses(nodes)
 
     @cached_property
     def roster(self) -> list[tuple[int, int]]:
-        if self._numbers is None:
-            return self._listed.roster
-        return ranges_of(self._places[: self.sensors] >= 0)
+        return self._numbering.roster if self._numbering else [(0, self.sensors)]
 
     @cached_property
     def order(self) -> Ints | None:
-        if self._numbers is None or (np.diff(self._numbers[: self._listed.sensors]) > 0).all():
+        if not self._numbering:
             return None
-        return np.where(self._places < 0, len(self._places), self._places)[: self.sensors]
+        numbers, places, _ = self._listing
+        if (np.diff(numbers[numbers < self.sensors]) > 0).all():
+            return None
+        return np.where(places < 0, len(places), places)[: self.sensors]
 
-    @cached_property
-    def resurveyed(self) -> bool:
-        if not (old := self.previous) or (old.sensors, old.gateways) != (self.sensors, self.gateways):
+    def regauged(self, sensors: Ints) -> NDArray[np.bool_]:
+        if self._regauged is not None:
+            return within(self._regauged, sensors)
+        return self._differ(self.previous, sensors) if self.previous else super().regauged(sensors)
+
+    def _differ(self, old: Site, sensors: Ints) -> NDArray[np.bool_]:
+        now, was = (
+            (sensors < site.sensors) & site.in_use(sensors.clip(max=site.sensors)) for site in (self, old)
+        )
+        both = sensors[now & was]
+        after, before = (
+            np.array([s.lanes_of(both), s.zeros(both), s.resolutions(both)]) for s in (self, old)
+        )
+        now[now & was] = (after != before).any(axis=0)
+        return np.asarray(now)
+
+    def _is_resurveyed(self, old: Site) -> bool:
+        if (old.sensors, old.gateways) != (self.sensors, self.gateways):
             return True
+        nodes = np.arange(0 if self.settings.bridge else self.sensors + self.gateways)
 
         def inputs(site: Site) -> list[Any]:
             settings, sample_uc = site.settings, [channel.sample_uc for channel in site.channels]
             found = [settings.bridge, settings.radio, site.files.packed.get("links.csv")]
             if settings.bridge:
                 return [*found, sample_uc, site.lanes]
-            nodes = np.arange(len(site.names))
-            tables = site.in_use(nodes), site.home, np.array(sample_uc)[site.channel_of]
+            tables = site.in_use(nodes), np.array(sample_uc)[site.channel_of]
             return found + [
                 each.tobytes() for each in (*tables, site.positions(nodes[: 0 if found[2] else None]))
             ]
 
-        return inputs(old) != inputs(self)
+        if inputs(old) != inputs(self):
+            return True
+        # Of equal paths, that to the gateway in the earlier row counts.
+        reordered = not self._vast and list(self._listed.names) != list(_listed_of(old).names)
+        return reordered and not np.array_equal(self._listed_home(), old.home)
 
     @cached_property
     def installed(self) -> frozenset[int]:
@@ -174,7 +269,7 @@ class RevisedSite(Site):
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
-        return self._listed.channel_of if self._numbers is None else self.channels_of(np.arange(self.sensors))
+        return self.channels_of(np.arange(self.sensors)) if self._numbering else self._listed.channel_of
 
     def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
         return np.asarray(self._pick(self._listed.channels_of, sensors, 0))
@@ -184,21 +279,24 @@ class RevisedSite(Site):
 
     @cached_property
     def home(self) -> NDArray[np.int32]:
-        if self._numbers is None:
+        return self._listed_home()
+
+    def _listed_home(self) -> NDArray[np.int32]:
+        if not self._numbering:
             return self._listed.home
-        return self.home_of(np.arange(self.sensors)).astype(np.int32)
+        rows = self._pick(self._listed.home_of, np.arange(self.sensors), -1)
+        return np.where(rows < 0, -1, self._own(self._listed.sensors + rows) - self.sensors).astype(np.int32)
 
     def home_of(self, nodes: ArrayLike) -> Ints:
-        rows = self._pick(self._listed.home_of, nodes, -1)
-        return np.where(rows < 0, -1, self._own(self._listed.sensors + rows) - self.sensors)
+        if self._vast:
+            return self._listed.home_of(nodes)
+        return np.where(self.in_use(nodes), super().home_of(nodes), -1)
 
     def members(self, gateway_row: int) -> Ints:
-        if self._numbers is None:
-            return self._listed.members(gateway_row)
-        return np.flatnonzero(self.home == gateway_row)
+        return self._listed.members(gateway_row) if self._vast else np.flatnonzero(self.home == gateway_row)
 
     def neighbour_gateways(self, gateway_row: int) -> list[int]:
-        if self._numbers is None:
+        if self._vast:
             return self._listed.neighbour_gateways(gateway_row)
         return super().neighbour_gateways(gateway_row)
 
@@ -207,7 +305,7 @@ class RevisedSite(Site):
 
     def number(self, name: str) -> int:
         """A retired node is found too."""
-        return self._listed.number(name) if self._numbers is None else self._by_name[name]
+        return self._by_name[name] if self._numbering else self._first.number(name)
 
     def find(self, name: str) -> int:
         with suppress(LookupError):
@@ -215,16 +313,16 @@ class RevisedSite(Site):
         return -1
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
-        if self._numbers is None:
+        if not self._numbering:
             return self._listed.positions(nodes)
-        return self._positions[np.asarray(nodes, np.int64)]
+        return self._listing.positions[np.asarray(nodes, np.int64)]
 
     def links(self, nodes: ArrayLike) -> Links:
-        if self._numbers is None:
+        if not self._numbering:
             return self._listed.links(nodes)
-        places = self._places[np.asarray(nodes, np.int64)]
+        numbers, places = self._listing.numbers, self._listing.places[np.asarray(nodes, np.int64)]
         a, b, loss = self._listed.links(places[places >= 0])
-        a, b = np.sort([self._numbers[a], self._numbers[b]], axis=0)
+        a, b = np.sort([numbers[a], numbers[b]], axis=0)
         order = np.lexsort((b, a))
         return Links(a[order], b[order], loss[order])
 
@@ -234,6 +332,7 @@ class RevisedSite(Site):
     @cached_property
     def events(self) -> list[Event]:
         """A saved revision must be played. If the file does not fit it, the folder's events that do apply."""
+        self._shelf.add(self)
         local = self._local
         try:
             return self.read_events()
@@ -254,7 +353,7 @@ class RevisedSite(Site):
 
     def values(self, nodes: ArrayLike) -> Readings:
         nodes = np.asarray(nodes, np.int64)
-        if self._numbers is None and self._listed.settings.bridge:
+        if self._vast:
             return self._listed.values(nodes)
         wanted = self.in_use(nodes) & (nodes < self.sensors)
         names = [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
@@ -263,36 +362,16 @@ class RevisedSite(Site):
         return (self._listed if self.settings.bridge else self._local).values_by_name(names)
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:
-        """A node stays on its first host for ever."""
-        if self._numbers is None:
+        if not self._numbering:
             return self._first.owner(hosts, nodes, cut_across)
-        return self._all_owners(hosts, cut_across)[np.asarray(nodes, np.int64)]
+        return self._owners(hosts, cut_across)[np.asarray(nodes, np.int64)]
 
     def share(self, hosts: int, index: int, cut_across: bool = False) -> Ints:
-        if self._numbers is None:
+        if not self._numbering:
             return self._first.share(hosts, index, cut_across)
-        nodes = np.flatnonzero(self._all_owners(hosts, cut_across) == index)
-        return nodes[(nodes >= self.sensors) | ~np.isin(nodes, self._addresses[self.sensors :])]
-
-    def _all_owners(self, hosts: int, cut_across: bool) -> Ints:
-        """Oldest first, as a call from each revision to the one before would overflow the stack."""
-        for site in self.lineage() if (hosts, cut_across) not in self._owners else ():
-            if isinstance(site, RevisedSite) and site.renumbered and (hosts, cut_across) not in site._owners:
-                site._owners[hosts, cut_across] = site._find_owners(hosts, cut_across)
-        return self._owners[hosts, cut_across]
-
-    def _find_owners(self, hosts: int, cut_across: bool) -> Ints:
-        """A newcomer goes to the host of a node that it has a link to."""
-        assert self.previous
-        owner, old = np.full(len(self.names), -1), self.numbers_of(self.previous)
-        owner[old] = self.previous.owner(hosts, np.arange(len(old)), cut_across)
-        if (owner >= 0).all():
-            return owner
-        links = self.links(np.flatnonzero(owner < 0))
-        tails, heads = np.append(links.a, links.b), np.append(links.b, links.a)
-        while (edge := (owner[tails] >= 0) & (owner[heads] < 0)).any():
-            owner[heads[edge]] = owner[tails[edge]]
-        return owner.clip(0)
+        nodes = np.flatnonzero(self._owners(hosts, cut_across) == index)
+        gateways = self.addresses(self.sensors + np.arange(self.gateways))
+        return nodes[(nodes >= self.sensors) | ~np.isin(nodes, gateways)]
 
     def check(self) -> list[str]:
         return self._listed.check()
@@ -302,6 +381,17 @@ class RevisedSite(Site):
 
     def _roster_identity(self) -> object:
         return self._listed._roster_identity()
+
+
+def _listed_of(site: Site) -> Site:
+    return site._listed if isinstance(site, RevisedSite) else site
+
+
+def _basis(site: Site) -> list[object]:
+    """All that its roster, its survey and its sensors' flash follow from."""
+    settings, tables = site.settings, site.files.packed | {"site.toml": b""}
+    channels = [(channel.name, channel.resolution, channel.sample_uc) for channel in site.channels]
+    return [tables, channels, settings.bridge, settings.radio, settings.readings]
 
 
 def _lanes(previous: Site, names: Sequence[str]) -> list[int]:

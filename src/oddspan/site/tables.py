@@ -1,5 +1,6 @@
 """A site whose roster, links and readings are tables in its folder."""
 
+import hashlib
 from datetime import datetime
 from functools import cached_property, partial
 from io import BytesIO
@@ -168,6 +169,15 @@ class TableSite(Site):
 
     def share(self, hosts: int, index: int, cut_across: bool = False) -> NDArray[np.int64]:
         return np.flatnonzero(self.owner(hosts, np.arange(len(self.names)), cut_across) == index)
+
+    @cached_property
+    def tables_digest(self) -> bytes:
+        roster, sensors = self._roster, self.sensors
+        channels = np.array([channel.name for channel in self.channels])[roster.channel_of]
+        digest = hashlib.sha256(ascii((self.names[:sensors], sorted(self.names[sensors:]))).encode())
+        for column in channels, roster.zero + 0.0, roster.positions[:sensors] + 0.0:
+            digest.update(column.tobytes())
+        return digest.digest()
 
     def _roster_identity(self) -> object:
         return self.names, self.channel_of.tolist()

@@ -1,0 +1,74 @@
+"""No stack or process grows with the tables of a long history, and nothing is forgotten for that."""
+
+import asyncio
+import gc
+import pickle
+import zlib
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from harness.sites import write_site
+from oddspan.site import revised
+from oddspan.site.files import SiteFiles
+from oddspan.site.history import History, Revision
+from oddspan.site.tables import TableSite
+from oddspan.web import previews
+
+
+def edited(files, old, new):
+    packed = {name: zlib.compress(files.content(name).replace(old, new)) for name in files.packed}
+    return SiteFiles(files.folder_name, packed)
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory):
+    """S0 is replaced in revision 1, and S3 in every tenth. The others change a threshold."""
+    links, channels = [(4, 0), (0, 1), (5, 2), (2, 3)], {"strain": {"k": 1, "threshold": 1}}
+    site = write_site(tmp_path_factory.mktemp("site"), [[1, 2, 3, 4]], links, gateways=2, channels=channels)
+    history = History.begin(site)
+    history = history.then(Revision(1, first := edited(site.files, b"S0", b"N")))
+    for number in range(2, 1100):
+        files = edited(edited(first, b"S3", b"R%d" % (number // 10)), b"old = 1", b"old = %d" % number)
+        history = history.then(Revision(number, files))
+    return history
+
+
+def test_only_a_few_revisions_hold_their_tables(history):
+    for site in history.sites[::20]:
+        assert site.positions([1]).tolist() == history.local.positions([1]).tolist()
+    gc.collect()
+    held = [each for each in gc.get_objects() if isinstance(each, TableSite) and "N" in each.names]
+    assert len(held) <= revised.OPEN_REVISIONS + 2
+
+
+def test_a_sensor_that_was_retired_long_ago_is_still_known(history):
+    site = history.site
+    assert site.last_with(0) is history.local and site.number("S0") == 0
+    number = site.number("R7")
+    assert site.last_with(number).revision == 79 and site.names[number] == "R7"
+    assert_array_equal(site.positions([0, number]), history.local.positions([0, 3]))
+    assert_array_equal(site.owner(2, [site.number("N"), number]), history.local.owner(2, [0, 3]))
+
+
+def test_an_edited_folder_is_compared_with_few_of_them(history, monkeypatch):
+    opened, open_files = [], revised.open_files
+    monkeypatch.setattr(revised, "open_files", lambda files: opened.append(files) or open_files(files))
+    files = history.revisions[555].files
+    assert history.matches(edited(files, b"\n", b"\n\n")) and not history.matches(edited(files, b"R55", b"X"))
+    assert len(opened) < 5
+
+
+def test_the_capped_reader_is_sent_no_history(history, monkeypatch):
+    jobs, in_a_child = [], previews._in_a_child
+    monkeypatch.setattr(previews, "_in_a_child", lambda job: jobs.append(job) or in_a_child(job))
+    files = edited(history.revisions[-1].files, b"old = 1099", b"old = 7")
+    changes = asyncio.run(previews.Previews().changes(history, files))
+    assert changes == ("channel strain, threshold: from 1099 to 7",) and len(pickle.dumps(jobs)) < 2000
+
+
+def test_only_the_revisions_that_touch_a_sensor_regauge_it(history):
+    sensors = np.array([1, history.site.number("R7")])
+    touched = [(site.revision, *np.flatnonzero(site.regauged(sensors))) for site in history.sites]
+    assert [each for each in touched if each[1:]] == [(70, 1)]
