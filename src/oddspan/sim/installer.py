@@ -18,7 +18,7 @@ from oddspan.net.health import hops_and_parents
 from oddspan.net.life import MOST_HOPS
 from oddspan.site.model import Site
 
-FLASH_VERSION: Final = 2
+FLASH_VERSION: Final = 3
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
 
 
@@ -37,7 +37,7 @@ class Installer:
             PlannedKit(settings, site.timed.extent) if settings.protocol == "planned" else self.kit
         )
         self._editions: Editions = before._editions if before else Editions(site, self.kit.lay_out)
-        self._edition = self._editions.of(site, self.kit.lay_out) if before else self._editions.current
+        self._edition = self._editions.of(site) if before else self._editions.current
         self._addresses = site.addresses(nodes).tolist()
         gateways, sensors = nodes[nodes >= site.sensors], nodes[nodes < first.sensors]
         self._row = dict(
@@ -47,6 +47,10 @@ class Installer:
         """As installed. A later sensor's is in its flash."""
         self.survey = self._edition.layout.survey
         self.homes: list[int] = [row for row in np.unique(site.home_of(nodes)).tolist() if row >= 0]
+        for row in self._row.values() if site.revision else ():
+            # Now, and not in mid-round: its neighbours' sensors may come as guests.
+            if site.in_use([site.sensors + row])[0]:
+                self._edition.expected(self.survey(row).nodes[:-1].tolist())
 
     @cached_property
     def fingerprint(self) -> bytes:

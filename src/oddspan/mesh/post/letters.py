@@ -18,7 +18,7 @@ class Calibration(Struct, frozen=True, array_like=True):
     """A sensor without one has version 0, and reads as it was installed."""
 
     version: int
-    """The last revision that changed anything in this sensor's flash. Each of its readings carries it."""
+    """How many revisions have changed anything in this sensor's flash. Each of its readings carries it."""
     lane: int
     zero: float
     resolution: float

@@ -42,8 +42,8 @@ class PostOffice:
         expected, outdated = edition.expected(fresh), []
         for sensor in fresh:
             want, held = expected[sensor], versions.get(sensor, 0)
-            # A later version than its own revision comes from a gateway that has learnt of one sooner.
-            if want is None or not want.valid_from <= held <= edition.revision:
+            # A later version than it expects comes from a gateway that has learnt of one sooner.
+            if want is None or not want.valid_from <= held <= want.calibration.version:
                 outdated.append(sensor)
             if want and held < want.calibration.version:
                 self._behind[sensor] = held
