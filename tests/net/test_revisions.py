@@ -70,6 +70,17 @@ def test_the_leader_sends_again_what_another_station_took_away(site):
     assert follower.history.site.revision == 2
 
 
+def test_a_revision_that_crosses_an_order_to_forget_comes_again(site):
+    dispatch, follower = Dispatch(history_of(site, 1, 2)), Follower(site)
+    converse(dispatch, follower, 3)
+    dispatch.follow(log := history_of(site, 1, 2, 3), 0)
+    dispatch.fill(0, crossing := StationToGateway())
+    follower.take(StationToGateway(kept=1))
+    follower.take(crossing)
+    converse(dispatch, follower, 1)
+    assert follower.history.digests == log.digests
+
+
 def test_no_message_grows_with_the_history(site, monkeypatch):
     monkeypatch.setattr(revisions, "BATCH_BYTES", 1000)
     log, follower = history_of(site, *range(1, 40)), Follower(site)

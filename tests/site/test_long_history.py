@@ -4,6 +4,7 @@ import asyncio
 import gc
 import pickle
 import zlib
+from functools import reduce
 
 import numpy as np
 import pytest
@@ -58,6 +59,20 @@ def test_an_edited_folder_is_compared_with_few_of_them(history, monkeypatch):
     files = history.revisions[555].files
     assert history.matches(edited(files, b"\n", b"\n\n")) and not history.matches(edited(files, b"R55", b"X"))
     assert len(opened) < 5
+
+
+def test_a_start_reads_no_table_of_a_revision_that_was_saved_with_its_effect(history, monkeypatch):
+    drafted = history.first(1)
+    for revision in history.revisions[1:32]:
+        drafted = drafted.then(drafted.draft(revision.files))
+    monkeypatch.delattr(revised, "open_files")
+    started = reduce(History.then, drafted.revisions[1:], History.begin(history.local))
+    for site, own in zip(started.sites, history.sites, strict=False):
+        nodes = np.arange(len(own.names))
+        assert (site.names, site.roster, site.resurveyed) == (own.names, own.roster, own.resurveyed)
+        assert_array_equal(
+            [site.owner(2, nodes), site.home_of(nodes)], [own.owner(2, nodes), own.home_of(nodes)]
+        )
 
 
 def test_the_capped_reader_is_sent_no_history(history, monkeypatch):

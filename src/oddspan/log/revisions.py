@@ -35,6 +35,7 @@ class _Record(Struct, frozen=True, array_like=True, tag="revision"):
     comment: str
     scripted: int | None
     operator: str = ""
+    effect: list[str] = []
 
 
 def revision_id(number: int) -> str:
@@ -43,19 +44,23 @@ def revision_id(number: int) -> str:
 
 def notes_of(revision: Revision) -> list[tuple[str, bytes]]:
     """Ids and bodies, to be saved in this order."""
-    notes, pieces = [], dict[FileName, list[str]]()
-    for name, data in sorted(revision.files.packed.items()):
-        for start in range(0, len(data), PIECE_BYTES):
-            body = msgspec.msgpack.encode(_Piece(data[start : start + PIECE_BYTES]))
-            notes.append((f"piece-{hashlib.sha256(body).hexdigest()}", body))
-            pieces.setdefault(name, []).append(notes[-1][0])
+    notes: list[tuple[str, bytes]] = []
+
+    def in_pieces(data: bytes) -> list[str]:
+        starts = range(0, len(data), PIECE_BYTES)
+        bodies = [msgspec.msgpack.encode(_Piece(data[start : start + PIECE_BYTES])) for start in starts]
+        ids = [f"piece-{hashlib.sha256(body).hexdigest()}" for body in bodies]
+        notes.extend(zip(ids, bodies, strict=True))
+        return ids
+
     record = _Record(
         revision.files.folder_name,
-        pieces,
+        {name: in_pieces(data) for name, data in sorted(revision.files.packed.items())},
         revision.changes,
         revision.comment,
         revision.scripted,
         revision.operator,
+        in_pieces(revision.effect),
     )
     return [*notes, (revision_id(revision.number), msgspec.msgpack.encode(record))]
 
@@ -75,7 +80,8 @@ def read_revisions(reader: Reader, first: int = 0) -> Iterator[Revision]:
     while note := reader.note(revision_id(first)):
         record = msgspec.msgpack.decode(note.body, type=_Record)
         files = SiteFiles(record.folder_name, {name: file(tuple(ids)) for name, ids in record.pieces.items()})
-        yield Revision(first, files, record.changes, record.comment, record.scripted, record.operator)
+        said = record.changes, record.comment, record.scripted, record.operator
+        yield Revision(first, files, *said, file(tuple(record.effect)))
         first += 1
 
 

@@ -91,7 +91,7 @@ class Dispatch:
                 name: b"" if before.get(name) == data else data
                 for name, data in revision.files.packed.items()
             }
-            size += sum(map(len, packed.values()))
+            size += sum(map(len, packed.values())) + len(revision.effect)
             if reply.revisions and size > BATCH_BYTES:
                 break
             files = SiteFiles(revision.files.folder_name, packed)
@@ -116,7 +116,7 @@ class Follower:
         for notice in reply.revisions:
             history, revision, number = self.history, notice.revision, notice.revision.number
             if not 0 <= number <= len(self.due):
-                raise DecodeError("a revision that does not follow the last")
+                break  # Another station has had it forget some. They come again once it has reported that.
             before = history.revisions[number - 1].files.packed if number else {}
             packed = {name: data or before.get(name, b"") for name, data in revision.files.packed.items()}
             if number < len(self.due) and packed == history.revisions[number].files.packed:

@@ -32,6 +32,8 @@ class Revision(Struct, frozen=True, array_like=True):
     """The round of the `revisions/ROUND/` that it comes from. No earlier round is judged under it."""
     operator: str = ""
     """Who saved it."""
+    effect: bytes = b""
+    """What it changed, as `RevisedSite` packs it. If empty, that is worked out from the tables."""
 
 
 @dataclass(frozen=True)
@@ -87,7 +89,10 @@ class History:
         before = {data: data for data in self.revisions[-1].files.packed.values()}
         packed = {name: before.get(data, data) for name, data in revision.files.packed.items()}
         revision = structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
-        site, digest = RevisedSite(revision.files, self.site, self.local), _digest(self.digests[-1], revision)
+        site, digest = (
+            RevisedSite(revision.files, self.site, self.local, effect=revision.effect),
+            _digest(self.digests[-1], revision),
+        )
         return type(self)(
             self.local, (*self.revisions, revision), (*self.sites, site), (*self.digests, digest)
         )
@@ -100,7 +105,8 @@ class History:
         if scripted is None:
             _require_sound_k(site, self.site)
             _require_readings(site, self.site)
-        return Revision(len(self.revisions), files, tuple(differences(self.site, site)), comment, scripted)
+        changes = tuple(differences(self.site, site))
+        return Revision(len(self.revisions), files, changes, comment, scripted, effect=site.effect)
 
     def require_round(self, site: Site) -> None:
         if site.round_slots != self.site.round_slots:

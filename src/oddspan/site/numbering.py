@@ -10,11 +10,13 @@ A Numbering holds only what is new since the one before, so a long history takes
 
 from functools import cached_property
 from itertools import count, filterfalse
+from typing import Self
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
-from oddspan.site.model import Links, Site, edges_of, within
+from oddspan.site.model import Site, edges_of, within
 
 Ints = NDArray[np.int64]
 Key = tuple[bool, str]
@@ -25,28 +27,51 @@ def _keys_of(site: Site) -> list[Key]:
     return [(node >= site.sensors, name) for node, name in enumerate(site.names)]
 
 
-class Numbering:
-    """For the nodes of `listed`, which follows `previous`. `before` is the latter's, if it has one."""
+class Turnover(Struct, array_like=True):
+    """What is new in one revision's numbers."""
 
-    def __init__(self, first: Site, before: "Numbering | None", previous: Site, listed: Site) -> None:
-        self._first, self._before = first, before
-        self._newcomers: list[Key] = []
-        known = self._known()
-        self._newcomers = [key for key in _keys_of(listed) if key not in known]
-        keys = [*known, *self._newcomers]
-        self.sensors = 1 + max(address for address, (gateway, _) in enumerate(keys) if not gateway)
-        self._gateways = np.flatnonzero([gateway for gateway, _ in keys])
-        self.gateways, self._count = len(self._gateways), len(keys)
-        used = np.zeros(self.sensors + self.gateways, bool)
-        used[self.numbers(listed)] = True
-        self._edges = edges_of(used)
+    newcomers: list[Key]
+    used: list[int] = []
+    """The nodes, as starts and stops in turn."""
+    left: dict[int, tuple[float, float, float]] = {}
+    """The addresses that it retires, and where they were."""
+    rows: list[int] = []
+    anchors: list[int] = []
+    """For each newcomer, an older address whose host it goes to, or -1."""
+
+
+class Numbering:
+    def __init__(self, first: Site, before: "Numbering | None", turnover: Turnover) -> None:
+        self._first, self._before, self.turnover = first, before, turnover
+        older = before._count if before else first.sensors + first.gateways
+        is_gateway = np.array([gateway for gateway, _ in turnover.newcomers], bool)
+        gateways = before._gateways if before else np.arange(first.sensors, older)
+        self._gateways: Ints = np.append(gateways, older + np.flatnonzero(is_gateway))
+        self._count: int = older + len(is_gateway)
+        self.gateways = len(self._gateways)
+        self.sensors: int = max(
+            [(before or first).sensors, *(older + 1 + np.flatnonzero(~is_gateway)).tolist()]
+        )
+        self._edges, self.rows = np.array(turnover.used, np.int64), turnover.rows
+
+    @classmethod
+    def after(cls, first: Site, before: "Numbering | None", previous: Site, listed: Site) -> Self:
+        """For the nodes of `listed`, which follows `previous`. `before` is the latter's, if it has one."""
+        known = cls(first, before, Turnover([]))._known()
+        draft = cls(first, before, Turnover([key for key in _keys_of(listed) if key not in known]))
+        numbers, used = draft.numbers(listed), np.zeros(draft.sensors + draft.gateways, bool)
+        used[numbers] = True
         old = np.arange(previous.sensors + previous.gateways)
-        was, now = previous.in_use(old), self._nodes(previous.addresses(old))
-        left = old[was & ~used[now]]
-        self._left = previous.addresses(left), previous.positions(left)
-        """Those that it retires, and where they were."""
-        self.rows = self._rows(previous, used[self.sensors :])
-        self._anchors = np.empty(0, np.int64)
+        left = old[previous.in_use(old) & ~used[draft._nodes(previous.addresses(old))]]
+        places = zip(previous.addresses(left).tolist(), previous.positions(left).tolist(), strict=True)
+        turnover = Turnover(
+            draft.turnover.newcomers,
+            edges_of(used).tolist(),
+            {address: (x, y, z) for address, (x, y, z) in places},
+            draft._rows(previous, used[draft.sensors :]),
+            draft._anchors(listed, draft.addresses(numbers)),
+        )
+        return cls(first, before, turnover)
 
     def _chain(self) -> list["Numbering"]:
         chain = [self]
@@ -55,7 +80,7 @@ class Numbering:
         return chain[::-1]
 
     def _known(self) -> dict[Key, int]:
-        keys = _keys_of(self._first) + [key for each in self._chain() for key in each._newcomers]
+        keys = _keys_of(self._first) + [key for each in self._chain() for key in each.turnover.newcomers]
         return {key: address for address, key in enumerate(keys)}
 
     def _nodes(self, addresses: Ints) -> Ints:
@@ -96,24 +121,23 @@ class Numbering:
         """By node. Right for the retired ones alone."""
         positions = np.zeros((self._count, 3))
         for each in self._chain():
-            positions[each._left[0]] = each._left[1]
+            for address, position in each.turnover.left.items():
+                positions[address] = position
         return positions[self.addresses(np.arange(self.sensors + self.gateways))]
 
-    @property
-    def newcomers(self) -> Ints:
-        return self._nodes(np.arange(self._count - len(self._newcomers), self._count))
-
-    def anchor(self, links: Links) -> None:
-        """Tie each newcomer to an older node that its `links` lead to, whose host it then goes to."""
-        older = self._count - len(self._newcomers)
-        anchors = np.append(np.arange(older), np.full(len(self._newcomers), -1))
-        tails, heads = (
-            self.addresses(np.append(links.a, links.b)),
-            self.addresses(np.append(links.b, links.a)),
-        )
+    def _anchors(self, listed: Site, addresses: Ints) -> list[int]:
+        """A newcomer is tied to an older node that its links lead to."""
+        if (older := self._count - len(self.turnover.newcomers)) == self._count:
+            return []
+        links = listed.links(np.flatnonzero(addresses >= older))
+        a, b = np.sort(self._nodes(addresses[np.array([links.a, links.b])]), axis=0)
+        order = np.lexsort((b, a))
+        a, b = self.addresses(a[order]), self.addresses(b[order])
+        tails, heads = np.append(a, b), np.append(b, a)
+        anchors = np.append(np.arange(older), np.full(self._count - older, -1))
         while (edge := (anchors[tails] >= 0) & (anchors[heads] < 0)).any():
             anchors[heads[edge]] = anchors[tails[edge]]
-        self._anchors = anchors[older:].copy()
+        return list(anchors[older:].tolist())
 
     def owners(self, hosts: int, cut_across: bool) -> Ints:
         """By node. A node stays on its first host for ever."""
@@ -121,6 +145,6 @@ class Numbering:
         count = first.sensors + first.gateways
         owners[:count] = first.owner(hosts, np.arange(count), cut_across)
         for each in self._chain():
-            anchors = each._anchors
+            anchors = np.array(each.turnover.anchors, np.int64)
             owners[each._count - len(anchors) : each._count] = np.where(anchors < 0, 0, owners[anchors])
         return owners[self.addresses(np.arange(self.sensors + self.gateways))]

@@ -6,6 +6,7 @@ tables are large, so only the few revisions that were last asked for hold them. 
 
 import logging
 import threading
+import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -14,6 +15,7 @@ from itertools import count
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+from msgspec import DecodeError, Struct, msgpack
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
@@ -21,7 +23,7 @@ from oddspan.site.files import SiteFiles
 from oddspan.site.formats.events import read_events
 from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import SPARE_HOPS, Event, Links, Readings, Site, edges_of, within
-from oddspan.site.numbering import Numbering
+from oddspan.site.numbering import Numbering, Turnover
 from oddspan.site.recording import Gauges
 
 log = logging.getLogger(__name__)
@@ -32,6 +34,18 @@ Ints = NDArray[np.int64]
 OPEN_REVISIONS: Final = 8
 """Beside the last two."""
 _TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "names", "order", "channel_of", "events"]
+
+
+class _Effect(Struct, array_like=True):
+    """Saved with a revision, so that a start need not read the tables of every one."""
+
+    tables_digest: bytes
+    turnover: Turnover | None
+    regauged: list[int] | None
+    """Sensors, as starts and stops in turn. None for a generated site."""
+    resurveyed: bool
+    retimed: bool
+    home: bytes | None
 
 
 class _Listing(NamedTuple):
@@ -65,7 +79,12 @@ class RevisedSite(Site):
     """`local` gives readings and events. A draft comes with `listed`: its files as a site by themselves."""
 
     def __init__(
-        self, files: SiteFiles, previous: Site | None, local: Site, listed: Site | None = None
+        self,
+        files: SiteFiles,
+        previous: Site | None,
+        local: Site,
+        listed: Site | None = None,
+        effect: bytes = b"",
     ) -> None:
         super().__init__(local.folder, listed.settings if listed else settings_of(files), {})
         self.previous, self._local, self.files, self.endless = previous, local, files, local.endless
@@ -81,11 +100,12 @@ class RevisedSite(Site):
         self._twin: Site = self
         """The first of the last revisions that differ in nothing but queries, units, alarms and the like."""
         self._regauged: Ints | None = None
+        self._effect: _Effect | None = None
         self.recording = (previous or local).recording
         if previous:
             self.lanes = _lanes(previous, [channel.name for channel in self.channels])
             self.lane_count = max(previous.lane_count, max(self.lanes) + 1)
-            self._follow(previous, earlier._twin if earlier else previous)
+            self._follow(previous, earlier._twin if earlier else previous, effect)
         else:
             self._count(self._listed)
             self.tables_digest = self._listed.tables_digest
@@ -96,28 +116,45 @@ class RevisedSite(Site):
         self.sensors, self.gateways, self.rows = nodes.sensors, nodes.gateways, nodes.rows
         self.renumbered = self._numbering is not None
 
-    def _follow(self, previous: Site, twin: Site) -> None:
-        """Work out what has changed, while both revisions' tables are at hand."""
+    def _work_out(self, previous: Site, twin: Site) -> _Effect:
+        """While both revisions' tables are at hand."""
+        listed = self._listed
+        if previous.renumbered or not listed.has_nodes_of(self._first):
+            self._numbering = Numbering.after(self._first, self._numbering, twin, listed)
+        self._count(self._numbering or previous)
+        resurveyed, tabled = self._is_resurveyed(twin), not self._vast
+        return _Effect(
+            listed.tables_digest,
+            self._numbering.turnover if self._numbering else None,
+            edges_of(self._differ(twin, np.arange(self.sensors))).tolist() if tabled else None,
+            resurveyed,
+            resurveyed and self.extent.hops > previous.timed.extent.hops + SPARE_HOPS,
+            self._listed_home().astype("<i4").tobytes() if resurveyed and tabled else None,
+        )
+
+    def _follow(self, previous: Site, twin: Site, packed: bytes) -> None:
+        before = self._numbering
         if _basis(self) == _basis(previous):
-            self._twin, self._regauged, self.resurveyed = twin, np.empty(0, np.int64), False
-            self._count(previous)
-            self.tables_digest = previous.tables_digest
+            self._twin, effect = twin, _Effect(previous.tables_digest, None, [], False, False, None)
+        elif packed:
+            try:
+                effect = msgpack.decode(zlib.decompress(packed), type=_Effect)
+            except (zlib.error, DecodeError) as error:
+                raise UserError(f"revision {self.revision} is damaged: {error}") from None
         else:
-            listed = self._listed
-            self.tables_digest = listed.tables_digest
-            if previous.renumbered or not listed.has_nodes_of(self._first):
-                self._numbering = Numbering(self._first, self._numbering, twin, listed)
-            self._count(self._numbering or previous)
-            if self._numbering and len(newcomers := self._numbering.newcomers):
-                self._numbering.anchor(self.links(newcomers))
-            if not self._vast:
-                self._regauged = edges_of(self._differ(twin, np.arange(self.sensors)))
-            self.resurveyed = self._is_resurveyed(twin)
-        self.timed = previous.timed
-        if self.resurveyed and self.extent.hops > self.timed.extent.hops + SPARE_HOPS:
-            self.timed = self
+            self._effect = effect = self._work_out(previous, twin)
+        self._numbering = Numbering(self._first, before, effect.turnover) if effect.turnover else before
+        self._count(self._numbering or previous)
+        self.tables_digest, self.resurveyed = effect.tables_digest, effect.resurveyed
+        self._regauged = None if effect.regauged is None else np.array(effect.regauged, np.int64)
+        self.timed = self if effect.retimed else previous.timed
         if not self._vast:
-            self.home = self._listed_home() if self.resurveyed else previous.home
+            self.home = previous.home if effect.home is None else np.frombuffer(effect.home, "<i4")
+
+    @property
+    def effect(self) -> bytes:
+        """What it has changed, if that took its tables to work out."""
+        return zlib.compress(msgpack.encode(self._effect)) if self._effect else b""
 
     @property
     def _vast(self) -> bool:
