@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import played, unreached
 from oddspan.net import health
 from oddspan.net.health import Gauge
@@ -92,3 +93,17 @@ def test_a_record_goes_on_from_its_dump_and_gives_a_new_sensor_the_usual_past():
     assert np.array(later.loads(SENSORS, RINGS)) == pytest.approx(np.array(whole.loads(SENSORS, RINGS)))
     later.grow(len(RINGS) + 1)
     assert later.mean_uc()[-1] == IDLE_UC
+
+
+def test_a_relay_that_was_relieved_after_two_shifts_is_not_taken_for_one_that_never_is():
+    assert projection(3 * SHIFT, lambda number: 20 if number < 2 * SHIFT else 21) < SHIFT_UC / 4
+
+
+@known_issue(
+    "a short record cannot tell a relay that takes more than its share from one whose turn came early"
+)
+def test_a_life_is_not_overstated_where_turns_are_uneven():
+    def on_shift(number):
+        return 20 if number // SHIFT % 4 == 0 else 21 + number // SHIFT % 20
+
+    assert projection(WHOLE_ROUNDS, on_shift) < 1.1 * projection(8 * SHIFT, on_shift)

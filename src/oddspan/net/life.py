@@ -32,6 +32,7 @@ MOST_HOPS: Final = 256
 """A ring's number is its gateway's row times this, plus its hops."""
 _STRETCHES: Final = 8
 """The record is cut into at least half as many equal stretches."""
+_MANY_STRETCHES: Final = 7
 _RESTED_SHIFTS: Final = 3
 """In a record of so many shifts, a relay that can be relieved has been."""
 _MARGIN_DEVIATIONS: Final = 2
@@ -143,9 +144,14 @@ class ChargeRecord:
         return np.asarray((self._stretches_uc.sum(axis=0) - excess_uc) / max(1, self.rounds))
 
     def _quiet_uc(self) -> Floats:
-        """The mean of its second cheapest stretch. The cheapest is often just a lucky one."""
-        whole = np.sort(self._stretches_uc[: max(1, self.rounds // self._stretch_rounds)], axis=0)
-        return np.asarray(whole[len(whole) // 4] / self._stretch_rounds)
+        """The mean of its cheapest stretch. Among many that is often just a lucky one, so then the second.
+
+        The last counts once it is half full, as a relay may only just have been relieved.
+        """
+        lengths = (self.rounds - self._stretch_rounds * np.arange(_STRETCHES)).clip(1, self._stretch_rounds)
+        counted = max(1, int(self.rounds / self._stretch_rounds + 0.5))
+        means_uc = np.sort((self._stretches_uc / lengths[:, None])[:counted], axis=0)
+        return np.asarray(means_uc[counted // _MANY_STRETCHES])
 
 
 def years_of(charge_uc: float, site: Site) -> float:
