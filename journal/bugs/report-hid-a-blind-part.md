@@ -10,5 +10,6 @@
 channel is a gap, with its place and time. The opening says "all the time" only if no reading was missed. Counting every
 thin round, as the dashboard's banner does, was rejected: poor links would make 0% of a site whose sensors are all heard
 within a minute. Availability is now lower for periods with such a loss.
+Half of 100 sensors in a row are a gap too, as one span of a long bridge is under 5% of any channel.
 
 **Test.** `tests/web/test_report_truth.py`.

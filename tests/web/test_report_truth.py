@@ -2,15 +2,18 @@
 
 import re
 from html import unescape
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 import oddspan
+from harness.known import known_issue
 from harness.sites import write_site
 from harness.web.fake import served
 from harness.web.helpers import small_site, with_sensor
 from oddspan.errors import UserError
+from oddspan.log.decision import ranges
 from oddspan.report.page import report
 from tests.web import dashboard
 from tests.web.test_report import act, save_from
@@ -137,3 +140,23 @@ def test_a_lost_part_keeps_its_place_though_it_leaves_a_channel_too_few_readings
         text = words(cluster)
     assert re.search("The longest loss of a part was of 30 sensors at x .*?, for 4 min", text)
     assert "Too few readings to judge: vibration" in text and "A part was still blind at the end" in text
+
+
+def test_a_blind_stretch_is_a_gap_however_small_a_share_of_a_long_bridge(tmp_path):
+    site = dashboard.bridge(tmp_path)
+    along = np.argsort(site.positions(np.arange(site.sensors))[:, 0])
+    with served(site, tmp_path) as cluster:
+        cluster.save(unreached=ranges(sorted(along[::60].tolist())), times=5)
+        assert "Availability 100%" in words(cluster)
+        cluster.save(unreached=ranges(sorted(along[3000:3120].tolist())), times=5)
+        assert re.search("a part was of 120 sensors.*Availability 50.00%", words(cluster))
+
+
+@known_issue("an earlier version's run has no roster, from which to tell a small channel from a blind one")
+def test_a_small_channel_is_no_gap_in_an_earlier_versions_run(tmp_path):
+    site = small_site(tmp_path)
+    with served(site, tmp_path) as cluster:
+        cluster.edit(toml={f"k = {site.channels[1].k}": "k = 20"})
+        cluster.save(too_few=[1], unreached=[(0, 1)], times=6)
+        with patch.object(oddspan.Results, "layout", return_value=None):
+            assert "Availability 100%" in words(cluster)

@@ -15,11 +15,16 @@ _MOST_SHARE: Final = 0.05
 _FEW: Final = 5
 _FEW_SHARE: Final = 0.25
 """So many dead sensors are no part of the structure, unless they are over this share of a small channel."""
+_STRETCH: Final = 100
+"""Sensors in a row along the structure. Half of them are a part, however many more the site has."""
 _LASTING_ROUNDS: Final = 3
 _LASTING_S: Final = 90
 """A sensor that is back sooner than either has only met a poor link."""
 _UNKNOWN: Final = None
 """The channel of a sensor that the layout lacks, as that is a sample, or as an earlier version kept none."""
+
+_Group = str | int | None
+"""A channel by its name, or a stretch by its number."""
 
 
 class Part(NamedTuple):
@@ -37,13 +42,19 @@ class Roster:
         self.channels = {
             name: revision.channels[at].name for name, at in zip(own.names, own.channel, strict=True)
         }
-        self.sizes = Counter[str | None](self.channels.values())
+        along = max(own.x, own.y, key=lambda axis: max(axis, default=0) - min(axis, default=0))
+        many, order = max(1, len(along) // _STRETCH), np.argsort(along, kind="stable").tolist()
+        self.stretches = {own.names[at]: rank * many // len(order) for rank, at in enumerate(order)}
+        self.sizes = Counter[_Group]([*self.channels.values(), *self.stretches.values()])
         self.sizes[_UNKNOWN] = revision.sensors - len(own.names)
         self.whole = not self.sizes[_UNKNOWN]
         self.small = {
             each.name for each in revision.channels if self.whole and self.sizes[each.name] <= each.k
         }
         """The channels that have too few sensors to be judged even when none is missing."""
+
+    def groups(self, name: str) -> tuple[_Group, ...]:
+        return (self.channels[name], self.stretches[name]) if name in self.places else (_UNKNOWN,)
 
     def within(self, ranges: Sequence[tuple[int, int]]) -> list[Place]:
         places = list(self.places.values())
@@ -54,7 +65,7 @@ class Roster:
 class _Absence(NamedTuple):
     first: int
     exact_before: int
-    channel: str | None
+    groups: tuple[_Group, ...]
     place: Place | None
 
 
@@ -76,12 +87,12 @@ class Losses:
         self._exact = 0
         self._due = Counter[str]()
         self._revision = self._credited = 0
-        self._sizes: dict[int, Counter[str | None]] = {}
+        self._sizes: dict[int, Counter[_Group]] = {}
         self._revisions: dict[int, int] = {}
         """Of each exact round."""
         self._open: dict[str, _Absence] = {}
-        self._lasted: dict[tuple[str | None, range], dict[str, Place | None]] = defaultdict(dict)
-        self._blind: dict[int, set[str | None]] = defaultdict(set)
+        self._lasted: dict[tuple[_Group, range], dict[str, Place | None]] = defaultdict(dict)
+        self._blind: dict[int, set[_Group]] = defaultdict(set)
 
     def take(self, round: Round) -> None:
         self.last_heard = self.last_heard if round.status == "refused" else round
@@ -95,7 +106,7 @@ class Losses:
         self.small[round.revision] |= too_few & roster.small if missing else too_few
         self._end(self._open.keys() - missing, round.round)
         for name in missing.keys() - self._open:
-            where = roster.channels.get(name, _UNKNOWN), roster.places.get(name)
+            where = roster.groups(name), roster.places.get(name)
             self._open[name] = _Absence(round.round, self._exact, *where)
         self.missed.update(missing.keys())
         self._sizes[round.revision], self._revisions[round.round] = roster.sizes, round.revision
@@ -105,27 +116,31 @@ class Losses:
         self._credit()
         self._lasting = min(self._lasting, self._exact)
         self._end(list(self._open), max(self._revisions, default=0) + 1)
-        steps: dict[str | None, Counter[int]] = defaultdict(Counter)
-        for (channel, rounds), sensors in self._lasted.items():
-            steps[channel].update({rounds.start: len(sensors), rounds.stop: -len(sensors)})
-        for channel, own in steps.items():
+        steps: dict[_Group, Counter[int]] = defaultdict(Counter)
+        for (group, rounds), sensors in self._lasted.items():
+            steps[group].update({rounds.start: len(sensors), rounds.stop: -len(sensors)})
+        for group, own in steps.items():
             lost = 0
             for round, revision in self._revisions.items():
                 lost += own[round]
-                size = self._sizes[revision][channel]
-                many = lost > max(_MOST_SHARE * size, min(_FEW, _FEW_SHARE * size))
-                if many and channel not in self.small[revision]:
-                    self._blind[round].add(channel)
+                size = self._sizes[revision][group]
+                most = max(_MOST_SHARE * size, min(_FEW, _FEW_SHARE * size))
+                if (
+                    lost > (size / 2 if isinstance(group, int) else most)
+                    and group not in self.small[revision]
+                ):
+                    self._blind[round].add(group)
 
     def lacks_a_part(self, round: int) -> bool:
         return round in self._blind
 
     def part(self, rounds: range) -> Part:
         """What these rounds lacked, each of which lacks a part."""
-        channels = {channel for round in rounds for channel in self._blind[round]}
+        groups = {group for round in rounds for group in self._blind[round]}
+        groups |= {group + step for group in groups if isinstance(group, int) for step in (-1, 1)}
         lost: dict[str, Place | None] = {}
-        for (channel, own), sensors in self._lasted.items():
-            if channel in channels and own.start < rounds.stop and rounds.start < own.stop:
+        for (group, own), sensors in self._lasted.items():
+            if group in groups and own.start < rounds.stop and rounds.start < own.stop:
                 lost |= sensors
         return Part(len(lost), [place for place in lost.values() if place])
 
@@ -140,6 +155,7 @@ class Losses:
 
     def _end(self, names: Iterable[str], stop: int) -> None:
         for name in names:
-            first, exact_before, channel, place = self._open.pop(name)
+            first, exact_before, groups, place = self._open.pop(name)
             if self._exact - exact_before >= self._lasting:
-                self._lasted[channel, range(first, stop)][name] = place
+                for group in groups:
+                    self._lasted[group, range(first, stop)][name] = place
