@@ -11,8 +11,10 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from harness.sites import write_site
+from oddspan.sim.local import rare_collections
 from oddspan.site import revised
 from oddspan.site.files import SiteFiles
+from oddspan.site.formats.table import Table
 from oddspan.site.history import History, Revision
 from oddspan.site.tables import TableSite
 from oddspan.web import previews
@@ -37,11 +39,16 @@ def history(tmp_path_factory):
 
 
 def test_only_a_few_revisions_hold_their_tables(history):
-    for site in history.sites[::20]:
-        assert site.positions([1]).tolist() == history.local.positions([1]).tolist()
     gc.collect()
-    held = [each for each in gc.get_objects() if isinstance(each, TableSite) and "N" in each.names]
-    assert len(held) <= revised.OPEN_REVISIONS + 2
+    before = sum(isinstance(each, TableSite | Table) for each in gc.get_objects())
+    with rare_collections(6000):
+        for site in history.sites[::20]:
+            assert len(site.links([1]).a) == 1
+        held = [each for each in gc.get_objects() if isinstance(each, TableSite | Table)]
+    assert len(held) - before <= revised.OPEN_REVISIONS + 2
+    assert (
+        sum(isinstance(each, TableSite) and "N" in each.names for each in held) <= revised.OPEN_REVISIONS + 2
+    )
 
 
 def test_a_sensor_that_was_retired_long_ago_is_still_known(history):

@@ -1,6 +1,7 @@
 """A site whose roster, links and readings are tables in its folder."""
 
 import hashlib
+import weakref
 from datetime import datetime
 from functools import cached_property, partial
 from io import BytesIO
@@ -33,7 +34,9 @@ class TableSite(Site):
         self.names = self._roster.names
         self.sensors = len(self._roster.channel_of)
         self.gateways = len(self.names) - self.sensors
-        self._nodes = Index(self.names, "node", _LISTED_IN, self._passes_over)
+        # Without a cycle, a revision's tables go as soon as it lets them. A host seldom collects garbage.
+        own = weakref.proxy(self)
+        self._nodes = Index(self.names, "node", _LISTED_IN, lambda name: own._passes_over(name))
         self._owners: dict[tuple[int, bool], NDArray[np.int64]] = {}
         self._readings_path = files.get("readings.csv") or files.get("readings.parquet")
         self.gauges = Gauges(settings, self._roster)

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import BinaryIO, Final, TextIO
@@ -123,6 +124,13 @@ def check_size(path: Path, max_bytes: int) -> None:
         raise UserError(f"{path} is larger than the limit of {max_bytes:,} bytes")
 
 
+def _fills(headings: list[str], needed: list[list[str]], row: list[str]) -> bool:
+    """Not a method, as a table that referred to itself would keep a held file's bytes from being freed."""
+    cells = dict(zip(headings, row, strict=False))
+    filled = ["".join(cells.get(name, "") for name in spellings) for spellings in needed]
+    return all(filled) and any(map(of_a_record, filled))
+
+
 class Table:
     """A file whose header is the first row that has one of the spellings of each `needed` column.
 
@@ -161,11 +169,11 @@ class Table:
         self.title = self._cells(next(filter(str.strip, self._head), ""))
         self.numerals = Numerals(self.separator, stated.decimal_mark, stated.missing or ())
         self._odd_rows: dict[str, list[int]] = {}
-        self._is_record: Callable[[list[str]], bool] = self._fills_needed
+        self._is_record: Callable[[list[str]], bool] = partial(_fills, self.headings, self._needed)
         self._ended = True
         """The last line that was read has its end."""
         if not rank:
-            self.look_for_records(self._fills_needed)
+            self.look_for_records(self._is_record)
 
     @property
     def first_row(self) -> int:
@@ -210,11 +218,6 @@ class Table:
 
     def _cells(self, line: str) -> list[str]:
         return _row([line], self.separator)[0]
-
-    def _fills_needed(self, row: list[str]) -> bool:
-        cells = dict(zip(self.headings, row, strict=False))
-        needed = ["".join(cells.get(name, "") for name in spellings) for spellings in self._needed]
-        return all(needed) and any(map(of_a_record, needed))
 
     def _describes_columns(self, line: str) -> bool:
         cells = self._cells(line)
