@@ -39,16 +39,16 @@ def history(tmp_path_factory):
 
 
 def test_only_a_few_revisions_hold_their_tables(history):
+    def alive(kind):
+        return [each for each in gc.get_objects() if type(each) is kind]
+
     gc.collect()
-    before = sum(isinstance(each, TableSite | Table) for each in gc.get_objects())
+    tables = len(alive(Table))
     with rare_collections(6000):
         for site in history.sites[::20]:
             assert len(site.links([1]).a) == 1
-        held = [each for each in gc.get_objects() if isinstance(each, TableSite | Table)]
-    assert len(held) - before <= revised.OPEN_REVISIONS + 2
-    assert (
-        sum(isinstance(each, TableSite) and "N" in each.names for each in held) <= revised.OPEN_REVISIONS + 2
-    )
+        assert len(alive(Table)) == tables
+        assert sum("N" in site.names for site in alive(TableSite)) <= revised.OPEN_REVISIONS + 2
 
 
 def test_a_sensor_that_was_retired_long_ago_is_still_known(history):

@@ -66,6 +66,7 @@ class _Shelf:
 
     def add(self, site: "RevisedSite") -> None:
         with self._lock:
+            self._open.pop(site, None)
             self._open[site] = None
             for each in [each for each in self._open if abs(self.latest - each.revision) > 1][
                 :-OPEN_REVISIONS
