@@ -96,7 +96,7 @@ def test_reports_are_held_against_the_capacity_of_the_revision_in_force(tmp_path
         (tmp_path / "site.toml").read_text().replace("0.004", "0.04")
     )
     told = [[parts for _, parts in each.charges] for each in play(load_site(site.folder)).decisions]
-    assert max(chain(*told[18:])) < max(chain(*told[:15])) / 3
+    assert max(chain(*told[15:])) < max(chain(*told[:15])) / 3
 
 
 def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path):

@@ -56,8 +56,10 @@ class Reporter:
     def has_turn(self, number: int) -> bool:
         return not (number - self._node) % self._turns
 
-    def report(self) -> Steps[int | None]:
+    def report(self, revised_uc: float = 0) -> Steps[int | None]:
         """Call this in its turn. Returns the code of its charge, if it has anything to tell."""
+        if revised_uc not in (0, self._capacity_uc):
+            self._capacity_uc, self._owed = revised_uc, _NEWS_REPORTS
         before, self._spent_uc = self._spent_uc, (yield (CHARGE,))
         if self._spent_uc < before or self._low(self._spent_uc) > self._low(before):
             self._owed = _NEWS_REPORTS

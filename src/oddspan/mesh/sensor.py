@@ -155,7 +155,11 @@ class Sensor:
         link, relay, timeline = self.link, self.relay, self.link.timeline
         kind, value = self._entry(reading)
         feeds = relay.open({link.node * relay.kinds.count + kind: value})
-        if self._battery.has_turn(link.round) and (code := (yield from self._battery.report())) is not None:
+        revised_uc = self._sampled.capacity_uc if self._sampled else 0
+        if (
+            self._battery.has_turn(link.round)
+            and (code := (yield from self._battery.report(revised_uc))) is not None
+        ):
             relay.named |= relay.kinds.charge_note(link.node, code)
         if link.route.spine or relay.plan:
             duty: Duty | None = Duty(link, relay, self.memory).aggregate(feeds, None)

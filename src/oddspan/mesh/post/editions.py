@@ -6,6 +6,7 @@ it has sent.
 
 from bisect import bisect_right
 from collections.abc import Iterable
+from itertools import pairwise, repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -67,14 +68,19 @@ class Edition:
         site, changes = self._site, self.layout.changes(sensors)
         versions, valid_from = np.zeros((2, len(sensors)), np.int64)
         since = np.zeros((len(FIELDS), len(sensors)), np.int64)
-        for each in site.lineage()[1:]:
+        capacity_uc = 0.0
+        for before, each in pairwise(site.lineage()):
             regauged, masks = each.regauged(sensors), changes.get(each.revision)
-            versions += regauged if masks is None else regauged | (masks > 0)
+            if recharged := each.battery.capacity_uc != before.battery.capacity_uc:
+                capacity_uc = float(each.battery.capacity_uc)
+            versions += recharged | regauged | (masks is not None and masks > 0)
             valid_from[regauged] = versions[regauged]
             if masks is not None:
                 since = np.where(masks >> np.arange(len(FIELDS))[:, None] & 1, versions, since)
         gauges = site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)
-        calibrations = map(Calibration, versions.tolist(), *(column.tolist() for column in gauges))
+        calibrations = map(
+            Calibration, versions.tolist(), *(column.tolist() for column in gauges), repeat(capacity_uc)
+        )
         fields = ({name: at for name, at in zip(FIELDS, own, strict=True) if at} for own in since.T.tolist())
         return dict(
             zip(sensors.tolist(), map(Expected, calibrations, valid_from.tolist(), fields), strict=True)

@@ -22,6 +22,8 @@ class Calibration(Struct, frozen=True, array_like=True):
     lane: int
     zero: float
     resolution: float
+    capacity_uc: float = 0
+    """Of its battery, once a revision has changed that."""
 
 
 class Letter(NamedTuple):
@@ -35,6 +37,9 @@ class Letter(NamedTuple):
         out.number(calibration.lane)
         for value in calibration.zero, calibration.resolution:
             _write_decimal(out, value)
+        out.flag(bool(calibration.capacity_uc))
+        if calibration.capacity_uc:
+            _write_decimal(out, calibration.capacity_uc)
         out.flag(bool(self.around))
         for name in _FIELDS if self.around else ():
             out.flag(name in self.around)
@@ -45,9 +50,8 @@ class Letter(NamedTuple):
     @staticmethod
     def decode(data: bytes) -> "Letter":
         source, around = Reader(data), {}
-        calibration = Calibration(
-            source.number(), source.number(), _read_decimal(source), _read_decimal(source)
-        )
+        gauge = source.number(), source.number(), _read_decimal(source), _read_decimal(source)
+        calibration = Calibration(*gauge, _read_decimal(source) if source.flag() else 0)
         for name, kind in _FIELDS.items() if source.flag() else ():
             if source.flag():
                 try:
