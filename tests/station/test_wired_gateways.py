@@ -2,9 +2,15 @@
 
 import numpy as np
 
+from harness.known import known_issue
 from harness.paper_mesh import ROUND_SLOTS, PaperMesh
+from harness.sites import random_site
 from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
+from oddspan.mesh.wire import Answer, Ask
+from oddspan.net.config import Cluster, Station
+from oddspan.net.port import GatewayToStation
+from oddspan.station.pacing import gateway_desk
 from tests.station.test_conductor import paced
 
 STEPS = np.arange(12.0)
@@ -22,3 +28,19 @@ def test_the_others_are_asked_in_time_though_one_is_always_nearly_a_round_late()
         decision, said = paced(mesh, before=slow, steps=STEPS)
         assert set(members(decision.unreached)) <= set(range(6, 12)) and decision.covered
         assert min(slot for row, slot, _ in said if row == 0) % ROUND_SLOTS < 0.7 * ROUND_SLOTS
+
+
+@known_issue("a station's clock moves only when a wired gateway reports, once a second")
+def test_a_gateway_without_a_plan_is_asked_in_time_though_no_report_moves_the_clock(tmp_path):
+    site = random_site(tmp_path, "star", 8, gateways=2, round_seconds=2)
+    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2), site)
+    desk.lead(3, 0)
+    desk.receive(1, GatewayToStation(0), 0)
+    desk.receive(0, GatewayToStation(5, told=[Answer(0, 0, 5, [], [], [], [], [], 0, 0)]), 0.05)
+    desk.receive(0, GatewayToStation(105), 1.05)
+
+    def words(now_s):
+        return [word for _, reply in desk.drain(now_s)[0] for _, _, word in reply.words]
+
+    assert not words(1.05)
+    assert [type(word) for word in words(1.3)] == [Ask]
