@@ -18,6 +18,7 @@ from harness.web.fake import as_watched, decide, decide_exactly
 from harness.web.helpers import bridge
 from oddspan.alarms import homes, rules, severity
 from oddspan.alarms.rules import Tracker
+from oddspan.alarms.warmth import Warmth
 from oddspan.alarms.watched import wanted
 from oddspan.site.load import load_site
 from oddspan.site.settings import AlarmSettings
@@ -33,13 +34,13 @@ def delays(site, rounds):
         site.alarms = AlarmSettings(on, off)
         print(f"  on {on}, off {off}: {outcome(site, decisions, rows)}")
     site.alarms = AlarmSettings()
-    for version in 1, 2:
+    for version in 1, 2, 3:
         former = [replace(each, version=version) for each in decisions]
         print(f"  the rules of version {version}: {outcome(site, former, rows)}")
     rivals = [(rules, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
     rivals += [(severity, "CREEP_ROUNDS", rounds) for rounds in (1, 16, 10**9)]
     rivals += [(homes, "SLACK", thresholds) for thresholds in (1, 2)]
-    rivals += [(homes.Home, "take_drift", lambda _: None), (homes.Home, "follow", lambda *_: None)]
+    rivals += [(Warmth, "take_drift", lambda _: None), (Warmth, "follow", lambda *_: None)]
     for owner, name, value in rivals:
         with patch.object(owner, name, value):
             print(f"  {name} = {'off' if callable(value) else value}: {outcome(site, decisions, rows)}")

@@ -104,7 +104,8 @@ def decide_exactly(site, number, steps, unreached=()):
 
 def as_watched(site, decision, steps, sensors):
     """Gives a true decision what a station adds: the values of these sensors, and its histograms."""
-    steps, histograms = np.asarray(steps, float), []
+    steps, histograms = np.array(steps, float), []
+    steps[list(members(decision.unreached))] = np.nan
     for index, channel in enumerate(site.channels):
         own, width = steps[(site.channel_of == index) & np.isfinite(steps)], channel.threshold_steps or 1
         cells = zip(*np.unique(own // width * width, return_counts=True), strict=True)

@@ -205,6 +205,7 @@ def test_a_saved_value_of_a_sensor_beyond_the_roster_stops_nothing(cluster):
 
 
 def test_an_alarm_awaits_its_value_while_other_sensors_values_come(cluster):
+    cluster.save(values=[Value(4, 3000, 1)])
     cluster.save(outliers={4: (4000, 1000)}, times=3)
     cluster.save(values=[Value(20, 3000, 1)], times=30)
     assert alarm(cluster)["state"] == "new"

@@ -17,6 +17,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.api.models import ActionKind
 from oddspan.log.decision import ranges
+from oddspan.log.values import Value
 from oddspan.web import service
 
 ALARM = "outlier-4-2"
@@ -424,6 +425,11 @@ def test_stations_agree_however_they_read_the_log(tmp_path):
     with served(small_site(tmp_path), tmp_path, stations=2) as cluster:
         cluster.stop(1)
         busy_log(cluster, 1, 700)
+        cluster.save(outliers={4: (4000, 1000)}, times=3)
+        cluster.save(values=[Value(4, 5000, 1)], times=10)
+        own = answered(f"{cluster.urls[0]}/api/sensor", name="S4")["alarms"]
+        hidden = next(each["id"] for each in own if each["kind"] == "outlier")
+        cluster.save_note(encode_note(Act(b"reset", (hidden,), "", "", reset=True)))
         cluster.start(1)
         assert states(cluster.urls[0]) == states(cluster.urls[1])
     dumps = []

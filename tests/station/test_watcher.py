@@ -79,7 +79,7 @@ def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_
 
 
 @pytest.mark.parametrize(
-    ("most", "neighbours", "sensors"), [(0, 3, ()), (100, 0, (9, 20)), (3, 1, (9, 20, 7))]
+    ("most", "neighbours", "sensors"), [(0, 3, ()), (100, 0, (9, 20)), (3, 1, (9, 20, 18))]
 )
 def test_a_site_sets_the_lists_length_and_the_number_of_neighbours(tmp_path, most, neighbours, sensors):
     site = line_site(tmp_path, watched_sensors=most, watched_neighbours=neighbours)

@@ -1,153 +1,209 @@
-"""Whether a sensor that is no longer an outlier has come back, or is only hidden.
+"""Whether a sensor that is no longer an outlier has come back, or is only hidden. Everything is in steps.
 
 A reading stops being an outlier when k others lie near it. That is no cure if it has slid into another crowd,
-as a slack hanger does into the deck's, or if others have failed in the same way. So each outlier has a
-*home*: the values at which it counts as back. Temperature moves that as it moves the sensor's neighbours.
+as a slack hanger does into the deck's, or if others have failed in the same way. So it is back only when its
+own saved value is at *home*, a closed span that moves with temperature. Home rests on one of these:
 
-Home lies where the sensor's value was before it leapt, if a round has saved that. Otherwise it lies where the
-nearest crowd was when the alarm rose. Everything is in steps.
+1. Its own value from before it was listed.
+2. Its channel's only crowd, if that is narrow and the channel is known to have no other.
+3. The one crowd whose count fell as it became an outlier, if that is narrow.
+
+Where none tells, home is unknown: a hanger that fell to beside the deck reads like a deck gauge that rose.
+A sensor that has not moved is also back if the listing is shown not to have been its own doing.
 """
 
-import math
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Sequence
 from statistics import median
-from typing import Final, Literal, Self
+from typing import Final, Literal, NamedTuple, Self
 
 from msgspec import Struct, field
 
-from oddspan.log.decision import Band, Outlier
+from oddspan.alarms.judged import Span
+from oddspan.alarms.revised import Cause
+from oddspan.alarms.warmth import LEAP, Warmth
+from oddspan.log.decision import Outlier, Ranges, ranges
 from oddspan.log.values import Value
 
 SLACK: Final = 1.5
-"""So many thresholds short of home count as back, or a quarter of the way if that is more.
+"""So many thresholds from home count as back.
 
 With less, traffic keeps alarms standing. With more, smaller losses go unseen.
 """
-LEAP: Final = 2
-"""In thresholds. A smaller move between two rounds may be traffic, and does not show where home is."""
+DEPTH: Final = 5
+"""So many thresholds into its crowd a home reaches. The last value before a listing is often at the edge."""
 MOST_HIDERS: Final = 20
 
-Hiding = Literal["moved", "joined", "hides"]
+Hiding = Literal["moved", "joined", "hides", "unknown", "unwatched"]
 WORDS: Final[dict[Hiding, str]] = {
     "moved": "no longer an outlier, because it now reads like {}; its own value has not come back",
     "joined": "no longer an outlier, because {} now read like it; its own value has not come back",
     "hides": "no outlier, but it has come to read like {}, and hides what is wrong with them",
+    "unknown": "no longer an outlier, because it now reads like {}; no earlier value shows whether it belongs"
+    " there, so reset the alarm if its value is right",
+    "unwatched": "no longer an outlier, but the watch list has had no room to fetch its value; end a pin, or"
+    " raise watched_sensors",
 }
 
 
-class Home(Struct):
-    low: float
-    high: float
-    """Its value is back if it lies between these, once `shift` is taken off."""
-    listed: Outlier
-    """As it last was an outlier."""
-    since: float
-    """The first such round under its present terms."""
+class Sighting(NamedTuple):
+    """A sensor as one round listed it."""
+
+    place: float
+    """Its value without temperature's shift."""
+    distance: float
+    missing: Ranges
+    """The sensors that the round cannot vouch for."""
+
+
+class Home(Struct, omit_defaults=True):
+    """Of a sensor that has an outlier alarm, or is on its way to one."""
+
+    threshold: float
+    first: Sighting
+    last: Sighting
+    """The last listing that was proved or, until there is one, the last of all."""
+    span: Span | None = None
+    crowd: Span | None = None
+    """Its channel's only crowd when it was first listed. That tells temperature too."""
+    crowded: bool = False
+    """A crowd lay at its home then, so it is back only in one."""
+    company: list[int] = field(default_factory=list)
+    """If it became an outlier without moving, the sensors that read like it before."""
+    warmth: Warmth = field(default_factory=Warmth)
+    proved: bool = False
     relieved: bool = False
-    """Since the last one, sensors have returned whose absence may explain it."""
-    was_away: bool = False
-    """It has been hidden before, so no return explains it."""
-    shift: float = 0
-    """How far its neighbours have moved."""
-    marked: float | None = None
-    """The shift when it was last listed, if its neighbours told it then."""
-    fresh: bool = False
-    """They have told it in this round."""
-    offsets: dict[int, float] = field(default_factory=dict)
-    """By neighbour, its value without the shift."""
+    """Its listings ended in the round in which missing sensors returned."""
+    cause: Cause | None = None
+    """What a revision has changed that could end the alarm. A listing under the new terms takes it back."""
+    vouched: float | None = None
+    """A place that an operator has declared right, or for which it is excused."""
+    hider: bool = False
+    """It has never been listed, but has come to hide a sensor that was."""
     unlisted: int = 0
-    """The rounds that have since judged it to be no outlier. The rest is about them."""
+    """The rounds that have judged it to be no outlier since it last was one."""
+    starved: int = 0
+    """Those of them since the last that saved its value."""
+    place: float = 0
+    """Its last known value, without temperature's shift."""
+    jump: float | None = None
+    """What its new zero adds to its value, until a round has shown whether it did."""
     away: bool | None = None
-    """None until its value is known."""
+    """None while it is listed, and until its value is known."""
     hiding: Hiding | None = None
-    hiders: dict[int, Value] = field(default_factory=dict)
-    """The readings known to lie within the threshold of its own."""
+    hiders: list[int] = field(default_factory=list)
+    """The sensors known to read like it."""
 
     @classmethod
-    def of(cls, outlier: Outlier, before: int | None, bands: Sequence[Band], threshold: int) -> Self:
-        """`before` is its value in the round before it became an outlier."""
-        value, gap = outlier.value, outlier.distance
-        leap = None if before is None else before - value
-        if leap is not None and abs(leap) + LEAP * threshold <= gap:  # It is the others that have left.
-            return cls(value - SLACK * threshold, value + SLACK * threshold, outlier, math.inf)
-        if leap is not None and abs(leap) >= LEAP * threshold:
-            upwards, gap = leap > 0, abs(leap)
+    def at(cls, value: float, distance: float, missing: Ranges, threshold: int) -> Self:
+        sighting = Sighting(value, distance, missing)
+        return cls(threshold, sighting, sighting, place=value)
+
+    def find(
+        self, before: float | None, crowds: Sequence[Span], lone: Span | None, left: Span | None
+    ) -> None:
+        """In the round of `first`. `before`, `lone` and `left` are the three kinds of evidence."""
+        value, threshold, self.crowd = self.first.place, self.threshold, lone
+        if before is None or (lone and lone.gap(before) > LEAP * threshold):
+            self.span = lone or left
+            self.crowded = self.span is not None
+            return
+        crowd = min(crowds, key=lambda each: each.gap(before), default=None)
+        if crowd and crowd.gap(before) > LEAP * threshold:
+            crowd = None
+        if abs(value - before) >= LEAP * threshold:
+            edge = before
+        elif crowd:  # It has crept out, so its last value was already on the way.
+            edge = value + self.first.distance * (1 if value < median(crowd) else -1)
+        else:  # It is the others that have left, and they may have been hiding it.
+            return
+        depth, self.crowded = DEPTH * threshold, crowd is not None
+        if value < edge:
+            self.span = Span(edge, edge + min(max(crowd.high - edge, 0), depth) if crowd else edge)
         else:
-            upwards = _crowd_side(outlier, bands, threshold) > 0
-        reach = gap - max(SLACK * threshold, gap / 4)
-        limits = (value + reach, math.inf) if upwards else (-math.inf, value - reach)
-        return cls(*limits, outlier, math.inf)
+            self.span = Span(edge - min(max(edge - crowd.low, 0), depth) if crowd else edge, edge)
 
-    def shared_with(self, hider: Value) -> "Home":
-        """A sensor that has come to hide this one has failed alike, and must come back as far."""
-        listed = self.listed._replace(sensor=hider.sensor, value=hider.value)
-        return Home(
-            self.low + self.shift, self.high + self.shift, listed, 0, unlisted=1, away=True, hiding="hides"
+    def see_listed(self, outlier: Outlier, missing: Ranges, proved: bool) -> None:
+        self.place = outlier.value - self.warmth.shift
+        if proved or not self.proved:
+            self.last = Sighting(self.place, outlier.distance, missing)
+        self.vouched = None if proved else self.vouched
+        self.proved |= proved
+        self.unlisted, self.starved, self.away, self.hiding, self.hiders = 0, 0, None, None, []
+        self.relieved = self.hider = False
+
+    def see_unlisted(self, missing: Ranges) -> None:
+        if not self.unlisted:
+            self.relieved = ranges((), [*missing, *self.last.missing]) != missing
+        self.unlisted += 1
+        self.starved += 1
+
+    def is_near(self, place: float, threshold: int) -> bool:
+        return abs(self.place - place) <= SLACK * max(threshold, self.threshold)
+
+    def holds(self, value: int, crowds: Sequence[Span], lone: Span | None, threshold: int) -> bool:
+        """Whether that value is at home. `lone` is the only crowd in its round."""
+        if self.span is None:
+            return lone is not None and lone.gap(value) <= threshold
+        if self.crowded and all(crowd.gap(value) > threshold for crowd in crowds):
+            return False
+        shifts = [self.warmth.shift]
+        if self.crowd and lone:
+            shifts *= self.warmth.fresh
+            shifts.append(median((0, lone.low - self.crowd.low, lone.high - self.crowd.high)))
+        return any(self.span.gap(value - each) <= SLACK * max(threshold, self.threshold) for each in shifts)
+
+    def is_excused(self, near: Sequence[Value], joined: bool, k: int, threshold: int) -> bool:
+        """Whether it lies where it was listed, which was only for want of sensors that are now back.
+
+        `joined` says that another sensor is shown to have come to it from elsewhere.
+        """
+        if self.span or not self.is_near(self.first.place, threshold):
+            return False
+        reunited = sum(each.sensor in self.company for each in near) >= k
+        return reunited or (self.relieved and not self.proved and not joined)
+
+    def has_come(self, other: Value, threshold: int) -> bool:
+        """Whether that sensor has moved here: it was heard in `last`, when only outliers could lie here."""
+        place, distance, missing = self.last
+        within = abs(other.value - self.warmth.shift - place) <= distance - LEAP * threshold
+        return within and not any(start <= other.sensor < stop for start, stop in missing)
+
+    def why_hidden(self, lone: Span | None, threshold: int) -> Hiding:
+        if abs(self.place - self.last.place) + LEAP * threshold <= self.last.distance:
+            return "joined"
+        return "moved" if self.span or lone else "unknown"
+
+    def is_astray(self, threshold: int) -> bool:
+        """It is hidden, and not just in the crowd that was nearest, which an unknown home may be."""
+        nearby = abs(self.place - self.first.place) <= self.first.distance + DEPTH * threshold
+        return bool(self.away) and not (self.span is None and nearby)
+
+    def forget(self, jump: float | None) -> None:
+        """A revision has changed its own value, by `jump` if it is the same gauge."""
+        if jump is None or self.crowd:
+            self.span = None
+        self.crowd = self.vouched = None
+        self.jump, self.company = jump and jump + (self.jump or 0), []
+
+    def take_jump(self, moved: float, slack: float) -> float:
+        """What a revision has added to its value, which has `moved` so far across it. The rest is its own.
+
+        The zero of a new gauge may add nothing, as it makes up for the gauge.
+        """
+        added = moved if self.jump is None else min(self.jump, 0, key=lambda each: abs(moved - each))
+        if self.span and abs(added - (self.jump or 0)) <= slack:
+            self.span = Span(self.span.low + added, self.span.high + added)
+        else:
+            self.span = None
+        self.first, self.last = (each._replace(place=each.place + added) for each in (self.first, self.last))
+        self.jump = None
+        return added
+
+    def scale(self, scale: float) -> None:
+        self.first, self.last = (
+            Sighting(place * scale, distance * scale, missing)
+            for place, distance, missing in (self.first, self.last)
         )
-
-    def see_listed(self, outlier: Outlier, round: int) -> None:
-        self.listed, self.since, self.relieved = outlier, min(self.since, round), False
-        self.was_away |= bool(self.away)
-        self.unlisted, self.away, self.hiding, self.hiders = 0, None, None, {}
-
-    def is_explained(self, known: Value | None, threshold: int) -> bool:
-        """Whether new terms or returning sensors, and not its own move, are why it is no longer listed."""
-        moved = abs(known.value - self.listed.value) if known else 0
-        stayed = moved <= max(SLACK * threshold, self.listed.distance / 2)
-        return self.since == math.inf or (self.relieved and stayed and not self.was_away)
-
-    def see_company(self, value: int, peers: Mapping[int, Value], threshold: int) -> None:
-        """`peers` are the known readings of its channel."""
-        # Whatever is now within the threshold of it lies where, when it was last listed, only outliers could.
-        stayed = abs(value - self.listed.value) + 2 * threshold <= self.listed.distance
-        self.hiding = (self.hiding or "joined") if stayed else "moved"
-        near = [each for sensor, each in self.hiders.items() if sensor not in peers]
-        near += (each for each in peers.values() if abs(each.value - value) < threshold)
-        near.sort(key=lambda each: (abs(each.value - value), each.sensor))
-        others = [each for each in near if each.sensor != self.listed.sensor]
-        self.hiders = {each.sensor: each for each in others[:MOST_HIDERS]}
-
-    @property
-    def failed_alike(self) -> Mapping[int, Value]:
-        """Its hiders, unless they are a healthy crowd into which it has moved."""
-        return {} if self.hiding == "moved" else self.hiders
-
-    def follow(self, neighbours: Sequence[int], values: Mapping[int, Value], suspect: Container[int]) -> None:
-        sound = [each for each in neighbours if each not in suspect and each not in self.failed_alike]
-        for each in set(neighbours).difference(sound):
-            self.offsets.pop(each, None)
-        known = {each: values[each].value for each in sound if each in values}
-        if shifts := [value - self.offsets[each] for each, value in known.items() if each in self.offsets]:
-            self.shift = median(shifts)
-        self.fresh = bool(shifts)
-        for each, value in known.items():
-            self.offsets.setdefault(each, value - self.shift)
-
-    def take_drift(self) -> float | None:
-        """How far its neighbours have moved since the last call, if they were heard both times."""
-        before, self.marked = self.marked, self.shift if self.fresh else None
-        return None if before is None or self.marked is None else self.marked - before
-
-    def holds(self, value: int) -> bool:
-        return self.low <= value - self.shift <= self.high
-
-    def revise(self, scale: float) -> None:
-        """Its neighbours may have new zeros. If it stops being an outlier now, the revision explains that."""
-        self.low, self.high, self.shift = self.low * scale, self.high * scale, self.shift * scale
-        _, value, distance, _ = self.listed
-        self.listed = self.listed._replace(value=round(value * scale), distance=round(distance * scale))
-        self.since, self.marked, self.offsets, self.hiders = math.inf, None, {}, {}
-
-
-def _crowd_side(outlier: Outlier, bands: Sequence[Band], threshold: int) -> int:
-    """Its k-th nearest reading lies above it (1) or below (-1). In doubt, on the side that has more."""
-
-    def readings(start: float, stop: float) -> int:
-        low, high = sorted((start, stop))
-        return sum(band.count for band in bands if band.low <= high and low <= band.high)
-
-    def likelihood(side: int) -> tuple[int, int, int]:
-        edge = outlier.value + side * outlier.distance
-        return readings(edge, edge + side * threshold), readings(edge, side * math.inf), -abs(edge)
-
-    return max((-1, 1), key=likelihood)
+        self.span, self.crowd = (each and each.scaled(scale) for each in (self.span, self.crowd))
+        self.threshold, self.place = self.threshold * scale, self.place * scale
+        self.vouched, self.jump = (each and each * scale for each in (self.vouched, self.jump))

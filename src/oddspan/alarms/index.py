@@ -46,7 +46,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 10
+_VERSION: Final = 11
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -271,6 +271,10 @@ class AlarmIndex(Episodes):
         return Deed(round, time_ms, act.operator, act.comment, change, shelf)
 
     def _refusal(self, act: Action) -> str | None:
+        if isinstance(act, Act) and act.reset:
+            hidden = self.progress.tracker.hidden()
+            if other := next((alarm for alarm in act.alarms if alarm not in hidden), None):
+                return f"{other} is not hidden, and only such an alarm can be reset"
         if isinstance(act, Act) and act.seen_round is not None and act.change != "unshelved":
             query = "SELECT round FROM alarms JOIN events ON number = alarms.escalation WHERE id = ?"
             for alarm in act.alarms:
@@ -293,11 +297,14 @@ class AlarmIndex(Episodes):
         return None
 
     def _act_on_alarms(self, note: int, act: Act, deed: Deed) -> None:
+        hidden = self.progress.tracker.hidden() if act.reset else {}
         for alarm in act.alarms:
             # An alarm that was named under other delays may not exist under these.
             if (tag := self._value("SELECT tag FROM alarms WHERE id = ?", alarm)) is None:
                 continue
-            if act.change == "acknowledged":
+            if act.reset:
+                self.progress.tracker.reset(hidden[alarm], self.site)
+            if act.change in ("acknowledged", "reset"):
                 query = "UPDATE alarms SET acknowledged = coalesce(acknowledged, ?) WHERE id = ?"
                 self._db.execute(query, (note, alarm))
             else:

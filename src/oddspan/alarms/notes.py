@@ -20,7 +20,7 @@ class Stamp(NamedTuple):
 
 
 class Act(Struct, frozen=True, array_like=True, tag=1):
-    """An acknowledgement or, with `lasts_ms`, a shelving for so long. Zero ends a shelving."""
+    """An acknowledgement, a reset or, with `lasts_ms`, a shelving for so long. Zero ends a shelving."""
 
     nonce: bytes
     """Makes a note that was saved twice, or a request that was sent twice, count once."""
@@ -33,9 +33,12 @@ class Act(Struct, frozen=True, array_like=True, tag=1):
     seen_round: int | None = None
     """The last round of which the operator knew."""
     stamp: Stamp | None = None
+    reset: bool = False
 
     @property
     def change(self) -> ActionKind:
+        if self.reset:
+            return "reset"
         span = self.rounds if self.lasts_ms is None else self.lasts_ms
         return "acknowledged" if span is None else "shelved" if span else "unshelved"
 

@@ -1,23 +1,31 @@
-"""What is remembered of each active outlier alarm besides its timer, and what a round does to that."""
+"""What is remembered of each outlier alarm besides its timer, and what a round does to that."""
 
-from collections import defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Mapping
-from dataclasses import dataclass
-from functools import cached_property
-from typing import NamedTuple
+from collections.abc import Collection, Container, Iterator
+from functools import cache
+from typing import Final, NamedTuple, get_args
 
-import numpy as np
-from msgspec import Struct, field, structs
+from msgspec import Struct, field
 
-from oddspan.alarms.former import former_course, has_former_rules
-from oddspan.alarms.homes import Hiding, Home
-from oddspan.alarms.revised import Terms
+from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
+from oddspan.alarms.judged import Judged, Span
+from oddspan.alarms.origins import Origins
+from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
-from oddspan.api.views import values_in_roster
-from oddspan.log.decision import Decision, Explanation, Outlier
-from oddspan.log.values import Value, values_of
-from oddspan.site.model import Site
+from oddspan.log.decision import Outlier, ranges
+from oddspan.log.values import Value
 from oddspan.site.nearest import nearest
+
+STARVED_ROUNDS: Final = 60
+"""An alarm that has awaited its value for so many rounds says so. The watch list has then had two turns."""
+
+
+class Reading(NamedTuple):
+    """What raised an alarm, in steps. A hidden sensor has a distance only if its round proves it."""
+
+    sensor: int
+    value: int
+    distance: int | None
+    certain: bool
 
 
 class Remarks(NamedTuple):
@@ -31,229 +39,284 @@ class Remarks(NamedTuple):
     hiders: tuple[int, ...] = ()
 
 
-class Return(NamedTuple):
-    """The sensors from `start` up to `stop` have a reading again, after an absence from round `first` on."""
-
-    start: int
-    stop: int
-    first: int
-
-
-@dataclass
-class Judged:
-    """One round, with the site under its revision. Whatever is slow to decode waits until it is needed."""
-
-    decision: Decision
-    site: Site
-    explain: Callable[[], Explanation]
-    find_returns: Callable[[], Iterable[Return]]
-
-    @cached_property
-    def listed(self) -> dict[int, Outlier]:
-        return {
-            outlier.sensor: outlier for channel in self.decision.channels for outlier in channel.threshold
-        }
-
-    @cached_property
-    def values(self) -> dict[int, Value]:
-        return values_in_roster(self.decision, self.site)
-
-    @cached_property
-    def values_by_channel(self) -> dict[int, dict[int, Value]]:
-        parted: dict[int, dict[int, Value]] = defaultdict(dict)
-        for channel, each in zip(
-            self.site.channels_of([*self.values]).tolist(), self.values.values(), strict=True
-        ):
-            parted[channel][each.sensor] = each
-        return parted
-
-    @cached_property
-    def explanation(self) -> Explanation:
-        return self.explain()
-
-    @cached_property
-    def returns_by_channel(self) -> dict[int, list[Return]]:
-        parted: dict[int, list[Return]] = defaultdict(list)
-        for each in self.find_returns():
-            for channel in np.unique(self.site.channel_of[each.start : each.stop]).tolist():
-                parted[channel].append(each)
-        return parted
-
-    def channel(self, sensor: int) -> int:
-        return int(self.site.channel_of[sensor])
-
-    def threshold(self, sensor: int) -> int:
-        return self.site.channels[self.channel(sensor)].threshold_steps or 1
-
-
-class Outliers(Struct, omit_defaults=True):
-    """By sensor."""
+class Episodic(Struct, omit_defaults=True, tag_field="v"):
+    """What the rules of every version keep of an active alarm, by sensor."""
 
     courses: dict[int, Course] = field(default_factory=dict)
     remarks: dict[int, Remarks] = field(default_factory=dict)
-    homes: dict[int, Home] = field(default_factory=dict)
-    """Without one, the verdict alone clears the alarm."""
     returns: dict[int, int] = field(default_factory=dict)
     """For a hidden alarm, the rounds running in which it has been an outlier again."""
-    origins: dict[int, int] = field(default_factory=dict)
-    """For a sensor on its way to an alarm, its value in the round before it was first listed."""
-    previous: Decision | None = None
-    """The last round, for its values."""
 
-    def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
-        """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
-
-        For those that were `judged` and not listed, but of which that is not all: whether something is still
-        wrong with each, or None if that awaits its value.
-        """
-        if has_former_rules(round.decision):
-            return {}
-        self._note_origins(round, timed)
-        wrong: dict[int, bool | None] = {}
-        suspect = {*timed, *round.listed}
-        for sensor, home in list(self.homes.items()):
-            if outlier := round.listed.get(sensor):
-                home.see_listed(outlier, round.decision.round)
-            elif not home.unlisted:
-                home.relieved = home.relieved or _brings_company(round, home)
-            unlisted = sensor in judged and not outlier
-            known = round.values.get(sensor) if unlisted else None
-            if unlisted and not home.unlisted and home.is_explained(known, round.threshold(sensor)):
-                del self.homes[sensor]
-                continue
-            if known:
-                peers = round.values_by_channel[round.channel(sensor)]
-                home.see_company(known.value, peers, round.threshold(sensor))
-                self.remarks[sensor] = self.remarks[sensor]._replace(
-                    value=known.value, revision=round.site.revision
-                )
-            home.follow(nearest(round.site, sensor) if round.decision.values else (), round.values, suspect)
-            if unlisted:
-                home.unlisted += 1
-                home.away = not home.holds(known.value) if known else home.away
-                self.returns.pop(sensor, None)
-                # A round without any values is of a mesh that watches nobody, where none will ever come.
-                wrong[sensor] = home.away if round.decision.values else bool(home.away)
-        return dict.fromkeys(self._hiders().keys() - self.courses.keys(), True) | wrong
-
-    def follow(self, sensor: int, round: Judged) -> tuple[Outlier, int] | None:
-        """For an active alarm. If that is raised in this round, or raised again: its reading and severity."""
-        before, outlier = self.courses.get(sensor), round.listed.get(sensor)
-        if outlier is None:
-            return self._follow_hidden(sensor, round) if before else self._raise_hider(sensor, round)
-        threshold, delay = round.threshold(sensor), round.site.alarms.on_rounds
-        if before is None:
-            course, raised = Course.starting(outlier.distance, outlier, round.decision.round), True
-        elif has_former_rules(round.decision):
-            course, raised = former_course(before, outlier, round.decision, threshold, delay)
-        else:
-            course, raised = self._grown(outlier, round)
-        self.courses[sensor] = course
+    def note_listing(self, outlier: Outlier, round: Judged, raised: bool, counts: bool) -> bool:
+        """Returns whether it is raised, as it also is if it was hidden and enough listings have counted."""
+        sensor = outlier.sensor
         was = self.remarks.get(sensor, Remarks(0, 0, True))
-        if was.hiding:
+        if was.hiding and counts:
             self.returns[sensor] = self.returns.get(sensor, 0) + 1
-            raised |= self.returns[sensor] >= delay
+            raised |= self.returns[sensor] >= round.site.alarms.on_rounds
         latest = outlier.value, round.site.revision, was.uncertain and not outlier.certain
         self.remarks[sensor] = Remarks(*latest) if raised else Remarks(*latest, was.hiding, was.hiders)
         if raised:
             self.returns.pop(sensor, None)
-        if sensor not in self.homes and not has_former_rules(round.decision):
-            self._find_home(outlier, round)
-        return (outlier, outlier_severity(course.size, threshold)) if raised else None
+        return raised
 
-    def newly_hidden(self, sensor: int, delay: int) -> bool:
-        """Keeps its remarks up to date. Call this once a round."""
-        home, was = self.homes.get(sensor), self.remarks[sensor]
-        if home is None or not home.away or (home.unlisted < delay and not was.hiding):
-            return False
-        self.remarks[sensor] = was._replace(hiding=home.hiding, hiders=tuple(home.hiders))
-        return not was.hiding
-
-    def revise(self, sensor: int, terms: Terms) -> bool:
-        """Carries an alarm over to new terms. Returns whether they could be what ends it."""
-        self.courses[sensor] = terms.carry(self.courses[sensor], sensor)
-        if terms.moves_value(sensor):
-            self.homes.pop(sensor, None)
-        elif home := self.homes.get(sensor):
-            home.revise(terms.scale(sensor))
-            return not home.away
-        return True
-
-    def forget_values(self) -> None:
-        """A revision may have put them on another scale."""
-        self.origins, self.previous = {}, None
+    def note_value(self, known: Value, round: Judged) -> None:
+        was = self.remarks[known.sensor]
+        self.remarks[known.sensor] = was._replace(value=known.value, revision=round.site.revision)
 
     def drop(self, sensor: int) -> Remarks:
-        for each in self.courses, self.homes, self.returns:
+        for each in self.courses, self.returns:
             each.pop(sensor, None)
         return self.remarks.pop(sensor)._replace(hiding=None, hiders=())
 
-    def _grown(self, reading: Outlier, round: Judged) -> tuple[Course, bool]:
-        sensor, delay = reading.sensor, round.site.alarms.on_rounds
-        drift = self.homes[sensor].take_drift() if sensor in self.homes else None
-        course = self.courses[sensor].rebased(reading)
-        return course.after(reading, round.decision.round, round.threshold(sensor), delay, drift)
 
-    def _follow_hidden(self, sensor: int, round: Judged) -> tuple[Outlier, int] | None:
-        """Damage may grow on the way into a crowd, and within it."""
-        home, threshold = self.homes.get(sensor), round.threshold(sensor)
-        if home is None or not home.away or sensor not in round.values:
+class Outliers(Episodic, tag=4):
+    homes: dict[int, Home] = field(default_factory=dict)
+    """Of every sensor that has a timer."""
+    origins: Origins = field(default_factory=Origins)
+    valued: bool = False
+    """A round has saved values beside its lists. In a mesh that watches nobody, none ever will."""
+
+    def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
+        """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
+
+        For those that were `judged` and not listed: whether something is still wrong with each, or None if
+        that awaits its value. Sensors that have come to hide one of them are added.
+        """
+        self.valued |= bool(round.decision.values)
+        self.homes = {sensor: home for sensor, home in self.homes.items() if sensor in timed}
+        suspect = {*timed, *round.listed}
+        self.origins.survey(round, suspect)
+
+        @cache
+        def crowds(channel: int) -> tuple[list[Span], Span | None]:
+            found = round.crowds(channel, suspect)
+            return found, self.origins.lone_crowd(round, channel, found)
+
+        for sensor, outlier in round.listed.items():
+            if sensor not in self.homes:
+                self._find_home(outlier, round, *crowds(round.channel(sensor)), round.proves(outlier))
+        for sensor, home in self.homes.items():
+            neighbours = nearest(round.site, sensor) if round.decision.values else ()
+            home.warmth.follow(neighbours, round.values, suspect, round.threshold(sensor))
+            if sensor not in self.courses and (pending := round.listed.get(sensor)):
+                home.see_listed(pending, round.missing, round.proves(pending))
+        wrong: dict[int, bool | None] = {}
+        for sensor, home in list(self.homes.items()):
+            if sensor not in judged or not (sensor in self.courses or home.hider):
+                continue
+            home.see_unlisted(round.missing)
+            if known := round.values.get(sensor):
+                around = crowds(round.channel(sensor))
+                for hider in self._see_value(known, round, *around):
+                    wrong |= self._accuse(hider, home, round, *around)
+            wrong[sensor] = self._is_wrong(sensor, round)
+        self.origins.remember(round, self.homes)
+        return wrong
+
+    def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
+        """For an active alarm. If that is raised in this round, or raised again: its reading and severity."""
+        home, number, known = self.homes[sensor], round.decision.round, round.values.get(sensor)
+        if outlier := round.listed.get(sensor):
+            proved, reading = round.proves(outlier), Reading(*outlier)
+            if raised := sensor not in self.courses:
+                self.courses[sensor] = Course.starting(outlier.distance, outlier, number)
+            else:
+                raised = self._grow(outlier, round, proved)
+                home.see_listed(outlier, round.missing, proved)
+            raised = self.note_listing(outlier, round, raised, proved)
+        elif sensor not in self.courses:
+            value, size = known.value if known else int(home.place), int(home.last.distance)
+            raised, reading = True, Reading(sensor, value, known and known.distance, False)
+            self.courses[sensor] = Course.starting(size, Outlier(sensor, value, 0), number)
+            self.remarks[sensor] = Remarks(
+                value, round.site.revision, not home.proved, "hides", tuple(home.hiders)
+            )
+        elif known and home.is_astray(round.threshold(sensor)):
+            # Damage may grow on the way into a crowd, and within it.
+            raised = self._grow(Outlier(sensor, known.value, 0), round, False)
+            reading = Reading(*known, False)
+        else:
             return None
-        reading = _as_reading(round.values[sensor], threshold, self.remarks[sensor])
-        self.courses[sensor], raised = self._grown(reading, round)
-        return (reading, outlier_severity(self.courses[sensor].size, threshold)) if raised else None
+        severity = outlier_severity(self.courses[sensor].size, round.threshold(sensor))
+        return (reading, severity) if raised else None
 
-    def _note_origins(self, round: Judged, timed: Container[int]) -> None:
-        self.origins = {sensor: value for sensor, value in self.origins.items() if sensor in timed}
-        if self.previous and (new := [sensor for sensor in round.listed if sensor not in timed]):
-            before = values_of(self.previous)
-            self.origins.update((sensor, before[sensor].value) for sensor in new if sensor in before)
-        valued = round.decision.values or any(channel.top for channel in round.decision.channels)
-        lean = structs.replace(round.decision, unreached=[], no_reading=[], explanation=Explanation())
-        self.previous = lean if valued else None
+    def newly_hidden(self, sensor: int, delay: int) -> bool:
+        """Keeps its remarks up to date. Call this once a round."""
+        home, was = self.homes[sensor], self.remarks[sensor]
+        if not home.away and home.starved >= STARVED_ROUNDS:
+            self.remarks[sensor] = was._replace(hiding="unwatched", hiders=())
+        elif home.away and (home.unlisted >= delay or was.hiding):
+            self.remarks[sensor] = was._replace(hiding=home.hiding, hiders=tuple(home.hiders))
+        elif was.hiding == "unwatched":
+            self.remarks[sensor] = was._replace(hiding=None)
+        return bool(self.remarks[sensor].hiding) and not was.hiding
 
-    def _find_home(self, outlier: Outlier, round: Judged) -> None:
-        sensor, histograms = outlier.sensor, round.explanation.histograms
-        bands = histograms[round.channel(sensor)] if histograms else []
-        home = Home.of(outlier, self.origins.pop(sensor, None), bands, round.threshold(sensor))
-        home.see_listed(outlier, round.decision.round)
-        self.homes[sensor] = home
+    def awaiting(self) -> list[int]:
+        """The sensors that are not listed, and whose values decide their alarms. The neediest come first."""
+        unlisted = (s for s, home in self.homes.items() if home.unlisted)
+        return sorted(unlisted, key=lambda s: (bool(self.homes[s].away), -self.homes[s].starved))
 
-    def _hiders(self) -> Mapping[int, Home]:
-        """Each sensor that has come to hide an outlier, and that outlier's home."""
-        return {hider: home for home in self.homes.values() if home.away for hider in home.failed_alike}
+    def overdue(self, delay: int) -> list[int]:
+        """Those of them for which nothing else is missing."""
+        return [
+            sensor
+            for sensor, home in self.homes.items()
+            if (home.hider and sensor not in self.courses)
+            or (home.starved and not home.away and (home.unlisted >= delay or not self.valued))
+        ]
 
-    def _raise_hider(self, sensor: int, round: Judged) -> tuple[Outlier, int]:
-        hidden, threshold = self._hiders()[sensor], round.threshold(sensor)
-        known, uncertain = hidden.hiders[sensor], self.remarks[hidden.listed.sensor].uncertain
-        home = self.homes[sensor] = hidden.shared_with(known)
-        home.see_company(known.value, round.values_by_channel[round.channel(sensor)], threshold)
-        self.courses[sensor] = Course.starting(home.listed.distance, home.listed, round.decision.round)
-        self.remarks[sensor] = Remarks(
-            known.value, round.site.revision, uncertain, "hides", tuple(home.hiders)
+    def reset(self, sensor: int) -> None:
+        home = self.homes[sensor]
+        home.vouched, home.away, home.starved = home.place, False, 0
+
+    def carry_over(self, terms: Terms) -> None:
+        """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
+        self.origins.revise(terms)
+        for sensor, home in list(self.homes.items()):
+            if sensor in self.courses and terms.keeps(sensor):
+                self.courses[sensor] = terms.carry(self.courses[sensor], sensor)
+            elif sensor in terms.moved:
+                del self.homes[sensor]
+                continue
+            home.scale(scale := terms.scale(sensor))
+            home.warmth = home.warmth.revised(scale, terms.moved)
+            home.last = home.last._replace(missing=ranges((), [*home.last.missing, *terms.moved.ranges]))
+            if sensor in terms.moved:
+                home.forget(terms.jump(sensor))
+
+    def revise(self, sensor: int, terms: Terms) -> Cause | None:
+        """What could now end an active alarm, if this revision is the one to name for that."""
+        home, cause = self.homes[sensor], next(iter(terms.reliefs(sensor)), None)
+        if cause is None:
+            return None
+        if cause not in OWN_CAUSES:
+            order = get_args(Cause).index
+            ending = home.cause and order(home.cause) <= order(cause) and not home.away
+            if ending or home.away is False or (home.away and cause != "threshold"):
+                return None
+        home.cause = cause
+        return cause
+
+    def confirm(self, sensor: int) -> None:
+        self.homes[sensor].cause = None
+
+    def is_in_doubt(self, sensor: int) -> bool:
+        """Whether it would be a revision's doing if the alarm cleared now."""
+        return sensor not in self.homes or self.homes[sensor].cause is not None
+
+    def drop(self, sensor: int) -> Remarks:
+        self.homes.pop(sensor, None)
+        return super().drop(sensor)
+
+    def _find_home(
+        self, first: Outlier, round: Judged, crowds: list[Span], lone: Span | None, proved: bool
+    ) -> Home:
+        sensor, before = first.sensor, self.origins.before(first.sensor, round)
+        home = self.homes[sensor] = Home.at(
+            first.value, first.distance, round.missing, round.threshold(sensor)
         )
-        return _as_reading(known, threshold, self.remarks[sensor]), outlier_severity(
-            home.listed.distance, threshold
+        left = self.origins.left(round, round.channel(sensor)) if before is None else None
+        home.find(before, crowds, lone if proved else None, left if proved else None)
+        if before is not None and home.span is None:
+            home.company = self.origins.company(sensor, round)
+        return home
+
+    def _see_value(self, known: Value, round: Judged, crowds: list[Span], lone: Span | None) -> list[Value]:
+        """Of a sensor that is not listed. Returns those that are shown to have come to hide it."""
+        sensor, threshold = known.sensor, round.threshold(known.sensor)
+        home, near, channel = self.homes[sensor], round.near(known), round.channel(sensor)
+        home.place, home.starved = known.value - home.warmth.shift, 0
+        stayed = home.is_near(home.last.place, threshold)
+        if not stayed:  # Its last listing shows nothing about another place, even if it should return.
+            home.last = home.last._replace(missing=[(0, round.site.sensors)])
+            home.cause = home.cause if home.cause in OWN_CAUSES else None
+        come = list(self._come(home, known, near, round)) if stayed else []
+        joined = any(each.sensor not in self.homes or self.homes[each.sensor].hider for each in come)
+        if home.is_excused(near, joined, round.site.channels[channel].k, threshold):
+            home.vouched = home.first.place
+        home.away = not (self._is_let_off(sensor, round) or home.holds(known.value, crowds, lone, threshold))
+        home.hiding = "hides" if home.hider else "joined" if come else home.why_hidden(lone, threshold)
+        unheard = (each for each in home.hiders if stayed and each not in round.values)
+        home.hiders = [*(each.sensor for each in near), *unheard][:MOST_HIDERS]
+        if sensor in self.remarks:
+            self.note_value(known, round)
+        return come if home.away else []
+
+    def _come(self, home: Home, known: Value, near: list[Value], round: Judged) -> Iterator[Value]:
+        """If nothing is left where its nearest readings were, a load has moved their whole crowd."""
+        threshold, distance = round.threshold(known.sensor), home.last.distance
+        gaps = (
+            Span(band.low, band.high).gap(known.value + side * distance)
+            for band in round.bands(round.channel(known.sensor))
+            for side in (-1, 1)
         )
+        if not home.hider and min(gaps, default=0) <= min(distance / 2, DEPTH * threshold):
+            yield from (each for each in near if home.has_come(each, threshold))
 
+    def _accuse(
+        self, hider: Value, hidden: Home, round: Judged, crowds: list[Span], lone: Span | None
+    ) -> dict[int, bool]:
+        sensor, home = hider.sensor, self.homes.get(hider.sensor)
+        if sensor in round.listed or sensor in self.courses or (home and home.hider):
+            return {}
+        first = Outlier(sensor, hider.value, int(hidden.last.distance))
+        home = home or self._find_home(first, round, crowds, lone, hidden.proved)
+        home.see_listed(first, round.missing, True)
+        home.hider, home.proved, home.unlisted = True, hidden.proved, 1
+        self._see_value(hider, round, crowds, lone)
+        return {sensor: bool(home.away)}
 
-def _brings_company(round: Judged, home: Home) -> bool:
-    """Whether readings are back for want of which it may have been an outlier.
+    def _is_let_off(self, sensor: int, round: Judged) -> bool:
+        """Whether a revision has changed it, or its place is vouched for, or the new query would pass it."""
+        home, threshold = self.homes[sensor], round.site.channels[round.channel(sensor)].threshold_steps
+        if threshold is None or home.cause in OWN_CAUSES:
+            return True
+        if home.vouched is not None and home.is_near(home.vouched, threshold):
+            return True
+        passes = home.cause == "k" or (home.cause == "threshold" and self.courses[sensor].size < threshold)
+        return passes and home.is_near(home.last.place, threshold)
 
-    A returning crowd's values are not saved, so an absence that lasted all along is enough.
-    """
-    sensor, value, _, _ = home.listed
-    channel, threshold = round.channel(sensor), round.threshold(sensor)
-    if not (returns := round.returns_by_channel[channel]):
-        return False
-    peers = round.values_by_channel[channel].values()
-    near = [each.sensor for each in peers if each.sensor != sensor and abs(each.value - value) < threshold]
-    return any(
-        back.first <= home.since or any(back.start <= each < back.stop for each in near) for back in returns
-    )
+    def _is_wrong(self, sensor: int, round: Judged) -> bool | None:
+        home, watching = self.homes[sensor], self.valued and round.site.alarms.watched_sensors > 0
+        if sensor not in self.courses:
+            hides = home.away and home.is_near(home.last.place, round.threshold(sensor))
+            return bool(hides) if sensor in round.values or not watching else None
+        if not watching and home.hiding == "unknown":
+            home.away = False
+        if sensor in round.values:
+            return home.away
+        if self._is_let_off(sensor, round) or not (watching or home.away):
+            home.away, home.starved = None, 0
+            return False
+        return home.away or None
 
+    def _grow(self, reading: Outlier, round: Judged, proved: bool) -> bool:
+        """Takes a reading into the course, and returns whether that raises the alarm again.
 
-def _as_reading(known: Value, threshold: int, remarks: Remarks) -> Outlier:
-    """Of a sensor that is no outlier, so the threshold bounds a distance that the round does not give."""
-    distance = threshold if known.distance is None else known.distance
-    return Outlier(known.sensor, known.value, distance, not remarks.uncertain)
+        A distance that missing sensors may have lengthened counts only as far as its own move explains it.
+        """
+        sensor, course, threshold = (
+            reading.sensor,
+            self.courses[reading.sensor],
+            round.threshold(reading.sensor),
+        )
+        home, drift = self.homes[sensor], self.homes[sensor].warmth.take_drift()
+        if course.revised == "value":
+            added = home.take_jump(reading.value - course.value, SLACK * threshold)
+            course = course._replace(baseline=course.baseline + added, revised="distance")
+        sure = home.last if home.proved else home.first
+        moved = abs(reading.value - home.warmth.shift - sure.place)
+        size, explained = course.size, int(sure.distance + moved)
+        if not proved:
+            reading = reading._replace(distance=min(reading.distance, explained))
+        elif not home.proved:
+            size = min(size, int(reading.distance + moved))
+        if proved and course.revised:
+            size += max(0, reading.distance - explained)
+        pending = None if proved else course.revised
+        course, raised = course._replace(size=size).after(
+            reading, round.decision.round, threshold, round.site.alarms.on_rounds, drift, home.warmth.stir
+        )
+        self.courses[sensor] = course._replace(revised=pending)
+        return raised

@@ -22,7 +22,11 @@ def alarmed_sensors(
             for sensor, distance in zip(sensors[over].tolist(), row[over].tolist(), strict=True)
         ]
         silent = ranges(sensors[np.isnan(row)].tolist())
-        decision = Decision(number, "complete", None, 0, 0, [], silent, [ChannelVerdict(False, outliers, [])])
+        channels = [
+            ChannelVerdict(False, [each for each in outliers if site.channel_of[each.sensor] == index], [])
+            for index in range(len(site.channels))
+        ]
+        decision = Decision(number, "complete", None, 0, 0, [], silent, channels)
         rises = tracker.take(decision, site).raised
         alarmed += [
             rise.alarm.sensor for rise in rises if rise.alarm.kind == "outlier" and not rise.escalated

@@ -1,26 +1,30 @@
 """What a revision of the site does to the alarms that are active when it takes effect.
 
 They carry over, with their acknowledgements and shelves. Only a retired sensor leaves its alarms at once. An
-outlier whose terms have changed goes on by the usual delays, but is *in doubt* until a round has confirmed it
-under the new terms. If it clears before that, the revision may have ended it, and the event says so. The same
-goes for a low battery whose capacity has been raised. An outlier that is already hidden is put in doubt only
-by a change of its own zero or channel.
+outlier whose terms have eased goes on by the usual delays, but is *in doubt* until a round has confirmed it
+under the new terms. If it clears before that without having moved, the event names the revision. The same
+goes for a low battery whose capacity has been raised. `outliers.py` says which doubts can end an alarm.
 """
 
-from functools import cache
+import math
+from collections.abc import Iterator
+from functools import cache, cached_property
 from typing import Final, Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from oddspan.alarms.severity import Course
-from oddspan.site.model import Channel, Site
+from oddspan.site.model import Channel, Site, ranges_of
 
 SETTLING_ROUNDS: Final = 10
 """A revision has reached the sensors by then, so an outlier need no longer be `certain` to be confirmed."""
 
 Cause = Literal[
-    "retired", "some_retired", "channel", "zero", "threshold", "resolution", "k", "peers", "capacity"
+    "retired", "some_retired", "channel", "zero", "threshold", "k", "resolution", "peers", "capacity"
 ]
+OWN_CAUSES: Final[tuple[Cause, ...]] = "channel", "zero"
+_CLOSE: Final = 1e-9
 _UNCONFIRMED: Final = "no longer an outlier since revision {} changed"
 _WORDS: Final[dict[Cause, str]] = {
     "retired": "retired by revision {}",
@@ -47,6 +51,17 @@ class Ending(NamedTuple):
         return _WORDS[self.cause].format(self.revision)
 
 
+class Sensors:
+    """Those for which a mask is set, and any beyond it."""
+
+    def __init__(self, mask: NDArray[np.bool_]) -> None:
+        self._mask = mask
+        self.ranges = ranges_of(mask)
+
+    def __contains__(self, sensor: object) -> bool:
+        return not isinstance(sensor, int) or sensor >= len(self._mask) or bool(self._mask[sensor])
+
+
 class Terms:
     """How the terms on which sensors are judged differ between two revisions."""
 
@@ -58,10 +73,8 @@ class Terms:
     def changes(self, sensor: int) -> list[Cause]:
         """For a sensor of both, the likeliest to end its alarm first."""
         before, after = self._channels(sensor)
-        old_zero, new_zero = (site.zeros([sensor]).item() for site in self._sites)
         changed: dict[Cause, bool] = {
-            "channel": before.name != after.name,
-            "zero": old_zero != new_zero,
+            **self._has_moved(sensor),
             "threshold": _threshold(before) != _threshold(after),
             "k": before.k != after.k,
             "resolution": before.resolution != after.resolution,
@@ -69,13 +82,55 @@ class Terms:
         }
         return [cause for cause, has_changed in changed.items() if has_changed]
 
+    def reliefs(self, sensor: int) -> list[Cause]:
+        """Those of its changes that can make it no outlier."""
+        before, after = self._channels(sensor)
+        old, new = (channel.threshold_steps or math.inf for channel in (before, after))
+        harder = {"threshold": new <= old * self.scale(sensor) * (1 + _CLOSE), "k": after.k > before.k}
+        return [cause for cause in self.changes(sensor) if not harder.get(cause)]
+
+    def keeps(self, sensor: int) -> bool:
+        return bool(self._sites[1].in_use([sensor])[0])
+
     def moves_value(self, sensor: int) -> bool:
-        return bool({"channel", "zero"}.intersection(self.changes(sensor)))
+        return sensor in self.moved
+
+    @cached_property
+    def moved(self) -> Sensors:
+        """The sensors whose values cannot be compared across it: new and retired ones too."""
+        old, new = self._sites
+        sensors, mask = np.arange(old.sensors), np.ones(new.sensors, bool)
+        pairs = [(each, new.channels[heir]) for each, heir in zip(old.channels, self._heirs, strict=True)]
+        scales = np.array([_scale(*pair) or np.nan for pair in pairs])[old.channel_of]
+        before, after = (site.zeros(sensors) / site.resolutions(sensors) for site in self._sites)
+        same = np.isclose(before * scales, after, _CLOSE, _CLOSE) & old.in_use(sensors) & new.in_use(sensors)
+        mask[: old.sensors] = ~same | (np.array(self._heirs)[old.channel_of] != new.channels_of(sensors))
+        return Sensors(mask)
+
+    def jump(self, sensor: int) -> float | None:
+        """What its new zero adds to its value. None if it has another channel, or steps of unknown size."""
+        scale = None if self._has_moved(sensor)["channel"] else _scale(*self._channels(sensor))
+        before, after = ((site.zeros([sensor]) / site.resolutions([sensor])).item() for site in self._sites)
+        return scale and before * scale - after
 
     def scale(self, sensor: int) -> float:
-        """How many new steps make an old one."""
+        """How many new steps make an old one. If that is not known, the thresholds stand for each other."""
         before, after = self._channels(sensor)
-        return before.resolution / after.resolution
+        return _scale(before, after) or (after.threshold_steps or 1) / (before.threshold_steps or 1)
+
+    def kept_channels(self) -> Iterator[tuple[str, str]]:
+        """The old and the new name of each channel that has gained no sensor, and has the same k and d."""
+        old, new = self._sites
+        sensors = np.flatnonzero(new.in_use(np.arange(new.sensors)))
+        former = sensors[sensors < old.sensors]
+        former = former[old.in_use(former)]
+        stayed = former[np.array(self._heirs)[old.channels_of(former)] == new.channels_of(former)]
+        gained = set(new.channels_of(np.setdiff1d(sensors, stayed, assume_unique=True)).tolist())
+        for before, heir in zip(old.channels, self._heirs, strict=True):
+            after = new.channels[heir]
+            same = (before.k, before.threshold_steps) == (after.k, after.threshold_steps)
+            if heir >= 0 and same and heir not in gained:
+                yield before.name, after.name
 
     def carry(self, course: Course, sensor: int) -> Course:
         """The sensor's course in the new steps."""
@@ -84,6 +139,25 @@ class Terms:
         elif {"k", "peers"}.intersection(self.changes(sensor)):
             course = course._replace(revised=course.revised or "distance")
         return course.scaled(self.scale(sensor))
+
+    @cached_property
+    def _heirs(self) -> list[int]:
+        """For each old channel its new place, or -1. One whose sensors all go to one new name is renamed."""
+        old, new = self._sites
+        places, known = {each.name: place for place, each in enumerate(new.channels)}, old.channels
+
+        def renamed(index: int) -> int:
+            sensors = np.flatnonzero(old.channel_of == index)
+            heirs = np.unique(new.channels_of(sensors[new.in_use(sensors)])).tolist()
+            fresh = len(heirs) == 1 and all(each.name != new.channels[heirs[0]].name for each in known)
+            return int(heirs[0]) if fresh else -1
+
+        return [places[each.name] if each.name in places else renamed(at) for at, each in enumerate(known)]
+
+    def _has_moved(self, sensor: int) -> dict[Cause, bool]:
+        before, after = (int(site.channels_of([sensor])[0]) for site in self._sites)
+        known = _scale(*self._channels(sensor)) is not None
+        return {"channel": self._heirs[before] != after, "zero": known and sensor in self.moved}
 
     def _channels(self, sensor: int) -> list[Channel]:
         return [site.channels[site.channels_of([sensor])[0]] for site in self._sites]
@@ -96,6 +170,13 @@ class Terms:
 
         old, new = self._sites
         return not np.array_equal(peers(old), peers(new))
+
+
+def _scale(before: Channel, after: Channel) -> float | None:
+    """A new unit is a label if the threshold reads the same, and a conversion if that keeps its steps."""
+    if before.unit == after.unit or _threshold(before) == _threshold(after):
+        return before.resolution / after.resolution
+    return 1 if before.threshold_steps == after.threshold_steps else None
 
 
 def _threshold(channel: Channel) -> str | None:

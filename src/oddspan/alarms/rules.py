@@ -21,12 +21,14 @@ from typing import Final, Literal, NamedTuple, TypeVar
 
 from msgspec import Struct, field
 
-from oddspan.alarms.former import has_first_rules, has_former_rules
-from oddspan.alarms.outliers import Judged, Outliers, Remarks, Return
+from oddspan.alarms.former import guesses_homes, has_first_rules, has_former_rules
+from oddspan.alarms.former.outliers import FormerOutliers, FormerTerms
+from oddspan.alarms.judged import Judged, Return
+from oddspan.alarms.outliers import Outliers, Reading, Remarks
 from oddspan.alarms.revised import SETTLING_ROUNDS, Ending, Terms
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.works import Schedule
-from oddspan.log.decision import Decision, Explanation, Outlier, members, ranges
+from oddspan.log.decision import Decision, Explanation, members, ranges
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.site.load import Site
 
@@ -90,7 +92,7 @@ class Rise(NamedTuple):
 
     alarm: AlarmId
     sensors: list[Range]
-    reading: Outlier | None
+    reading: Reading | None
     severity: int
     escalated: bool = False
     revision: int = 0
@@ -108,7 +110,7 @@ class Step(NamedTuple):
     remarked: list[tuple[Literal["confirmed", "hidden"], AlarmId]]
 
 
-class Tracker(Struct):
+class Tracker(Struct, omit_defaults=True):
     """Everything that must be remembered between rounds. Its encoding is the snapshot."""
 
     rounds: int = 0
@@ -116,7 +118,7 @@ class Tracker(Struct):
     timers: dict[Kind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
     runs: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
     """The stretches whose runs have not ended, with the first and last round of each so far."""
-    outliers: Outliers = field(default_factory=Outliers)
+    outliers: Outliers | FormerOutliers = field(default_factory=FormerOutliers)
     revision: int = 0
     endings: dict[str, Ending] = field(default_factory=dict)
     """By id, for the active alarms that a revision has put in doubt."""
@@ -128,10 +130,14 @@ class Tracker(Struct):
         `explain` is for a decision that was decoded without its explanation, which few rounds need.
         """
         assert decision.round >= self.rounds
+        unseen = _unseen(site, self.revision)
+        if not guesses_homes(decision):
+            self._upgrade(unseen[0].previous or site if unseen else site)
         self.rounds = decision.round + 1
         step, explain = Step([], [], [], {}, {}, []), explain or (lambda: decision.explanation)
         judged = Judged(decision, site, explain, lambda: self._returns(decision))
-        self._clear(self._revise(site, decision.round), step)
+        # Rounds may skip a revision, but what it changed is still put down to it.
+        self._clear([alarm for each in unseen for alarm in self._revise(each, decision.round)], step)
         delays, evidence = site.alarms, self._evidence(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         outlying = self._with_values(evidence["threshold"], unlisted, judged)
@@ -159,7 +165,9 @@ class Tracker(Struct):
                     step.raised.append(Rise(alarm, sensors, None, severity, False, site.revision))
         self._confirm_low_batteries(decision)
         for run_kind, said in evidence.items():
-            step.ended.extend(self._follow_runs(run_kind, said, unlisted, decision.round))
+            # Any round that does not list a sensor as absent has heard it.
+            otherwise = unlisted if run_kind in ("threshold", "top") else Condition.ABSENT
+            step.ended.extend(self._follow_runs(run_kind, said, otherwise, decision.round))
         return step
 
     def active(self) -> dict[AlarmId, list[Range]]:
@@ -192,16 +200,35 @@ class Tracker(Struct):
             if start <= sensor < stop
         ]
 
+    def hidden(self) -> dict[str, int]:
+        """By id, the sensor of each alarm that stands though it is no outlier, and says so."""
+        unlisted, alarms = set(self.outliers.awaiting()), _members(self.timers.get("outlier", ()))
+        return {
+            str(alarm): alarm.sensor
+            for alarm in alarms
+            if alarm.sensor in unlisted and self.outliers.remarks[alarm.sensor].hiding
+        }
+
+    def reset(self, sensor: int, site: Site) -> None:
+        """An operator vouches for its last known value. `site` is under the last round's revision."""
+        self._upgrade(site).reset(sensor)
+
+    def _upgrade(self, site: Site) -> Outliers:
+        """There is no way back, so any later round comes under the present rules."""
+        if isinstance(self.outliers, FormerOutliers):
+            ended = ((alarm, self.endings.get(str(alarm))) for alarm in self.active())
+            causes = {alarm.sensor: ending.cause for alarm, ending in ended if ending}
+            self.outliers = self.outliers.upgraded(site, self.rounds, causes)
+        return self.outliers
+
     def _revise(self, site: Site, round: int) -> list[AlarmId]:
         """Carries the alarms over to the site's revision, and returns those that have no sensor left."""
-        if site.previous is None or site.revision <= self.revision:
-            return []
-        # Rounds may skip a revision, but what it changed is still put down to it.
-        skipped = self._revise(site.previous, round)
-        before, terms = self.active(), Terms(site.previous, site)
+        assert site.previous
+        before = self.active()
+        terms = (Terms if isinstance(self.outliers, Outliers) else FormerTerms)(site.previous, site)
         self.revision = site.revision
         self.schedule.revise(site)
-        self.outliers.forget_values()
+        self.outliers.carry_over(terms)
         roster = [(start, stop, True) for start, stop in site.roster]
         for kind, timers in self.timers.items():
             self.timers[kind] = _joined(
@@ -212,19 +239,20 @@ class Tracker(Struct):
             if after.get(alarm) != sensors:
                 retired = Ending(site.revision, "some_retired" if alarm in after else "retired", round)
                 self.endings[str(alarm)] = retired
-            elif alarm.kind == "outlier" and (changes := terms.changes(alarm.sensor)):
-                if self.outliers.revise(alarm.sensor, terms):
-                    self.endings[str(alarm)] = Ending(site.revision, changes[0], round)
+            elif alarm.kind == "outlier" and (cause := self.outliers.revise(alarm.sensor, terms)):
+                self.endings[str(alarm)] = Ending(site.revision, cause, round)
             elif alarm.kind == "low_battery" and terms.larger_batteries:
                 self.endings[str(alarm)] = Ending(site.revision, "capacity", round)
-        return skipped + [alarm for alarm in before if alarm not in after]
+        return [alarm for alarm in before if alarm not in after]
 
     def _clear(self, alarms: list[AlarmId], step: Step) -> None:
         step.cleared.extend(alarms)
         for alarm in alarms:
+            ending = self.endings.pop(str(alarm), None)
             if alarm.kind == "outlier":
+                ending = ending if self.outliers.is_in_doubt(alarm.sensor) else None
                 step.remarks[alarm] = self.outliers.drop(alarm.sensor)
-            if ending := self.endings.pop(str(alarm), None):
+            if ending:
                 step.endings[str(alarm)] = ending
 
     def _confirm_low_batteries(self, decision: Decision) -> None:
@@ -275,7 +303,9 @@ class Tracker(Struct):
         for sensor, wrong in sorted(self.outliers.look(round, counts, judged).items()):
             if wrong:
                 further.append((sensor, sensor + 1, Condition.PRESENT))
-            elif wrong is None and counts[sensor] + 1 >= round.site.alarms.off_rounds:
+            elif wrong is None and (
+                sensor not in self.outliers.courses or counts[sensor] + 1 >= round.site.alarms.off_rounds
+            ):
                 further.append((sensor, sensor + 1, Condition.UNKNOWN))
         return (
             [(a, b, said or more or unlisted) for a, b, said, more in overlay(listed, further)]
@@ -303,6 +333,7 @@ class Tracker(Struct):
             step.remarked.append(("confirmed", alarm))
         if doubt and (hidden or (outlier and (outlier.certain or number >= doubt.round + SETTLING_ROUNDS))):
             del self.endings[str(alarm)]
+            self.outliers.confirm(sensor)
 
     def _follow_runs(self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int) -> list[Run]:
         ended, going = [], []
@@ -315,6 +346,15 @@ class Tracker(Struct):
                 ended.append(Run(kind, start, stop, *rounds))
         self.runs[kind] = _joined(going)
         return ended
+
+
+def _unseen(site: Site, revision: int) -> list[Site]:
+    """The site under each revision after that one, in order."""
+    sites = []
+    while site.previous and site.revision > revision:
+        sites.append(site)
+        site = site.previous
+    return sites[::-1]
 
 
 def _advance(

@@ -2,6 +2,7 @@
 
 1. An outlier's *size* is the distance that raised it. Its severity is 1 at d, and one more for each doubling.
 2. It has grown to its present distance or, if that is more, by its value's move that is not temperature's.
+   A distance that missing sensors may have lengthened counts only as far as its own move explains it.
 3. Once it has grown to twice its size for `on_rounds` running, that is its size, and it is raised again.
 4. What a revision adds to its distance is added to its size, so that is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
@@ -40,23 +41,22 @@ class Course(NamedTuple):
         steps = self.baseline * scale, self.seen, self.value * scale, self.distance * scale
         return Course(round(self.size * scale), *steps, self.worse_rounds, self.revised)
 
-    def rebased(self, outlier: Outlier) -> "Course":
-        """Rule 4."""
-        if self.revised is None:
-            return self
-        moved = outlier.value - self.value
-        own, baseline = (0.0, self.baseline + moved) if self.revised == "value" else (moved, self.baseline)
-        added = max(0, round(outlier.distance - self.distance - abs(own)))
-        return self._replace(size=self.size + added, baseline=baseline)
-
     def after(
-        self, outlier: Outlier, round: int, threshold: int, delay: int, drift: float | None, least: float = 0
+        self,
+        outlier: Outlier,
+        round: int,
+        threshold: int,
+        delay: int,
+        drift: float | None,
+        stir: float = 0,
+        least: float = 0,
     ) -> tuple["Course", bool]:
         """Rules 2 and 3, and whether it is raised again. Growth below `least` does not count.
 
-        `drift` is how far its neighbours have moved since it was last seen, if that is known.
+        `drift` is how far its neighbours have moved since it was last seen, if that is known. If it is not
+        because they have leapt by `stir`, the sensor may have leapt with them.
         """
-        creep = threshold * (round - self.seen) / CREEP_ROUNDS
+        creep = threshold * (round - self.seen) / CREEP_ROUNDS + stir
         baseline = self.baseline + (
             min(max(outlier.value - self.baseline, -creep), creep) if drift is None else drift
         )

@@ -235,14 +235,14 @@ class AlarmViews(Views):
         place = self.places([charge.sensor])[0]
         return models.Battery(place, share, left_mah, charge.round, self.time(charge.round))
 
-    def _reading(self, origin: Rise) -> tuple[models.ChannelInfo, models.Outlier] | tuple[None, None]:
+    def _reading(self, origin: Rise) -> tuple[models.ChannelInfo, models.Reading] | tuple[None, None]:
         if origin.reading is None:
             return None, None
         sensor, value, distance, certain = origin.reading
         then = self.under(origin.revision)
         index = int(then._site.channel_of[sensor])
-        units = then._units(index, value), then._units(index, distance)
-        return then.channels[index], models.Outlier(then._site.names[sensor], *units, certain)
+        units = then._units(index, value), None if distance is None else then._units(index, distance)
+        return then.channels[index], models.Reading(then._site.names[sensor], *units, certain)
 
     def _escalation(self, event: Happening | None) -> models.Escalation | None:
         if event is None:

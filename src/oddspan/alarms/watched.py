@@ -14,11 +14,11 @@ WORST_ALARMS: Final = 5
 
 
 def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
-    """Pins and the worst alarms, their neighbours, the other alarms from the worst down, and theirs.
+    """Pins, alarms that lack only a value, the worst alarms, the neighbours, the other alarms, and theirs.
 
-    Of those other alarms, the ones that are no longer listed go first: they cannot clear without a value.
+    An alarm that is no longer listed cannot clear without a value, while a pin's neighbours are only drawn.
     """
-    courses, homes = tracker.outliers.courses, tracker.outliers.homes
+    outliers, courses = tracker.outliers, tracker.outliers.courses
 
     def size(sensor: int) -> float:
         threshold = site.channels[site.channel_of[sensor]].threshold_steps
@@ -37,9 +37,8 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
         return tuple(chosen)
 
     pinned, alarmed = first(pins), first(sorted(courses, key=size, reverse=True))
-    foremost = [*pinned, *alarmed[:WORST_ALARMS]]
-    pressing = first(foremost, around(foremost))
-    unlisted = sorted(
-        (each for each in homes if homes[each].unlisted), key=lambda each: bool(homes[each].away)
-    )
-    return Wanted(first(pressing, unlisted, alarmed, around(alarmed)), frozenset(pressing), frozenset(pinned))
+    worst, overdue = alarmed[:WORST_ALARMS], outliers.overdue(site.alarms.off_rounds)
+    needed = first(pinned, overdue, worst, around(worst), outliers.awaiting())
+    sensors = first(needed, around(pinned), alarmed, around(alarmed))
+    pressing = {*first(pinned, overdue, worst, around(worst), around(pinned))}.intersection(sensors)
+    return Wanted(sensors, frozenset(pressing), frozenset(pinned))

@@ -11,7 +11,7 @@ RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
 AlarmKind = Literal["outlier", "unreached", "no_reading", "low_battery"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
-ActionKind = Literal["acknowledged", "shelved", "unshelved"]
+ActionKind = Literal["acknowledged", "shelved", "unshelved", "reset"]
 WorksKind = Literal["works_planned", "works_ended"]
 ChangeKind = Literal["raised", "confirmed", "hidden", "cleared", ActionKind, WorksKind]
 UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again"]
@@ -293,12 +293,22 @@ class Action:
 
 
 @dataclass(frozen=True)
+class Reading:
+    """What raised an alarm. That of a hidden one has a `distance` only if its round proved it."""
+
+    sensor: str
+    value: float
+    distance: float | None
+    certain: bool
+
+
+@dataclass(frozen=True)
 class Escalation:
     """An alarm was raised again, because its reading had become much worse."""
 
     round: int
     time: str
-    reading: Outlier
+    reading: Reading
     settings: ChannelInfo | None = None
 
 
@@ -335,7 +345,7 @@ class Alarm:
     sensors: SensorSet
     place: Place | None
     channel: str | None
-    reading: Outlier | None
+    reading: Reading | None
     severity: int
     escalated: Escalation | None
     acknowledged: Action | None
@@ -401,7 +411,7 @@ class Change:
     escalated: bool
     sensors: SensorSet
     channel: str | None
-    reading: Outlier | None
+    reading: Reading | None
     action: Action | None
     reason: str | None
     settings: ChannelInfo | None = field(default=None, kw_only=True)

@@ -69,6 +69,12 @@ async def shelve(station: Station, request: Shelving, idempotency_key: Key = Non
     return await _act(station, request, math.ceil(1000 * request.seconds), idempotency_key)
 
 
+@router.post("/alarms/reset", response_model=AlarmList, responses=OUTDATED)
+async def reset(station: Station, request: Acknowledgement, idempotency_key: Key = None) -> Response:
+    """Vouches for the values of hidden alarms, which then clear. Answers once that is saved."""
+    return await _act(station, request, None, idempotency_key, reset=True)
+
+
 @router.get("/events", response_model=list[Event], responses=UNKNOWN)
 async def events(
     station: Station,
@@ -139,9 +145,11 @@ async def _list(
     return await station.ask(listing)
 
 
-async def _act(station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None) -> Response:
+async def _act(
+    station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None, reset: bool = False
+) -> Response:
     alarms, signed = tuple(dict.fromkeys(request.alarms)), (request.operator, request.comment)
-    act = Act(nonce_for(key), alarms, *signed, lasts_ms=lasts_ms, seen_round=request.round)
+    act = Act(nonce_for(key), alarms, *signed, lasts_ms=lasts_ms, seen_round=request.round, reset=reset)
 
     async def check() -> None:
         await _require_alarms(station, act.alarms)

@@ -24,13 +24,17 @@ def has_former_rules(decision: Decision) -> bool:
     return decision.version < 3
 
 
+def guesses_homes(decision: Decision) -> bool:
+    """The rules of this package hold for it, and not those of `alarms/outliers.py`."""
+    return decision.version < 4
+
+
 def former_course(
     course: Course, outlier: Outlier, decision: Decision, threshold: int, delay: int
 ) -> tuple[Course, bool]:
-    least = _LEAST_GROWTH * threshold
+    least: float = _LEAST_GROWTH * threshold
     baseline = outlier.value if course.revised == "value" else course.baseline
     if course.revised and abs(outlier.value - baseline) < least:
         course = course._replace(size=max(course.size, outlier.distance), baseline=baseline)
-    return course.after(
-        outlier, decision.round, threshold, delay, None, math.inf if has_first_rules(decision) else least
-    )
+    least = math.inf if has_first_rules(decision) else least
+    return course.after(outlier, decision.round, threshold, delay, None, least=least)

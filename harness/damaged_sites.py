@@ -1,0 +1,163 @@
+"""Seeded sites whose damage is known, played through the alarm rules with a stand-in for the mesh.
+
+Hangers leap, slide, snap, fail alike and are mended, under temperature, outages, revisions and pins. The
+verdicts are exact. As in a mesh, the watch list lags, and few values of a crowd come by name.
+"""
+
+import random
+from collections import deque
+
+import numpy as np
+from msgspec import structs
+
+from harness.sites import with_cells, write_site
+from harness.web.fake import Log, as_watched, decide_exactly
+from oddspan.alarms.rules import Tracker
+from oddspan.alarms.watched import wanted
+from oddspan.log.decision import Explanation, members, ranges, refused
+
+SENSORS, ROUNDS, CALM_ROUNDS, K, D = 80, 260, 90, 5, 200
+HANGER, DECK = 6000, 1500
+FAR = 3.5 * D
+"""From its true level. The rules allow 1.5 d from a crowd, which the histogram shows up to d too wide."""
+
+
+class DamagedSite:
+    def __init__(self, folder, seed):
+        self.dice = dice = random.Random(seed)
+        numbers, rng = np.arange(ROUNDS), np.random.default_rng(seed)
+        self.deck = deck = dice.choice([(), range(40, SENSORS), range(0, SENSORS, 2)])
+        self.hangers = [sensor for sensor in range(SENSORS) if sensor not in deck]
+        self.offsets, self.unharmed = np.zeros((ROUNDS, SENSORS)), [*self.hangers]
+        for shape in dice.choices([self._leap, self._slide, self._alike, self._row], k=dice.randint(1, 3)):
+            shape(dice.randrange(3, 90))
+        level = np.where(np.isin(range(SENSORS), deck), DECK, HANGER) + rng.uniform(-100, 100, SENSORS)
+        warmth = dice.choice([0, 300, 800]) * np.sin(numbers / 50 + dice.uniform(0, 6))
+        self.rows = np.rint(level + warmth[:, None] + self.offsets + rng.normal(0, 10, self.offsets.shape))
+        self.gone = [[] for _ in numbers]
+        for _ in range(dice.randint(0, 6)):
+            self._outage(deck)
+        self.edits = {
+            dice.randrange(1, ROUNDS - CALM_ROUNDS): each
+            for each in dice.sample(self._edits(), dice.randint(0, 3))
+        }
+        self.pins = dice.sample(range(SENSORS), dice.choice([0, 0, 8]))
+        self.named, self.capped = dice.choice([0, 0, 0.05, 1]), dice.random() < 0.5
+        channels = {"strain": {"k": K, "threshold": D}}
+        links = [(sensor, SENSORS) for sensor in range(SENSORS)]
+        self.log = Log(write_site(folder, self.rows[:1], links, channels=channels))
+        self.log.edit(toml={"[channels": f"[alarms]\nwatched_sensors = {dice.choice([36, 100])}\n[channels"})
+
+    def _take(self, sensor=None):
+        self.unharmed.remove(sensor := self.dice.choice(self.unharmed) if sensor is None else sensor)
+        return sensor
+
+    def _path(self, sensor, start, *stops):
+        """Each stop is (rounds on the way, offset, rounds there). Half of all paths end in a repair."""
+        times, offsets = [start - 1], [0]
+        for way, offset, stay in stops:
+            times += times[-1] + way, times[-1] + way + stay
+            offsets += offset, offset
+        self.offsets[:, sensor] = np.interp(np.arange(ROUNDS), times, offsets)
+        if self.dice.random() < 0.5:
+            self.offsets[min(times[-1] + self.dice.randrange(40), ROUNDS - CALM_ROUNDS) :, sensor] = 0
+
+    def _leap(self, start):
+        first = self.dice.choice([1000, -1000, -2300, -3700, -4100, -5500])
+        then = self.dice.choice([first, DECK - HANGER])
+        self._path(
+            self._take(), start, (1, first, self.dice.randint(4, 20)), (self.dice.choice([1, 20]), then, 1)
+        )
+
+    def _slide(self, start):
+        self._path(self._take(), start, (self.dice.choice([15, 70]), DECK - HANGER, 1))
+
+    def _alike(self, start):
+        loss, gap = self.dice.choice([-1000, -2000, -6000]), self.dice.choice([1, 4, 9])
+        for turn in range(self.dice.randint(K, K + 3)):
+            self._path(self._take(), start + gap * turn, (1, loss, gap * (K + 4 - turn)))
+
+    def _row(self, start):
+        """One goes slack, and then those beside it snap."""
+        first, gap = self._take(), self.dice.choice([0, 10])
+        self._path(first, start, (1, -1000, 8), (1, DECK - HANGER, 60))
+        for turn, sensor in enumerate(sorted(self.unharmed, key=lambda each: abs(each - first))[:3]):
+            self._path(self._take(sensor), start + 25 + gap * turn, (1, DECK - HANGER, 30))
+
+    def _outage(self, deck):
+        dice, harmed = self.dice, [each for each in self.hangers if each not in self.unharmed]
+        sensors = dice.choice(
+            [range(SENSORS), deck, self.unharmed[2:], [dice.choice(harmed)], dice.sample(range(SENSORS), 8)]
+        )
+        start = dice.randrange(ROUNDS - CALM_ROUNDS)
+        for number in range(start, start + dice.choice([1, 1, 4, 20])):
+            self.gone[number] = ranges(sensors, self.gone[number])
+
+    def _edits(self):
+        """None of them says that any damage is right."""
+        sound = {f"S{sensor}": "5" for sensor in self.dice.sample(self.unharmed, 6)}
+        return [
+            {"sensors": with_cells("zero", **sound)},
+            {"toml": {f"threshold = {D}": f"threshold = {D + self.dice.choice([-20, 20])}"}},
+            {"toml": {f"k = {K}": f"k = {K + 1}"}},
+            {
+                "toml": {'"strain"': '"members"'},
+                "sensors": lambda rows: [r | {"channel": "members"} for r in rows],
+            },
+        ]
+
+    def _decision(self, number, watched):
+        site, gone = self.log.site, self.gone[number]
+        if gone == [(0, SENSORS)]:
+            return refused(number, "no gateway", SENSORS, 1)
+        row = self.rows[number] - site.zeros(np.arange(SENSORS))
+        row[list(members(gone))] = np.nan
+        decision, missing = decide_exactly(site, number, row, gone), np.isnan(row).sum()
+        company = (abs(row - row[:, None]) < site.channels[0].threshold_steps).sum(axis=1) - 1
+        verdict, k = decision.channels[0], site.channels[0].k
+        listed = [
+            each._replace(certain=bool(company[each.sensor] + missing < k)) for each in verdict.threshold
+        ]
+        decision = structs.replace(decision, channels=[verdict._replace(threshold=listed)])
+        named = [s for s in range(SENSORS) if company[s] < 2 * K or self.dice.random() < self.named]
+        decision = as_watched(site, decision, row, {*watched, *named})
+        if self.capped:
+            (bands,) = decision.explanation.histograms
+            bands = [structs.replace(b, count=2 * K, at_least=True) if b.count > 2 * K else b for b in bands]
+            decision = structs.replace(decision, explanation=Explanation([bands]))
+        return decision
+
+    def play(self, version=None):
+        """Yields what is wrong with its alarms. `mended` then counts the cleared, and those that say why not.
+
+        A hanger that reaches the deck's readings with no alarm is beyond the method, and is not judged.
+        """
+        tracker, lists, listed, unseen = Tracker(), deque([(), ()]), set(), set()
+        self.mended = {"cleared": 0, "standing": 0}
+        for number in range(ROUNDS):
+            if number in self.edits:
+                self.log.edit(**self.edits[number])
+            site, decision = self.log.site, self._decision(number, lists.popleft())
+            decision = structs.replace(decision, revision=site.revision, version=version or decision.version)
+            step, offsets = tracker.take(decision, site), self.offsets[number]
+            lists.append(wanted(site, tracker, self.pins).sensors)
+            measured = {each.sensor: each for each in decision.channels[0].threshold}
+            listed |= measured.keys()
+            alarmed = {each.sensor for each in (*tracker.active(), *step.cleared)}
+            unseen |= {*np.flatnonzero(offsets == DECK - HANGER).tolist()} - alarmed if self.deck else set()
+            for alarm in (each for each in step.cleared if each.kind == "outlier"):
+                self.mended["cleared"] += 1
+                if abs(offsets[alarm.sensor]) > FAR and alarm.sensor not in unseen:
+                    yield f"{alarm} clears in round {number}, {offsets[alarm.sensor]:+.0f} off"
+            for alarm, _, reading, *_ in (each for each in step.raised if each.reading):
+                sensor = alarm.sensor
+                if sensor not in listed and not self.offsets[: number + 1, sensor].any():
+                    yield f"{alarm} rises in round {number}, though it is sound and was never listed"
+                value = self.rows[number, sensor] - site.zeros([sensor])[0]
+                if reading[1:3] != (value, measured[sensor].distance if sensor in measured else None):
+                    yield f"{alarm} rises in round {number} with {reading}, which nobody measured"
+        for alarm in tracker.active():
+            if alarm.kind == "outlier" and not self.offsets[-CALM_ROUNDS:, alarm.sensor].any():
+                self.mended["standing"] += alarm.sensor not in measured
+                if alarm.sensor not in measured and not tracker.remarks_on(alarm).hiding:
+                    yield f"{alarm} stands though it is sound, and gives no reason"

@@ -1,0 +1,18 @@
+# A hanger that leapt half way took the deck for its home
+
+**Found by** a model reading the project's records.
+
+**How it showed.** In the promise check, hangers that leapt half way to the deck's readings cleared as they slid into
+them.
+
+**Cause.** Without a value from the round before, home was guessed to be the nearest crowd.
+
+**Fix and cost.** Home rests on an earlier value of up to 120 rounds, on a channel's only crowd, or on the one crowd
+whose count fell. Otherwise the alarm stands and says so. So in a large channel of several crowds, a mended gauge may
+need an operator's reset.
+
+**Test.** `test_a_hanger_that_leaps_and_then_snaps_keeps_its_alarm_and_one_that_is_mended_clears_on_evidence` in
+`tests/alarms/test_proof.py`.
+
+**Attempts that failed.** No rule of distance can work: a hanger that fell to beside the deck reads like a deck gauge
+that rose. Asking the sensor for its earlier value needs new firmware, and was not tried.

@@ -1,0 +1,149 @@
+"""What one round shows of its sensors and their crowds. Everything is in steps."""
+
+from bisect import bisect, bisect_left
+from collections import defaultdict
+from collections.abc import Callable, Container, Iterable, Sequence
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from oddspan.api.views import values_in_roster
+from oddspan.log.decision import Band, Decision, Explanation, Outlier, Ranges, ranges
+from oddspan.log.values import Value
+from oddspan.site.model import Site
+
+
+class Span(NamedTuple):
+    """The values from `low` to `high`, both included."""
+
+    low: float
+    high: float
+
+    def gap(self, value: float) -> float:
+        return max(self.low - value, value - self.high, 0)
+
+    def scaled(self, scale: float) -> "Span":
+        return Span(self.low * scale, self.high * scale)
+
+
+class Return(NamedTuple):
+    """The sensors from `start` up to `stop` have a reading again, after an absence from round `first` on."""
+
+    start: int
+    stop: int
+    first: int
+
+
+@dataclass
+class Judged:
+    """One round, with the site under its revision. Whatever is slow to decode waits until it is needed."""
+
+    decision: Decision
+    site: Site
+    explain: Callable[[], Explanation]
+    find_returns: Callable[[], Iterable[Return]]
+
+    @cached_property
+    def listed(self) -> dict[int, Outlier]:
+        return {
+            outlier.sensor: outlier for channel in self.decision.channels for outlier in channel.threshold
+        }
+
+    @cached_property
+    def values(self) -> dict[int, Value]:
+        return values_in_roster(self.decision, self.site)
+
+    @cached_property
+    def values_by_channel(self) -> dict[int, dict[int, Value]]:
+        parted: dict[int, dict[int, Value]] = defaultdict(dict)
+        for channel, each in zip(
+            self.site.channels_of([*self.values]).tolist(), self.values.values(), strict=True
+        ):
+            parted[channel][each.sensor] = each
+        return parted
+
+    @cached_property
+    def explanation(self) -> Explanation:
+        return self.explain()
+
+    @cached_property
+    def returns_by_channel(self) -> dict[int, list[Return]]:
+        parted: dict[int, list[Return]] = defaultdict(list)
+        for each in self.find_returns():
+            for channel in np.unique(self.site.channel_of[each.start : each.stop]).tolist():
+                parted[channel].append(each)
+        return parted
+
+    @cached_property
+    def missing(self) -> Ranges:
+        """The sensors of which it has no reading, for whatever reason."""
+        return ranges((), [*self.decision.unreached, *self.decision.no_reading])
+
+    @cached_property
+    def missing_by_channel(self) -> list[int]:
+        return _by_channel(self.site, self.missing)
+
+    def channel(self, sensor: int) -> int:
+        return int(self.site.channel_of[sensor])
+
+    def threshold(self, sensor: int) -> int:
+        return self.site.channels[self.channel(sensor)].threshold_steps or 1
+
+    def bands(self, channel: int) -> Sequence[Band]:
+        return self.explanation.histograms[channel] if self.explanation.histograms else []
+
+    def near(self, known: Value | Outlier) -> list[Value]:
+        """The other saved readings within the threshold of this one, the nearest first."""
+        peers, threshold = self.values_by_channel[self.channel(known.sensor)], self.threshold(known.sensor)
+        near = (each for each in peers.values() if abs(each.value - known.value) < threshold)
+        others = (each for each in near if each.sensor != known.sensor)
+        return sorted(others, key=lambda each: (abs(each.value - known.value), each.sensor))
+
+    def proves(self, outlier: Outlier) -> bool:
+        """Whether it is an outlier whatever is missing. `certain` covers only the unreached sensors."""
+        channel = self.channel(outlier.sensor)
+        if not outlier.certain or not self.missing_by_channel[channel]:
+            return outlier.certain
+        return len(self.near(outlier)) + self.missing_by_channel[channel] < self.site.channels[channel].k
+
+    def hears_most(self, channel: int) -> bool:
+        return 2 * self.missing_by_channel[channel] < _sizes(self.site)[channel]
+
+    def crowds(self, channel: int, suspect: Container[int]) -> list[Span]:
+        """Those of sound readings, in rising order.
+
+        Six slack hangers must not vouch for each other, so suspects count only if no other crowd is left.
+        """
+        sound = self.headcounts(channel, suspect)
+        if sound or not self.bands(channel) or self.decision.channels[channel].threshold:
+            return [*sound]
+        return [*self.headcounts(channel, ())]
+
+    def headcounts(self, channel: int, without: Container[int]) -> dict[Span, int]:
+        """Where more than k readings lie with no gap of a threshold between them, and at least how many."""
+        settings, bands = self.site.channels[channel], self.bands(channel)
+        values = self.values_by_channel[channel].values()
+        left_out = sorted(each.value for each in values if each.sensor in without)
+        groups: list[tuple[int, int, int]] = []
+        for band in bands:
+            low, count = band.low, band.count - bisect(left_out, band.high) + bisect_left(left_out, band.low)
+            if (count := max(count, band.at_least * (settings.k + 1))) <= 0:
+                continue
+            if groups and low - groups[-1][1] < (settings.threshold_steps or 1):
+                low, _, before = groups.pop()
+                count += before
+            groups.append((low, band.high, count))
+        return {Span(low, high): count for low, high, count in groups if count > settings.k}
+
+
+def _by_channel(site: Site, sensors: Ranges) -> list[int]:
+    channels = np.concatenate([site.channel_of[:0], *(site.channel_of[a:b] for a, b in sensors)])
+    counts: list[int] = np.bincount(channels, minlength=len(site.channels)).tolist()
+    return counts
+
+
+@lru_cache(4)
+def _sizes(site: Site) -> list[int]:
+    return _by_channel(site, site.roster)

@@ -1,0 +1,271 @@
+"""An outlier alarm clears only on proof, and none is made up."""
+
+from copy import copy
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from harness.damaged_sites import DamagedSite
+from harness.sites import with_cells, write_site
+from harness.web.fake import Log, as_watched, decide_exactly, served
+from harness.web.helpers import answered, http, small_site
+from oddspan.alarms.outliers import STARVED_ROUNDS
+from oddspan.alarms.rehearsal import alarmed_sensors
+from oddspan.alarms.rules import Tracker
+from oddspan.alarms.watched import wanted
+from oddspan.log.decision import Explanation
+from oddspan.log.values import Value
+
+HANGERS, DECK, SLACK = 30, 20, 8
+FIVE = [2, 5, 11, 14, 17]
+
+
+@pytest.mark.parametrize("seed", [*range(30), 1122])
+def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is_made_up(tmp_path, seed):
+    assert list(DamagedSite(tmp_path, seed).play()) == []
+
+
+def bridge(rounds, deck=DECK):
+    levels = [6000 + 7 * n % 100 for n in range(HANGERS)] + [1500 + 5 * n for n in range(deck)]
+    return np.tile(np.array(levels, float), (rounds, 1))
+
+
+class Played:
+    """Rounds go through the rules. `edits` are by round. Relays cap their counts unless `counted`."""
+
+    def __init__(
+        self, folder, rows, named=(), gone=None, edits=None, counted=False, old=0, pins=(), **alarms
+    ):
+        sensors, channels = rows.shape[1], {"strain": {"unit": "a", "k": 5, "threshold": 200}}
+        log = Log(write_site(folder, rows[:1], [(s, sensors) for s in range(sensors)], channels=channels))
+        if alarms:
+            settings = "".join(f"{key} = {value}\n" for key, value in alarms.items())
+            log.edit(toml={"[channels": f"[alarms]\n{settings}[channels"})
+        self.tracker, self.rises, self.cleared = Tracker(), [], {}
+        for number, row in enumerate(rows):
+            if number in (edits or {}):
+                log.edit(**edits[number])
+            site = log.site
+            row = np.rint(row - site.zeros(np.arange(sensors)) / site.channels[0].resolution)
+            decision = decide_exactly(site, number, row, (gone or {}).get(number, ()))
+            decision = as_watched(site, decision, row, {*named, *wanted(site, self.tracker, pins).sensors})
+            (bands,) = decision.explanation.histograms
+            bands = [structs.replace(band, at_least=band.count > 10 and not counted) for band in bands]
+            stored = {"revision": site.revision, "version": 3 if number < old else decision.version}
+            step = self.tracker.take(
+                structs.replace(decision, explanation=Explanation([bands]), **stored), site
+            )
+            self.rises += [(number, rise.alarm.sensor) for rise in step.raised if rise.reading]
+            self.cleared |= {each.sensor: step.endings.get(str(each)) for each in step.cleared}
+
+    @property
+    def active(self):
+        return {sensor: remarks.hiding for sensor, remarks in self.tracker.outliers.remarks.items()}
+
+
+def during(first, stop, *spans):
+    return dict.fromkeys(range(first, stop), spans)
+
+
+def test_an_outage_in_which_a_sixth_hanger_fails_clears_none_of_the_five(tmp_path):
+    rows = bridge(60, deck=0)
+    rows[5:, FIVE], rows[30:, SLACK] = 4000, 4000
+    played = Played(tmp_path, rows, named=[SLACK], gone=during(30, 31, (0, HANGERS)))
+    assert played.active == dict.fromkeys(FIVE, "joined") | {SLACK: "hides"}
+
+
+@pytest.mark.parametrize("first", [7000, 3500, 1900], ids=["overloaded", "half way", "beside the deck"])
+@pytest.mark.parametrize(
+    ("evidence", "why"),
+    [({"named": [SLACK]}, "moved"), ({"counted": True}, "moved"), ({}, "unknown")],
+    ids=["its value", "the counts", "none"],
+)
+def test_a_hanger_that_leaps_and_then_snaps_keeps_its_alarm_and_one_that_is_mended_clears_on_evidence(
+    tmp_path, first, evidence, why
+):
+    rows = bridge(50)
+    rows[5:20, SLACK] = first
+    assert Played(tmp_path / "mended", rows, **evidence).active == ({} if evidence else {SLACK: why})
+    rows[20:, SLACK] = 1550
+    assert Played(tmp_path / "snapped", rows, **evidence).active == {SLACK: why}
+
+
+def test_a_place_at_which_a_hanger_was_hidden_is_not_its_home(tmp_path):
+    rows = bridge(90, deck=0)
+    rows[5:, FIVE], rows[5:20, SLACK], rows[40:, FIVE[:2]], rows[60:, 20:23] = 4000, 4000, 6000, 4000
+    played = Played(tmp_path, rows, named=range(HANGERS))
+    assert (played.cleared.keys(), sorted(played.active)) == ({*FIVE[:2]}, [*FIVE[2:], 20, 21, 22])
+    assert [sensor for _, sensor in played.rises].count(FIVE[0]) == 1
+
+
+def hidden_in_the_deck(rounds):
+    rows = bridge(rounds)
+    rows[5:, SLACK], rows[15:, SLACK] = 5000, 1550
+    return rows
+
+
+@pytest.mark.parametrize("gap", [0, 10])
+def test_neighbours_that_snap_are_not_taken_for_temperature(tmp_path, gap):
+    rows = hidden_in_the_deck(90)
+    for turn, sensor in enumerate((7, 9, 6)):
+        rows[40 + gap * turn :, sensor] = 1550
+    assert Played(tmp_path, rows, named=[SLACK]).active == {SLACK: "moved"}
+
+
+@pytest.mark.parametrize("rounds", [1, 5])
+def test_an_outage_of_the_crowd_that_hides_a_hanger_raises_nothing(tmp_path, rounds):
+    gone = during(40, 40 + rounds, (HANGERS, HANGERS + DECK))
+    played = Played(tmp_path, hidden_in_the_deck(70), named=range(50), gone=gone)
+    assert (played.active, played.rises[-1]) == ({SLACK: "moved"}, (17, SLACK))
+
+
+def test_a_load_that_brings_a_whole_crowd_to_a_stuck_gauge_accuses_nobody(tmp_path):
+    rows = bridge(50)
+    rows[20:, :HANGERS] += 1000
+    rows[5:, SLACK] = 7050
+    assert {sensor for _, sensor in Played(tmp_path, rows, named=range(50)).rises} == {SLACK}
+
+
+def test_a_saved_leap_straight_into_the_deck_is_remembered_when_an_outage_lists_the_hanger(tmp_path):
+    rows = bridge(60)
+    rows[5:, SLACK] = 1550
+    played = Played(tmp_path, rows, named=[SLACK], gone=during(20, 25, (HANGERS, HANGERS + DECK)))
+    assert list(played.active) == [SLACK]
+
+
+def test_five_hangers_that_lose_little_do_not_clear_when_a_sixth_joins_them(tmp_path):
+    rows = bridge(50, deck=0)
+    rows[:, [*FIVE, SLACK]] = 5990
+    rows[5:, FIVE], rows[20:, SLACK] = 5700, 5700
+    assert Played(tmp_path, rows, named=FIVE).cleared == {}
+
+
+RENAMED = {
+    "toml": {'"strain"': '"force"'},
+    "sensors": lambda rows: [row | {"channel": "force"} for row in rows],
+}
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        {"sensors": with_cells("zero", S40="5")},
+        {"toml": {"k = 5": "k = 4"}},
+        {"toml": {"threshold = 200": "threshold = 1200"}},
+        RENAMED,
+    ],
+    ids=["another zero", "k", "threshold", "name"],
+)
+def test_a_revision_does_not_excuse_a_hanger_that_snaps_while_it_is_unreached(tmp_path, edit):
+    played = Played(tmp_path, hidden_in_the_deck(50), [SLACK], during(12, 20, (SLACK, SLACK + 1)), {14: edit})
+    assert played.active == {SLACK: "moved"}
+
+
+def test_a_distance_that_absent_sensors_lengthen_hides_no_later_growth(tmp_path):
+    rows = bridge(60)
+    rows[5:, SLACK], rows[40:, SLACK] = 5400, 4300
+    edits, gone = (
+        {20: {"sensors": with_cells("zero", S0="5")}},
+        during(20, 25, (0, SLACK), (SLACK + 1, HANGERS)),
+    )
+    assert Played(tmp_path, rows, gone=gone, edits=edits).rises == [(7, SLACK), (42, SLACK)]
+
+
+def test_growth_in_the_round_of_the_sensors_own_new_zero_is_not_lost(tmp_path):
+    rows = bridge(40)
+    rows[5:, SLACK], rows[20:, SLACK] = 5400, 4000
+    edits = {20: {"sensors": with_cells("zero", S8="5")}}
+    assert Played(tmp_path, rows, edits=edits).rises == [(7, SLACK), (22, SLACK)]
+
+
+@pytest.mark.parametrize("threshold", ["0.2", "0.25"])
+def test_a_new_unit_is_no_growth_and_keeps_no_alarm_from_clearing(tmp_path, threshold):
+    rows, toml = bridge(60, deck=0), {'"a"': '"b"', "n = 1": "n = 0.001", "= 200": f"= {threshold}"}
+    rows[5:40, SLACK] = 5000
+    played = Played(tmp_path, rows, edits={20: {"toml": toml}})
+    assert (played.rises, played.cleared) == ([(7, SLACK)], {SLACK: None})
+
+
+def test_a_threshold_that_is_put_right_ends_the_alarms_that_it_would_not_have_raised(tmp_path):
+    rows = bridge(80) + np.random.default_rng(0).integers(-40, 40, (80, HANGERS + DECK))
+    edits = {5: {"toml": {"threshold = 200": "threshold = 6"}}, 40: {"toml": {"= 6": "= 200"}}}
+    played = Played(tmp_path, rows, edits=edits)
+    assert len(played.cleared) > 40
+    assert (played.active, [rise for rise in played.rises if rise[0] >= 40]) == ({}, [])
+
+
+def test_the_revision_that_ended_an_alarm_is_named_and_none_is_for_a_recovery(tmp_path):
+    rows = bridge(50, deck=0)
+    rows[5:, SLACK], rows[5:22, 20] = 5600, 8000
+    edits = {20: {"toml": {"= 200": "= 500"}}, 25: {"sensors": with_cells("zero", S0="5")}}
+    cleared = Played(tmp_path, rows, edits=edits).cleared
+    assert (cleared[SLACK][:2], cleared[20]) == ((1, "threshold"), None)
+
+
+def test_without_watching_the_verdict_clears_though_other_values_come_by_name(tmp_path):
+    rows = bridge(40)
+    rows[5:15, SLACK] = 5000
+    assert Played(tmp_path, rows, named=[0], watched_sensors=0).cleared == {SLACK: None}
+
+
+def test_the_neighbours_of_pins_do_not_keep_an_alarm_from_its_value(tmp_path):
+    rows = bridge(40, deck=0)
+    rows[:, FIVE], rows[5:15, SLACK] = [1000, 2000, 3000, 8000, 9000], 5500
+    assert Played(tmp_path, rows, pins=[22, 27], watched_sensors=12).cleared == {SLACK: None}
+
+
+def test_an_alarm_for_which_pins_leave_no_room_says_so(tmp_path):
+    rows = bridge(20 + STARVED_ROUNDS, deck=0)
+    rows[5:15, SLACK] = 5000
+    assert Played(tmp_path, rows, pins=[0, 1], watched_sensors=2).active == {SLACK: "unwatched"}
+
+
+@pytest.mark.parametrize(("then", "active"), [(1550, {SLACK: "moved"}), (6050, {})], ids=["snaps", "mended"])
+def test_an_alarm_that_an_earlier_version_raised_comes_under_the_present_rules(tmp_path, then, active):
+    rows = bridge(50)
+    rows[5:, SLACK], rows[30:, SLACK] = 7000, then
+    assert Played(tmp_path / "upgraded", rows, named=[SLACK], old=20).active == active
+    assert Played(tmp_path / "old", rows, named=[SLACK], old=50).active == {}
+
+
+def test_an_operator_can_reset_a_hidden_alarm_and_no_other(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        url, body = f"{cluster.urls[0]}/api", {"alarms": ["outlier-4-2"], "operator": "day shift"}
+        cluster.save(outliers={4: (4000, 100)}, times=3)
+        assert http.post(f"{url}/alarms/reset", json=body).status_code == 409
+        cluster.save(values=[Value(4, 5000, None)], times=30)
+        (alarm,) = answered(f"{url}/alarms")["alarms"]
+        assert "reset the alarm" in alarm["reason"]
+        assert alarm["escalated"]["reading"] == {
+            "sensor": "S4",
+            "value": 500,
+            "distance": None,
+            "certain": False,
+        }
+        http.post(f"{url}/alarms/reset", json=body).raise_for_status()
+        cluster.save(values=[Value(4, 5000, None)], times=10)
+        assert [each["change"] for each in answered(f"{url}/events")][-3:] == ["hidden", "reset", "cleared"]
+        assert answered(f"{url}/alarms")["alarms"] == []
+
+
+def test_rounds_may_skip_more_revisions_than_python_can_recurse(tmp_path):
+    site = small_site(tmp_path)
+    for number in range(1, 1200):
+        previous, site = site, copy(site)
+        site.previous, site.revision = previous, number
+    tracker = Tracker()
+    tracker.take(decide_exactly(site, 0, np.zeros(40)), site)
+    assert tracker.revision == 1199
+
+
+def test_a_rehearsal_has_a_verdict_for_each_channel_of_the_site(tmp_path, monkeypatch):
+    site, take, shapes = small_site(tmp_path), Tracker.take, []
+
+    def spy(tracker, decision, site):
+        shapes.append([[each.sensor for each in channel.threshold] for channel in decision.channels])
+        return take(tracker, decision, site)
+
+    monkeypatch.setattr(Tracker, "take", spy)
+    assert alarmed_sensors(site, np.array([5]), np.full((3, 1), 99, np.float32), 50) == [5]
+    assert shapes == [[[], [5]]] * 3
