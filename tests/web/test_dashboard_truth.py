@@ -28,6 +28,18 @@ def test_a_hidden_alarm_is_not_said_to_be_about_to_clear(cluster, visit):
     expect(why).not_to_contain_text("clears")
 
 
+def test_a_hidden_alarm_can_be_reset_and_an_outlier_cannot(cluster, visit):
+    cluster.save(outliers={4: (4000, 100)}, times=3)
+    hidden = {"outliers": [30], "values": [Value(4, 5000, 1), Value(6, 5001, 1)], "times": 12}
+    cluster.save(**hidden)
+    page = visit(cluster.urls[0])
+    send_note(page, "Reset S4", "Inspected")
+    expect(alarms(page, "standing")).to_contain_text("Reset by day shift: Inspected")
+    expect(page.get_by_role("button", name="Reset S30")).to_have_count(0)
+    cluster.save(**hidden)
+    expect(alarms(page, "standing")).to_have_count(0)
+
+
 def test_an_incomplete_round_does_not_say_that_nothing_is_flagged(cluster, visit):
     cluster.save(status="incomplete")
     page = visit(f"{cluster.urls[0]}/#tab=flagged")

@@ -12,7 +12,7 @@ const GROUPS = {
   standing: ["Standing", "acknowledged, and still active", ["shelve"]],
   shelved: ["Shelved", "set aside for a time", ["unshelve"]],
 };
-const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve" };
+const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve", reset: "Reset" };
 const MOST_NAMES = 3;
 
 const worstFirst = (alarms) => alarms.toSorted((a, b) => a.uncertain - b.uncertain || b.severity - a.severity);
@@ -102,7 +102,7 @@ function item(alarm, context) {
     { class: alarm.place && alarm.place.name === context.selected && "selected" },
     symbol(alarm.state),
     h("div", null, lines(alarm, title, [...facts, reasonWords(alarm)]), remarks(alarm)),
-    h("div", { class: "actions" }, GROUPS[alarm.state][2].map(button)),
+    h("div", { class: "actions" }, GROUPS[alarm.state][2].map(button), isHidden(alarm) && button("reset")),
   );
 }
 

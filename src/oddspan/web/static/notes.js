@@ -1,4 +1,4 @@
-// The dialog in which an operator acknowledges or shelves alarms, pins a sensor, or plans works.
+// The dialog in which an operator acknowledges, shelves or resets alarms, pins a sensor, or plans works.
 //
 // A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
 // banner follows it to its end.
@@ -42,6 +42,12 @@ const VERBS = {
     effect: "The alarm comes back now, with any others that the same shelf holds.",
     path: "/api/alarms/shelve",
     of: ofShelves,
+  },
+  reset: {
+    word: "Reset",
+    effect:
+      "You vouch that this sensor’s present value is right. That acknowledges its alarm, which then clears if the value stays.",
+    path: "/api/alarms/reset",
   },
   pin: {
     word: "Pin",
