@@ -54,4 +54,5 @@ an orphan. `tests/launch/test_run.py` kills a launcher with one child paused.
 The first test of damaged messages changed any field of a host's report. A huge slot number moves a station's clock to
 the end of the site, after which it ignores every answer, so the test could pass without reaching the decoders. It now
 puts each damaged answer in a fresh round. Of 300, in one run, 85 were refused as damaged and 28 because their counts
-did not add up, and no station died.
+did not add up, and no station died. The [huge slot](bugs/huge-slot-ended-the-rounds.md) has since been mended, and the
+test does both.

@@ -17,7 +17,7 @@ for one that had been slow, and its clock moved only with reports, once a second
 ## Fix and cost
 
 `Port` opens with the last plan, which also carries the watch list. Wired gateways are asked at 60% of the round at the
-latest.
+latest, and the station's clock runs on between their reports.
 
 ## Test
 

@@ -42,6 +42,9 @@ class Port:
         self._zero_s: float | None = None
         """The monotonic time of slot 0, once a station has told the clock."""
         self._next_round = 0
+        self._log = ""
+        self._void = False
+        """The round that it last yielded was counted by a clock that it has since forgotten."""
         self._told: list[Answer] = []
         self._terms: dict[str, int] = {}
         self._words: dict[str, Ask | Finish] = {}
@@ -83,7 +86,7 @@ class Port:
             while self._zero_s is None or self.slot < self._next_round * self.site.round_slots:
                 await self._wait(self._next_round)
             round = self.slot // self.site.round_slots
-            self._next_round = round + 1
+            self._next_round, self._void = round + 1, False
             if (site := self._follower.in_force(round)) is not self.site:
                 self._adopt(site)
             yield round
@@ -120,6 +123,8 @@ class Port:
 
     def tell(self, answer: Answer) -> None:
         """Send it to every station, and to any that connects before the next."""
+        if self._void:
+            return
         digest = self._digest if answer.revision == self.site.revision else b""
         own = structs.replace(answer, gateway=self._gateway, digest=answer.digest or digest)
         self._told = [] if self._gateway is None else [own]
@@ -127,7 +132,7 @@ class Port:
 
     async def hear(self, round: int) -> Ask | Finish | None:
         """The next word on this round from the station with the highest term. None once the round is over."""
-        while self.slot < (round + 1) * self.site.round_slots:
+        while not self._void and self.slot < (round + 1) * self.site.round_slots:
             station = max(self._terms, key=self._terms.__getitem__, default="")
             if (word := self._words.pop(station, None)) and word.round == round:
                 if isinstance(word, Finish) and word.plan:
@@ -150,7 +155,7 @@ class Port:
             self._report([])
 
     def _report(self, told: list[Answer]) -> None:
-        report = GatewayToStation(self.slot, self._zero_s is not None, told)
+        report = GatewayToStation(self.slot, self._zero_s is not None, told, log=self._log)
         history = self._follower.history
         report.revision, report.digest = history.site.revision, history.digests[-1]
         if report.running:
@@ -159,11 +164,19 @@ class Port:
         self._endpoint.send_all(self._cluster.station_names, report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
+        if not reply.is_of(self._log):
+            if not reply.leads(len(self._cluster.station_names)):
+                return
+            self._terms.clear()
+            self._forget_clock()
+        elif reply.afresh and self._obeys(reply) and self.slot > (reply.clock or 0) + self.site.round_slots:
+            self._forget_clock()
+        self._log = reply.log or self._log
         if self._follower.take(reply):
             self._told = []
         if reply.revisions or reply.kept:
             self._report([])
-        if reply.clock is not None and (self._zero_s is None or reply.clock > self.slot):
+        if reply.clock is not None and (not reply.more if self._zero_s is None else reply.clock > self.slot):
             if self._zero_s is None:
                 self._next_round = -(-reply.clock // self.site.round_slots)
             self._zero_s = time.monotonic() - reply.clock / SLOTS_PER_SECOND
@@ -173,6 +186,14 @@ class Port:
             self._terms[station] = reply.term
             self._words.update((station, word) for _, _, word in reply.words)
         self._news.set()
+
+    def _obeys(self, reply: StationToGateway) -> bool:
+        return reply.term is not None and reply.term >= max(self._terms.values(), default=0)
+
+    def _forget_clock(self) -> None:
+        self._zero_s, self._void, self._told = None, True, []
+        self._words.clear()
+        self._follower.due = [0] * len(self._follower.due)
 
     def _forget(self, station: str) -> None:
         self._terms.pop(station, None)

@@ -39,6 +39,12 @@ def test_no_station_dies_of_damaged_messages_from_a_peer_with_the_key(tmp_path, 
     heard, rng = defaultdict(list), random.Random(3)
     recorder = Handler(object, lambda peer, message: heard[peer].append(message))
 
+    def as_host():
+        host = Endpoint(cluster, "host-0", site.round_slots, {"station": Handler(object, lambda *_: None)})
+        host.dial("a")
+        host.dial("b")
+        return host
+
     async def pester(endpoint, messages):
         for message in messages:
             while not (up := [name for name in "ab" if endpoint.is_up(name)]):
@@ -55,15 +61,17 @@ def test_no_station_dies_of_damaged_messages_from_a_peer_with_the_key(tmp_path, 
         while len(answers := [report for report in heard["host-0"] if report.get("told")]) < 4:
             await asyncio.sleep(0.05)
         kill(described["host-0"])
-        host = Endpoint(cluster, "host-0", site.round_slots, {"station": Handler(object, lambda *_: None)})
-        host.dial("a")
-        host.dial("b")
+        any_field = random.Random(4)
+        await pester(as_host(), [damaged(any_field.choice(answers), any_field) for _ in range(50)])
         # Each in a fresh round, as a station pays no heed to answers for a round that is over.
         reports = []
         for number in range(100, 100 + MESSAGES):
             answer = damaged(rng.choice(answers)["told"][0] | {"round": number}, rng)
             reports.append({"type": "report", "slot": number * site.round_slots + 1000, "told": [answer]})
-        await pester(host, reports + [damaged(rng.choice(answers), rng) for _ in range(50)])
+        await pester(as_host(), reports + [damaged(rng.choice(answers), rng) for _ in range(50)])
+        # A clock that had leapt would have made the stations deaf to those answers.
+        rounds = await asyncio.to_thread(processes.rounds, described["a"]["url"], at_least=MESSAGES)
+        assert any("damaged" in (each["reason"] or "") for each in rounds[100:]) and len(rounds) < 500
         await pester(station, [damaged(rng.choice(heard["a"] + heard["b"]), rng) for _ in range(MESSAGES)])
 
     try:

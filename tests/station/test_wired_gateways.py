@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from harness.known import known_issue
 from harness.paper_mesh import ROUND_SLOTS, PaperMesh
 from harness.sites import random_site
 from oddspan.detect.query import ChannelQuery
@@ -30,7 +29,6 @@ def test_the_others_are_asked_in_time_though_one_is_always_nearly_a_round_late()
         assert min(slot for row, slot, _ in said if row == 0) % ROUND_SLOTS < 0.7 * ROUND_SLOTS
 
 
-@known_issue("a station's clock moves only when a wired gateway reports, once a second")
 def test_a_gateway_without_a_plan_is_asked_in_time_though_no_report_moves_the_clock(tmp_path):
     site = random_site(tmp_path, "star", 8, gateways=2, round_seconds=2)
     desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2), site)

@@ -21,7 +21,7 @@ def host(
     from oddspan.net.files import exclusive
     from oddspan.net.process import run_process
     from oddspan.sim.host.host import LockstepHost
-    from oddspan.sim.host.paced import PacedHost
+    from oddspan.sim.host.paced import NewLogError, PacedHost
     from oddspan.site.load import load_site
 
     config = load_cluster(cluster_file, site=site, keys=keys)
@@ -33,8 +33,14 @@ def host(
     folder = data or config.folder(host_name(index))
 
     async def main() -> None:
-        kind = LockstepHost if config.lockstep else PacedHost
-        await kind(config, load_site(config.site, lenient=True), index, folder).serve(address)
+        played, log = load_site(config.site, lenient=True), ""
+        if config.lockstep:
+            return await LockstepHost(config, played, index, folder).serve(address)
+        while True:
+            try:
+                return await PacedHost(config, played, index, folder, log).serve(address)
+            except NewLogError as error:
+                log = error.log
 
     with exclusive(folder):
         run_process(host_name(index), main)

@@ -20,6 +20,7 @@ from oddspan.mesh.settings import Protocol
 Role = Literal["station", "host", "gateway"]
 
 MAX_HOSTS: Final = 10_000
+MAX_SPEED: Final = 10_000
 _HOST_PREFIX: Final = "host-"
 _GATEWAY_PREFIX: Final = "gateway_"
 """No station's name has an underscore."""
@@ -140,7 +141,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     protocol: Protocol = "detector"
     lockstep: bool = False
     """Hosts wait for each other and for the station, and no wall clock touches the result."""
-    speed: Annotated[float, Meta(gt=0, le=10_000)] = 1.0
+    speed: Annotated[float, Meta(gt=0, le=MAX_SPEED)] = 1.0
     """Simulated seconds a second, when not in lockstep."""
     rounds: Annotated[int, Meta(ge=1)] | None = None
     """Stop making rounds after this many, if the readings have not ended before."""

@@ -45,6 +45,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """The latest that it knows of, which may not be in force yet."""
     digest: bytes = b""
     """Of all revisions up to that. A peer that leaves it empty vouches for them itself."""
+    log: str = ""
+    """The log whose rounds its clock counts. A peer that leaves it empty vouches for that too."""
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""
@@ -70,3 +72,15 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """Others follow, once the peer has reported again."""
     kept: Annotated[int, Meta(ge=1)] | None = None
     """The log has only so many revisions, as after a restore. The peer must forget the others."""
+    log: str = ""
+    """The id of the station's log."""
+    afresh: bool = False
+    """The peer's clock is ahead of the cluster's. It must forget it, and start as after a reboot."""
+
+    def is_of(self, log: str) -> bool:
+        """Whether a peer that serves this log, or none yet, may heed it."""
+        return not log or self.log in ("", log)
+
+    def leads(self, stations: int) -> bool:
+        """Only one log can have a pair, so a peer that serves another goes over to this station's."""
+        return self.term is not None and self.term >= stations

@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Final, Generic, TypeVar
+from typing import Final, Generic, NamedTuple, TypeVar
 
 from msgspec import structs
 
@@ -24,6 +24,7 @@ from oddspan.net.transport import stretch
 from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
+from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.setup import peer_of, settings_for
 from oddspan.station.succession import Succession
 
@@ -33,6 +34,18 @@ REGATHER_S: Final = 3.0
 """The same after all peers were down or out of reach, when sensors gain nothing by a longer wait."""
 LEAD_ROUNDS: Final = 2
 """A revision takes effect so many rounds after the present one, so every peer has a whole round to get it."""
+LEAP_ROUNDS: Final = 100
+"""No clock gets so far ahead between two reports."""
+SLACK_ROUNDS: Final = 1000
+"""Nor so far beyond all that can have passed since the log was made. It allows for a wrong clock here."""
+
+
+class Era(NamedTuple):
+    """The log whose rounds the peers' clocks must count."""
+
+    log: str = ""
+    saved: int = 0
+    age_s: float = 0.0
 
 
 Report = TypeVar("Report", bound=GatewayToStation)
@@ -46,6 +59,7 @@ class Desk(ABC, Generic[Report, Reply]):
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
         self.health: dict[int, HostHealth] = {}
+        self.era = Era()
         self.saving = False
         """Whether the log has a pair, by all that this station knows."""
         settings = settings_for(site, cluster.protocol)
@@ -94,8 +108,11 @@ class Desk(ABC, Generic[Report, Reply]):
     def follow_log(self, saved: int, horizon: int, unsure: bool) -> None:
         """Rounds before `horizon` are decided. If `unsure`, an absent station may hold more."""
 
-    def receive(self, peer: int, report: Report, now_s: float) -> None:
-        """Raises DecodeError for a report that this peer cannot have made."""
+    def receive(self, peer: int, report: Report, now_s: float) -> bool:
+        """Returns whether its clock counts. Raises DecodeError for a report that it cannot have made."""
+        if report.log not in ("", self.era.log):
+            self._due.add(peer)
+            return False
         named = report.gateways()
         if strangers := named.difference(self._gateways_of[peer]):
             if self._history.has(report.revision, report.digest):
@@ -103,6 +120,8 @@ class Desk(ABC, Generic[Report, Reply]):
             # Its revision may have other gateways than any that this station knows.
             taken = strangers.intersection(range(len(self._peer_of)))
             report.told = [answer for answer in report.told if answer.gateway not in taken]
+        if not self._believes(peer, report, now_s):
+            return False
         if not all(
             0 <= answer.round < self._rounds and 0 <= answer.slot <= self._round_slots
             for answer in report.told
@@ -113,6 +132,10 @@ class Desk(ABC, Generic[Report, Reply]):
         if report.health:
             self.health[peer] = report.health
         self._receive(peer, report, now_s)
+        return True
+
+    def _believes(self, peer: int, report: Report, now_s: float) -> bool:
+        return True
 
     @abstractmethod
     def _receive(self, peer: int, report: Report, now_s: float) -> None: ...
@@ -130,7 +153,7 @@ class Desk(ABC, Generic[Report, Reply]):
         by_peer: dict[int, Words] = {peer: [] for peer in due}
         for word in words:
             by_peer.setdefault(self._peer_of[word[0]], []).append(word)
-        return [(peer, structs.replace(common, words=own)) for peer, own in by_peer.items()]
+        return [(peer, structs.replace(common, words=own, log=self.era.log)) for peer, own in by_peer.items()]
 
 
 @dataclass
@@ -207,6 +230,23 @@ class ClockDesk(Desk[Report, Reply]):
         if self._start is not None and self._start < horizon * self._round_slots:
             self._start = None
         self._conductor.lead(self._term, saved)
+
+    def _believes(self, peer: int, report: Report, now_s: float) -> bool:
+        # If the leap was no slip, the peer says the same when it has connected again.
+        if (before := self._running.get(peer)) and (
+            self._furthest(report) > max(before.slot, self._latest) + LEAP_ROUNDS * self._round_slots
+        ):
+            raise DecodeError("a clock that leaps")
+        return True
+
+    def _furthest(self, report: Report) -> int:
+        return max([report.slot, *(answer.round * self._round_slots for answer in report.told)])
+
+    def _possible(self, slot: int, speed: float) -> bool:
+        """Whether a clock that ran at this speed can have reached the slot."""
+        known = max(self._latest, self.era.saved * self._round_slots, self._start or 0, *self._ready.values())
+        passed = max(self.era.age_s, 0) * speed * SLOTS_PER_SECOND
+        return slot <= known + passed + SLACK_ROUNDS * self._round_slots
 
     def _receive(self, peer: int, report: Report, now_s: float) -> None:
         sound = self._dispatch.hear(peer, report, now_s, self.saving and self._term is not None)
@@ -322,9 +362,54 @@ class ClockDesk(Desk[Report, Reply]):
 
 
 class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
-    """For real gateways, whose clocks wait for nobody."""
+    """For real gateways, whose clocks wait for nobody.
+
+    One that was cut off during a standstill comes back ahead of the others. It is started afresh, or they
+    would skip as many rounds as the standstill was long.
+    """
 
     report_type = GatewayToStation
+
+    def __init__(self, cluster: Cluster, site: Site) -> None:
+        super().__init__(cluster, site)
+        self._ahead: set[int] = set()
+        self._silence_s = 2 * REPORT_S * stretch(cluster)
+        self._margin_slots = max(self._round_slots, self._silence_s * SLOTS_PER_SECOND)
+        self._clock_s = -math.inf
+        """When a report last moved the clock."""
+
+    def _believes(self, peer: int, report: GatewayToStation, now_s: float) -> bool:
+        super()._believes(peer, report, now_s)
+        if not report.running and not self._possible(report.slot, 1):
+            report.slot = 0
+        slot = self._furthest(report)
+        joins = peer not in self._running and any(map(self._timely, self._running))
+        if self._possible(slot, 1) and not (
+            joins and slot > self._latest + (now_s - self._ran_s) * SLOTS_PER_SECOND + self._margin_slots
+        ):
+            return True
+        self._ahead.add(peer)
+        self._due.add(peer)
+        return False
+
+    def _receive(self, peer: int, report: GatewayToStation, now_s: float) -> None:
+        before = self._clock
+        super()._receive(peer, report, now_s)
+        if self._clock > before:
+            self._clock_s = now_s
+
+    def drain(self, now_s: float) -> tuple[list[tuple[int, StationToGateway]], list[Decision]]:
+        """Time passes between reports too. But only a report ends a round, as the gateways may be gone."""
+        if self._running and (passed_s := now_s - self._clock_s) < self._silence_s:
+            last = (self._clock // self._round_slots + 1) * self._round_slots - 1
+            self._conductor.tick(min(self._clock + int(passed_s * SLOTS_PER_SECOND), last))
+        return super().drain(now_s)
+
+    def _replies(self, words: Words, common: StationToGateway) -> list[tuple[int, StationToGateway]]:
+        replies, ahead, self._ahead = super()._replies(words, common), self._ahead, set()
+        for peer, reply in replies:
+            reply.afresh = peer in ahead
+        return replies
 
     def _reply(self, decided: bool, now_s: float) -> StationToGateway:
         return self._port_reply(now_s)

@@ -14,6 +14,7 @@ from oddspan.net.port import GatewayToStation, StationToGateway, stage
 from oddspan.net.transport import Endpoint, Handler, stretch
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
+from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
 from oddspan.station.replica_thread import ReplicaThread
 from oddspan.station.revisions import SCRIPT_LEAD_ROUNDS
@@ -38,21 +39,20 @@ class DeskThread(Worker):
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (-1, False)
         self._term: int | None = None
-        self._reports: deque[tuple[int, GatewayToStation | None, float]] = deque()
-        """Each with its peer and the time of its arrival. None stands for a lost connection."""
+        self._reports: deque[tuple[int, GatewayToStation | None, float, float]] = deque()
+        """Each with its peer and its arrival by both clocks. None stands for a lost connection."""
         pair.subscribers.append(self.wake)
 
     def _receive(self, peer: str, report: GatewayToStation | None) -> None:
-        if report and report.began:
-            self._sight(stage(report.slot, self._round_slots), *report.began)
-        self._reports.append((peer_index(peer), report, time.monotonic()))
+        self._reports.append((peer_index(peer), report, time.monotonic(), wall_s()))
         if not self._batched:
             self.wake()
 
-    def _sight(self, reached: tuple[int, bool], age_ms: int, peers_ms: int) -> None:
+    def _sight(self, report: GatewayToStation, arrived_s: float) -> None:
         """The first peer to tell of a round speaks for all."""
-        if reached > self._stage:
-            self._stage, own_ms = reached, round(1000 * wall_s()) - age_ms
+        if report.began and (reached := stage(report.slot, self._round_slots)) > self._stage:
+            self._stage, (age_ms, peers_ms) = reached, report.began
+            own_ms = round(1000 * arrived_s) - age_ms
             self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], peers_ms)
             self._pair.wake()
 
@@ -83,14 +83,16 @@ class DeskThread(Worker):
             desk.lead(term, duty.next_round if duty else 0)
         if duty:
             desk.follow_log(status.rounds, duty.next_round, status.absent)
+        if identity := status.identity:
+            desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s)
         desk.saving, faults = bool(status.pair), []
         for _ in range(len(self._reports)):
-            peer, report, arrived_s = self._reports.popleft()
+            peer, report, arrived_s, arrived_wall_s = self._reports.popleft()
             try:
                 if report is None:
                     desk.peer_down(peer)
-                else:
-                    desk.receive(peer, report, arrived_s)
+                elif desk.receive(peer, report, arrived_s):
+                    self._sight(report, arrived_wall_s)
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
         replies, decisions = desk.drain(time.monotonic())

@@ -5,10 +5,11 @@ from typing import Any
 
 from msgspec import structs
 
+from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
-from oddspan.net.config import Cluster
+from oddspan.net.config import MAX_SPEED, Cluster
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import REPORT_S, Words
 from oddspan.site.model import Site
@@ -31,9 +32,10 @@ class _GrantingDesk(Desk[HostToStation, StationToHost]):
         self._granted: dict[int, int] = {}
         self._waiting: set[int] = set()
 
-    def receive(self, peer: int, report: HostToStation, now_s: float) -> None:
-        super().receive(peer, report, now_s)
-        (self._waiting.add if report.waiting else self._waiting.discard)(peer)
+    def receive(self, peer: int, report: HostToStation, now_s: float) -> bool:
+        counts = super().receive(peer, report, now_s)
+        (self._waiting.add if counts and report.waiting else self._waiting.discard)(peer)
+        return counts
 
     def peer_down(self, peer: int) -> None:
         super().peer_down(peer)
@@ -79,6 +81,13 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         self._pace = (0, 0.0)
         self._grant = (0, 0.0)
         self._heard = 0
+
+    def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
+        """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
+        speed = self._cluster.speed if report.running else MAX_SPEED
+        if not self._possible(max(self._furthest(report), report.pace), speed):
+            raise DecodeError("a clock that is further on than the log is old")
+        return super()._believes(peer, report, now_s)
 
     def _receive(self, peer: int, report: HostToStation, now_s: float) -> None:
         super()._receive(peer, report, now_s)

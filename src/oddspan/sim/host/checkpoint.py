@@ -43,6 +43,8 @@ class Checkpoint(Struct, frozen=True):
     """The gauge's, from which lives are projected. Empty in an older checkpoint."""
     marks: tuple[Mark, ...] = ()
     """The revisions that may have written to the flash, as by letters from another host."""
+    log: str = ""
+    """The log whose rounds `slot` counts. Empty in an older checkpoint."""
 
     @classmethod
     def of(

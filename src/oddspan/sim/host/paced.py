@@ -64,12 +64,20 @@ def next_turn_s(cluster: Cluster, index: int, running_s: float) -> float:
     return SAME_TURN_S + (turn_s - running_s - SAME_TURN_S) % period_s
 
 
+class NewLogError(Exception):
+    """The stations keep another log than the host has played for. It must be made anew, for this one."""
+
+    def __init__(self, log: str) -> None:
+        self.log = log
+
+
 class PacedHost(Host):
     _pace: Pace
     _started_s: float
 
-    def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
+    def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path, log: str = "") -> None:
         super().__init__(cluster, site, index)
+        self._log, self._new_log = log, ""
         self._folder, self._follower = folder, Follower(site)
         self._history = self._follower.history
         """The revisions that it has prepared for."""
@@ -100,6 +108,9 @@ class PacedHost(Host):
         history, cluster = self._follower.history, self._cluster
         self._checkpoints = Checkpoints(self._folder, history, cluster.protocol)
         checkpoint = self._checkpoints.load()
+        self._log = self._log or (checkpoint.log if checkpoint else "")
+        if checkpoint and checkpoint.log not in ("", self._log):
+            checkpoint = None
         usable = checkpoint if checkpoint and checkpoint.fits(history) else None
         site = history.sites[usable.revision] if usable else self._follower.in_force(number)
         if site.revision and not follows_revisions(cluster.protocol):
@@ -245,19 +256,21 @@ class PacedHost(Host):
 
     def _snapshot(self) -> Checkpoint:
         digests = self._history.digests[: self._share.site.revision + 1]
-        return Checkpoint.of(
+        checkpoint = Checkpoint.of(
             self._medium,
             self._share.installer.fingerprint,
             digests,
             self._gauge.record.dump(),
             self._marks.held,
         )
+        return structs.replace(checkpoint, log=self._log)
 
     def _report(self, report: HostToStation) -> None:
         super()._report(self._stamped(report))
 
     def _stamped(self, report: HostToStation) -> HostToStation:
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
+        report.log = self._log
         return report
 
     async def _change(self, within_s: float) -> None:
@@ -265,6 +278,9 @@ class PacedHost(Host):
         await self._wake.wait()
         timer.cancel()
         self._wake.clear()
+        if self._new_log:
+            log.warning("the stations keep a new log; starting from the survey, with full batteries")
+            raise NewLogError(self._new_log)
 
     async def _learn_clock(self) -> int:
         meet_until_s = time.monotonic() + MEET_S
@@ -372,6 +388,10 @@ class PacedHost(Host):
         return 0 if self._replies else None
 
     def _hear_station(self, station: str, reply: StationToHost) -> None:
+        if not reply.is_of(self._log):
+            self._new_log = reply.log if reply.leads(len(self._stations)) else self._new_log
+            return
+        self._log = reply.log or self._log
         if self._running and reply.words:
             self._step()  # The time that the station took has passed in the mesh too.
         if reply.revisions or reply.kept:
