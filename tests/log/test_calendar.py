@@ -105,3 +105,54 @@ def test_rounds_that_were_saved_without_times_keep_none_and_later_ones_get_their
 def test_a_decisions_time_survives_its_encoding(time_ms):
     decision = structs.replace(exact(7, 3), time_ms=time_ms)
     assert Decision.decode(decision.encode()) == decision
+
+
+def sight(stations, number, began_s, names="abc", **errors_s):
+    for name in names:
+        own, hosts = (round(1000 * (START_S + began_s + errors_s.get(each, 0))) for each in (name, "host"))
+        stations.machines[name].replica_node.sighted = Sighting(number, own), Sighting(number, hosts)
+
+
+@pytest.mark.parametrize("skipped", [1, 8, 300])
+@pytest.mark.parametrize("began_s", [-12, 1, 20, 45])
+@pytest.mark.parametrize("judged", ["at once", "later"])
+def test_more_rounds_than_there_was_time_for_are_not_dated_in_the_future(skipped, began_s, judged):
+    """As when a gateway returns whose clock ran on through a standstill."""
+    stations = settled()
+    play(stations, 0, 100)
+    sight(stations, skipped + 1, 100 + began_s)
+    for number in range(1, skipped + 1):
+        stations.decide("a", refused(number, "unheard"))
+    stations.run(2 * (judged == "later"))
+    stations.decide("a", exact(skipped + 1))
+    stations.run(2)
+    play(stations, skipped + 2, 130 + began_s)
+    times = times_s(stations)
+    assert len(times) == skipped + 3 and times == sorted(times)
+    assert times[-2] == pytest.approx(100 + max(began_s, 0), abs=2)
+    assert times[-1] == pytest.approx(130 + began_s, abs=2)
+
+
+def test_rounds_from_before_the_log_was_made_are_dated_back_from_the_first_that_was_seen():
+    stations = settled()
+    sight(stations, 5, 10)
+    play(stations, 5, 10)
+    assert times_s(stations) == [-140, -110, -80, -50, -20, 10]
+
+
+@pytest.mark.parametrize("round_ms", [1000, 2000])
+def test_short_rounds_that_come_early_never_turn_time_back(round_ms):
+    calendar, times_ms = Calendar(round_ms), []
+    for number in range(60):
+        calendar.sight("a", Sighting(number, began_ms := number * round_ms * 7 // 10))
+        times_ms.append(calendar.date(number, 0))
+        assert abs(times_ms[-1] - began_ms) <= 3000
+    assert times_ms == sorted(set(times_ms) if round_ms > 1000 else times_ms)
+
+
+def test_a_round_that_is_decided_at_once_waits_for_a_third_clock_if_two_disagree():
+    stations = settled()
+    sight(stations, 0, -3600, a=3600)
+    stations.decide("a", exact(0))
+    stations.run(1)
+    assert times_s(stations) == [-3600]

@@ -584,3 +584,15 @@ def test_a_round_costs_each_station_two_syncs_and_an_idle_minute_none():
     stations.decide("a", exact(0))
     stations.run(60)
     assert [machine.disk.syncs - 2 for machine in stations.machines.values()] == before
+
+
+def test_a_poll_ends_only_once_the_notes_that_were_confirmed_elsewhere_have_come():
+    stations = idle()
+    stations.isolate("c")
+    saved = stations.submit("a", "id")
+    stations.run(5)
+    assert saved.done()
+    bound = stations.machines["c"].replica_node.most_saved()
+    stations.heal()
+    assert stations.run_until(bound.done, 5) is not None
+    assert stations.status("c").notes == 1

@@ -4,7 +4,9 @@
 2. In real time, each station and one host note by their own clocks when the round began. The middle one of
    these *sightings* counts, so one wrong clock is outvoted. Of two in the middle, the one that better
    continues the log counts.
-3. A round that nobody saw begin follows the round before it. So does every round at another speed.
+3. A round that nobody saw begin follows the round before it. So does every round at another speed. If there
+   are more such rounds than fit before the next that was seen, they share the time that there was.
+4. Time goes back only if the clocks say that the log is far ahead. Less is made up for by the next rounds.
 
 Before any round had a time, round 0 is dated by the log's identity. Each time is stored in its round, so it
 never changes, and a standstill is a gap between two rounds' times.
@@ -12,6 +14,7 @@ never changes, and a standstill is a gap between two rounds' times.
 
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import pairwise
 from typing import Final, NamedTuple, Self
 
 from oddspan.log.record import Count
@@ -20,6 +23,8 @@ from oddspan.site.model import Site
 
 AGREEMENT_MS: Final = 2000
 """Rounds stay evenly spaced until the clocks disagree with that by more. Less would let delays show."""
+SLEW_MS: Final = 10_000
+"""Times keep rising unless the log is ahead of the clocks by more than this and a round."""
 KEPT_ROUNDS: Final = 16
 
 
@@ -58,25 +63,60 @@ class Calendar:
         if len(self._sightings) > KEPT_ROUNDS:
             del self._sightings[min(self._sightings)]
 
+    def disputed(self, round: int) -> bool:
+        """Whether it was seen to begin, but no two clocks agree on when."""
+        seen = self._seen(round)
+        return bool(seen) and all(later - ms > AGREEMENT_MS for ms, later in pairwise(seen))
+
     def date(self, round: int, start_ms: int) -> int | None:
         """The time of a round that was just decided, or None if nobody saw it begin."""
         if (own_ms := self._readings_ms(round)) is not None:
             return own_ms
-        if not (seen := sorted(self._sightings.get(round, {}).values())):
+        if not (seen := self._seen(round)):
             return None
-        expected_ms = self._after(max(self.saved or Sighting(0, start_ms), self._decided), round)
+        known = max(self.saved or Sighting(0, start_ms), self._decided)
+        expected_ms = self._after(known, round)
         middle = seen[(len(seen) - 1) // 2], seen[len(seen) // 2]
         # Time can have stood still, but not gone back.
         seen_ms = min(middle, key=lambda ms: (ms < expected_ms - AGREEMENT_MS, abs(ms - expected_ms)))
         # By whole seconds, so that whole times stay whole.
         gap_ms = 0 if abs(seen_ms - expected_ms) <= AGREEMENT_MS else (seen_ms - expected_ms) // 1000 * 1000
-        self._decided = Sighting(round, expected_ms + gap_ms)
-        return self._decided.time_ms
+        time_ms = expected_ms + gap_ms
+        if known.round < round and not self._far_before(time_ms, known):
+            time_ms = max(time_ms, known.time_ms + self._whole(min(1000, self.round_ms // 2)))
+        self._decided = Sighting(round, time_ms)
+        return time_ms
 
-    def infer(self, round: int, before: Sighting | None) -> int | None:
-        """The time of a round that has none. None if the log's identity gives it."""
-        own_ms = self._readings_ms(round)
-        return self._after(before, round) if own_ms is None and before else own_ms
+    def next_seen(self, round: int) -> Sighting | None:
+        """The earliest that a round after this one may yet be dated, if any was seen to begin."""
+        if later := [number for number in self._sightings if number > round]:
+            seen = self._seen(min(later))
+            return Sighting(min(later), seen[len(seen) // 2] - AGREEMENT_MS)
+        return None
+
+    def infer(
+        self, round: int, before: Sighting | None, after: Sighting | None = None, start_ms: int = 0
+    ) -> int | None:
+        """The time of a round that has none, between two that have. None if the log's identity gives it."""
+        if (own_ms := self._readings_ms(round)) is not None:
+            return own_ms
+        even_ms = self._after(before, round) if before else None
+        last = before or Sighting(0, start_ms)
+        if after is None or self._after(last, after.round - 1) <= after.time_ms:
+            return even_ms
+        if before is None or self._far_before(after.time_ms, before):
+            return self._after(after, round)
+        share_ms = max(after.time_ms - before.time_ms, 0) // (after.round - before.round)
+        return before.time_ms + self._whole(share_ms * (round - before.round))
+
+    def _whole(self, ms: int) -> int:
+        return ms if self.round_ms % 1000 else ms // 1000 * 1000
+
+    def _seen(self, round: int) -> list[int]:
+        return sorted(self._sightings.get(round, {}).values())
+
+    def _far_before(self, time_ms: int, known: Sighting) -> bool:
+        return time_ms < known.time_ms - self.round_ms - SLEW_MS
 
     def _after(self, known: Sighting, round: int) -> int:
         return known.time_ms + (round - known.round) * self.round_ms

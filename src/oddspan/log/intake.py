@@ -86,6 +86,7 @@ class Intake:
         self._late: dict[int, Draft] = {}
         self._stale: set[int] = set()
         """The rounds whose stored drafts no longer count."""
+        self._dated: Sighting | None = None
         self.pending_end = 0
         self.pending_ms: int | None = None
         """The time of the last draft."""
@@ -201,7 +202,9 @@ class Intake:
         full = sum(len(draft.body) for draft in drafts) >= MESSAGE_BYTES
         return Offer(first, drafts[-1].round + 1 if full else first + BATCH_ROUNDS, drafts)
 
-    def choose(self, tip: Tip, present: Iterable[Standing], patience: Patience) -> tuple[LogRecord, ...]:
+    def choose(
+        self, tip: Tip, present: Iterable[Standing], patience: Patience, start_ms: int
+    ) -> tuple[LogRecord, ...]:
         """The records to propose after `tip`. Rounds wait until every station present has made its offer."""
         records: list[LogRecord] = []
         before, holders = self._calendar.saved, [each for each in present if each.frontier > tip.rounds]
@@ -210,7 +213,10 @@ class Intake:
         refusals = [draft.round for draft in drafts if draft.merit[0] == _GRADES["refused"]]
         inexact = [draft.round for draft in drafts if draft.merit[0] < _GRADES["complete"]]
         for draft in bounded(drafts[: max(patience.limit(inexact, refusals, horizon) - tip.rounds, 0)]):
-            body = dated(draft.body, self._calendar.infer(draft.round, before))
+            body = draft.body
+            if time_of(body) is None:
+                after = self._next_dated(draft.round, drafts)
+                body = dated(body, self._calendar.infer(draft.round, before, after, start_ms))
             before = Sighting.of(draft.round, time_of(body))
             records.append(tip.next_round(body))
             tip = tip.after(records[-1:])
@@ -218,6 +224,23 @@ class Intake:
             records.append(tip.next_note(note_id, body))
             tip = tip.after(records[-1:])
         return tuple(records)
+
+    def _next_dated(self, number: int, chosen: list[Draft]) -> Sighting | None:
+        """The first round after this one that has a time, or is known to have begun."""
+
+        def first_of(drafts: Iterable[Draft]) -> Sighting | None:
+            sightings = (
+                Sighting.of(each.round, time_of(each.body)) for each in drafts if each.round > number
+            )
+            return next(filter(None, sightings), None)
+
+        if within := first_of(chosen):
+            return within
+        # A backlog is searched once, and not at all where rounds have no times.
+        if self._dated is None or self._dated.round <= number:
+            beyond = () if self.pending_ms is None else self._drafts(number + 1, self.pending_end)
+            self._dated = first_of(beyond)
+        return self._dated or self._calendar.next_seen(number)
 
     def _best_drafts(self, first: int, horizon: int, holders: list[Standing]) -> Iterator[Draft]:
         offers = [self.offer(first)]

@@ -24,7 +24,7 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
-from oddspan.log.election import BEAT_S, Election
+from oddspan.log.election import BEAT_S, SILENCE_S, Election
 from oddspan.log.intake import Intake, draft_of
 from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Offer, Patch, Standing
 from oddspan.log.poll import Polls
@@ -93,6 +93,8 @@ class ReplicaNode:
         self._held: Sequence[Draft] = ()
         """The drafts that its disk has not taken."""
         self._late = 0
+        self._dating_s = float("inf")
+        """Since when decisions have waited for sightings."""
         self._open = False
         self._replica = Replica(self._index, len(self._names), State(), 0)
         """Until the store is first open, it only remembers what to echo."""
@@ -122,7 +124,10 @@ class ReplicaNode:
         return [drafts[number] for number in sorted(drafts)[:limit]]
 
     def most_saved(self) -> Future[int]:
-        """No more rounds than this were saved anywhere before the call. Cancel it if it takes too long."""
+        """No more rounds than this were saved anywhere before the call.
+
+        The future ends once this station has all the notes of that time. Cancel it if it takes too long.
+        """
         return self._polls.ask()
 
     def step(self, now_s: float) -> list[tuple[str, Message]]:
@@ -205,7 +210,7 @@ class ReplicaNode:
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
         self._follow_notes()
-        self._take_decisions()
+        self._take_decisions(now_s)
         intake.saved(replica.unstored)
 
         election.gateways = self.gateways
@@ -213,7 +218,11 @@ class ReplicaNode:
         election.frontier = max(replica.state.saved.rounds, intake.pending_end)
         election.tick(now_s)
         if replica.can_propose:
-            replica.propose(intake.choose(replica.state.saved, election.present.values(), election.patience))
+            replica.propose(
+                intake.choose(
+                    replica.state.saved, election.present.values(), election.patience, self._start_ms
+                )
+            )
 
         if not self._write(Write(self._identity, replica.state, replica.drain()), now_s):
             return []
@@ -227,17 +236,31 @@ class ReplicaNode:
         sends += self._transfer.requests(replica.state.saved, election.beats, now_s)
         return self._beats(self._beat, now_s) + sends
 
-    def _take_decisions(self) -> None:
+    @property
+    def _start_ms(self) -> int:
+        return 1000 * self._identity.start_s if self._identity else 0
+
+    def _take_decisions(self, now_s: float) -> None:
         # Counted first, as a round's sighting is set before its decision.
         decided = len(self._decisions)
         for witness, sighting in zip((self.status.name, "a host"), self.sighted or (), strict=False):
             self._calendar.sight(witness, sighting)
-        start_ms = 1000 * self._identity.start_s if self._identity else 0
         for _ in range(decided):
             decision = self._decisions[0]
-            time_ms = self._calendar.date(decision.round, start_ms)
+            if self._awaits_sighting(decision.round):
+                self._dating_s = min(self._dating_s, now_s)
+                if now_s - self._dating_s < SILENCE_S:
+                    return
+            time_ms = self._calendar.date(decision.round, self._start_ms)
             self._add_draft(draft_of(structs.replace(decision, time_ms=time_ms)))
             self._decisions.popleft()
+        self._dating_s = float("inf")
+
+    def _awaits_sighting(self, number: int) -> bool:
+        """A wired round is decided within milliseconds, before a third clock can settle a dispute."""
+        return self._calendar.disputed(number) and any(
+            beat.sighting is None or beat.sighting.round < number for beat in self._election.linked.values()
+        )
 
     def _add_draft(self, draft: Draft) -> None:
         if draft.round >= self._synced.state.saved.rounds:
@@ -402,7 +425,7 @@ class ReplicaNode:
     def _conduct_meanwhile(self, stand_in: StandIn, now_s: float) -> tuple[int, int]:
         """Returns its reach and its frontier."""
         if self._decisions:
-            self._take_decisions()
+            self._take_decisions(now_s)
             self._held = self._intake.keep()
         frontier = max(self._replica.state.saved.rounds, self._intake.pending_end)
         duty = stand_in.duty(self.gateways, frontier, now_s)

@@ -1,8 +1,8 @@
 """How a station learns how far the log may reach, without writing to it.
 
 A paused or cut-off station cannot tell from its own state that the others went on. But two stations synced
-each saved round, and a voter still holds it, saved or in its proposal. So any station and all but one of its
-peers hold every saved round between them. An answer counts only if it echoes the poll's number and this
+each saved record, and a voter still holds it, saved or in its proposal. So any station and all but one of its
+peers hold every saved record between them. An answer counts only if it echoes the poll's number and this
 start, as a beat may be of any age.
 """
 
@@ -12,7 +12,7 @@ from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 
 from oddspan.log.messages import Beat
-from oddspan.log.replica import Replica, Role, State
+from oddspan.log.replica import Replica, Role
 
 
 class Polls:
@@ -21,6 +21,8 @@ class Polls:
         """That of the latest poll, for the beats to carry."""
         self._asked: deque[Future[int]] = deque()
         self._open: list[tuple[int, Future[int]]] = []
+        self._ends: dict[int, tuple[int, int]] = {}
+        """For each poll that is answered, the most rounds and notes."""
 
     def ask(self) -> Future[int]:
         """For any thread."""
@@ -38,6 +40,7 @@ class Polls:
         for _ in range(len(self._asked)):
             self._open.append((self.renew(), self._asked.popleft()))
         self._open = [(number, bound) for number, bound in self._open if not bound.done()]
+        self._ends = {number: self._ends[number] for number, _ in self._open if number in self._ends}
 
     def settle(self, replica: Replica, voters: Iterable[Beat]) -> None:
         if replica.role is Role.RECOVERING:
@@ -45,10 +48,12 @@ class Polls:
         echoes = [(*beat.poll_echo, beat.report.state) for beat in voters if beat.poll_echo]
         for number, bound in self._open:
             answers = [state for start, poll, state in echoes if start == replica.start and poll >= number]
-            if len(answers) >= len(replica.peers) - 1:
+            if number not in self._ends and len(answers) >= len(replica.peers) - 1:
+                ends = [
+                    state.proposal.end if state.proposal else state.saved
+                    for state in (replica.state, *answers)
+                ]
+                self._ends[number] = max(end.rounds for end in ends), max(end.notes for end in ends)
+            if number in self._ends and self._ends[number][1] <= replica.state.saved.notes:
                 with suppress(InvalidStateError):
-                    bound.set_result(max(map(_rounds_held, (replica.state, *answers))))
-
-
-def _rounds_held(state: State) -> int:
-    return (state.proposal.end if state.proposal else state.saved).rounds
+                    bound.set_result(self._ends[number][0])
