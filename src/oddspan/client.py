@@ -172,6 +172,16 @@ class StationSource:
     def saved(self) -> int:
         return _saved(self.status())
 
+    def catch_up(self) -> None:
+        """A station gives an empty page only once it has all that is saved anywhere."""
+        with self._reading() as client:
+            self._page(client, "rounds", list[msgspec.Raw], after=sys.maxsize)
+
+    def period(self, since_ms: int, until_ms: int) -> list[range]:
+        with self._reading() as client:
+            spans = self._page(client, "period", list[tuple[int, int]], since_ms=since_ms, until_ms=until_ms)
+        return [range(*span) for span in spans]
+
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return self._pages("rounds", wanted.start - 1, len(wanted))
 

@@ -3,14 +3,13 @@
 import os
 import subprocess
 import sys
-from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, date, datetime, time
+from datetime import UTC, date, datetime, time, timedelta
 from itertools import islice, takewhile
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Final, Literal
 
 from oddspan.api.iso import parsed
 from oddspan.api.models import (
@@ -24,6 +23,7 @@ from oddspan.api.models import (
     SensorValue,
     Status,
 )
+from oddspan.api.periods import NEVER_MS, Rounds, Stretches, joined, parts_of
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
 from oddspan.log import store
@@ -39,6 +39,8 @@ if TYPE_CHECKING:
 
 Where = str | os.PathLike[str]
 When = str | date
+_UNIX: Final = datetime(1970, 1, 1, tzinfo=UTC)
+_MS: Final = timedelta(milliseconds=1)
 
 
 @dataclass(init=False, unsafe_hash=True)
@@ -68,31 +70,40 @@ class Results:
 
     def select(
         self, first: int = 0, last: int | None = None, start: When | None = None, end: When | None = None
-    ) -> range:
-        """The saved rounds within all the limits, which are included. A date stands for its whole day."""
+    ) -> Rounds:
+        """The saved rounds within all the limits, which are included. A date stands for its whole day.
+
+        That is a `range`, unless the log's times go back and so leave gaps in it.
+        """
         earliest = moment(start, time.min) if start else None
         latest = moment(end, time.max) if end else None
         if earliest and latest and latest < earliest:
             raise UserError(f"the end, {end}, comes before the start, {start}")
-        rounds = range(self._source.saved())[max(first, 0) : None if last is None else max(last + 1, 0)]
+        within = self._existing(range(max(first, 0), sys.maxsize if last is None else last + 1))
+        if not (earliest or latest):
+            return within
+        since_ms = -((_UNIX - earliest) // _MS) if earliest else -NEVER_MS
+        found = self._source.period(since_ms, (latest - _UNIX) // _MS + 1 if latest else NEVER_MS)
+        if kept := joined(
+            range(max(each.start, within.start), min(each.stop, within.stop)) for each in found
+        ):
+            return kept
+        # An empty range still says where the period lies.
+        before = max((each.stop for each in found or self._source.period(-NEVER_MS, since_ms)), default=0)
+        return within[max(before - within.start, 0) :][:0]
 
-        def time_of(number: int) -> datetime:
-            (round,) = self.rounds(range(number, number + 1))
-            return datetime.fromisoformat(round.time)
+    def rounds(self, rounds: Rounds | None = None) -> Iterator[Round]:
+        def read(part: range) -> Iterator[bytes]:
+            return islice(self._source.rounds(range(part.start, part.stop)), 0, None, part.step)
 
-        rounds = rounds[bisect_left(rounds, earliest, key=time_of) :] if earliest else rounds
-        return rounds[: bisect_right(rounds, latest, key=time_of)] if latest else rounds
+        return (decode(body, Round) for part in parts_of(self._within(rounds)) for body in read(part))
 
-    def rounds(self, rounds: range | None = None) -> Iterator[Round]:
-        rounds = self._within(rounds)
-        found = (decode(body, Round) for body in self._source.rounds(range(rounds.start, rounds.stop)))
-        return islice(found, 0, None, rounds.step)
-
-    def round_values(self, rounds: range | None = None) -> Iterator[RoundValues]:
+    def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
         """Every exact value that is saved, round by round."""
-        return (decode(body, RoundValues) for body in self._source.values(self._within(rounds)))
+        parts = parts_of(self._within(rounds))
+        return (decode(body, RoundValues) for part in parts for body in self._source.values(part))
 
-    def values(self, sensor: str, rounds: range | None = None) -> Iterator[SensorValue]:
+    def values(self, sensor: str, rounds: Rounds | None = None) -> Iterator[SensorValue]:
         """One sensor's saved values. A name that no round holds has none."""
         if isinstance(self._source, StationSource):
             wanted = self._within(rounds)
@@ -102,18 +113,18 @@ class Results:
             return (each for each in found if each.round in wanted)
         return filter(None, (each.of(sensor) for each in self.round_values(rounds)))
 
-    def events(self, rounds: range | None = None) -> Iterator[Event]:
+    def events(self, rounds: Rounds | None = None) -> Iterator[Event]:
         """Every change of every alarm, in order."""
         rounds = self._within(rounds)
         events = (decode(body, Event) for body in self._source.events())
         return (each for each in takewhile(lambda e: e.round < rounds.stop, events) if each.round in rounds)
 
-    def alarms(self, rounds: range | None = None) -> Iterator[Alarm]:
+    def alarms(self, rounds: Rounds | None = None) -> Iterator[Alarm]:
         """The alarms that are active, shelved or unacknowledged, and that rose in those rounds."""
         alarms = (decode(body, Alarm) for body in self._source.alarms())
         return (each for each in alarms if rounds is None or each.raised_round in rounds)
 
-    def revisions(self, rounds: range | None = None) -> list[Revision]:
+    def revisions(self, rounds: Rounds | None = None) -> list[Revision]:
         """The site's revisions, by number. With `rounds`, only those under which that stretch was judged."""
         revisions = [decode(body, Revision) for body in self._source.revisions()]
         if rounds is None:
@@ -135,12 +146,12 @@ class Results:
         """What a station says of itself now. None for any other source."""
         return self._source.status() if isinstance(self._source, StationSource) else None
 
-    def frame(self, table: export.Table = "flags", rounds: range | None = None) -> "pl.DataFrame":
+    def frame(self, table: export.Table = "flags", rounds: Rounds | None = None) -> "pl.DataFrame":
         """One of the tables of `oddspan export`."""
         rows = list(self.rows(table, rounds))
         return export.frame(export.COLUMNS[table], rows)
 
-    def rows(self, table: export.Table, rounds: range | None = None) -> Iterator[export.Row]:
+    def rows(self, table: export.Table, rounds: Rounds | None = None) -> Iterator[export.Row]:
         if table not in export.COLUMNS:
             raise UserError(f"the tables are {', '.join(export.COLUMNS)}; there is no {table!r}")
         if table == "values":
@@ -153,12 +164,20 @@ class Results:
             return map(export.alarm_row, self.alarms(rounds))
         return export.rows(self.rounds(rounds), table)
 
-    def _within(self, rounds: range | None) -> range:
+    def _within(self, rounds: Rounds | None) -> Rounds:
         if rounds is None:
             return self.select()
+        if isinstance(rounds, Stretches):
+            return joined(map(self._existing, rounds.parts))
+        return self._existing(rounds)
+
+    def _existing(self, rounds: range) -> range:
         if rounds.start < 0 or rounds.step < 0:
             raise UserError(f"rounds count upwards from 0, and {rounds} does not")
-        return range(self._source.saved())[rounds.start : max(rounds.stop, 0) : rounds.step]
+        if (saved := self._source.saved()) < rounds.stop and isinstance(self._source, StationSource):
+            self._source.catch_up()
+            saved = self._source.saved()
+        return range(saved)[rounds.start : max(rounds.stop, 0) : rounds.step]
 
 
 def run(

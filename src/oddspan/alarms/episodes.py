@@ -2,6 +2,7 @@
 
 import sqlite3
 from collections.abc import Iterator
+from itertools import chain
 from typing import Any, Final, Literal, NamedTuple, get_args
 
 import msgspec
@@ -115,7 +116,7 @@ _DEED: Final = msgspec.msgpack.Decoder(Deed)
 class Window(NamedTuple):
     """A span of time, and the rounds that lie in it."""
 
-    rounds: range
+    rounds: list[range]
     since_ms: int
     until_ms: int
 
@@ -303,18 +304,24 @@ class Episodes:
         alarm: str | None = None,
     ) -> list[Happening | WorksHappening]:
         """The first `limit` that match or, with `before`, the last. Either way they are in order."""
-        stop = self._first_event(self.rounds if window is None else window.rounds.stop)
+        stop = self._first_event(self.rounds)
         bindings: dict[str, Any] = {"alarm": alarm, "limit": limit, "after": after}
         bindings["before"] = stop if before is None else min(before, stop)
         clauses = "number > :after AND number < :before"
         if window is not None:
             # An action in a standstill comes long after its round.
-            first = self._first_event(window.rounds.start)
-            query = "SELECT min(number) FROM events INDEXED BY by_time WHERE time_ms >= ?"
-            earliest = min(first, self._value(query, window.since_ms) or first)
-            clauses += " AND coalesce(time_ms >= :since AND time_ms < :until, number >= :first)"
+            own = "time_ms >= :since AND time_ms < :until"
+            bindings.update(since=window.since_ms, until=window.until_ms)
+            query = f"SELECT min(number), max(number) + 1 FROM events INDEXED BY by_time WHERE {own}"
+            spans = [(self._first_event(each.start), self._first_event(each.stop)) for each in window.rounds]
+            ends = list(filter(None, chain(self._db.execute(query, bindings).fetchone(), *spans))) or [0]
+            inside = """SELECT 1 FROM json_each(:spans)
+                WHERE number >= json_extract(value, '$[0]') AND number < json_extract(value, '$[1]')"""
+            clauses += f" AND coalesce({own}, EXISTS ({inside}))"
             bindings.update(
-                after=max(after, earliest - 1), first=first, since=window.since_ms, until=window.until_ms
+                after=max(after, min(ends) - 1),
+                before=min(bindings["before"], max(ends)),
+                spans=msgspec.json.encode(spans).decode(),
             )
         if alarm is not None:
             clauses += " AND alarm = :alarm"

@@ -80,7 +80,7 @@ class Backend(Protocol):
         """
 
     async def most_saved(self) -> int:
-        """No more rounds than this were saved before the call, at any station.
+        """No more rounds than this were saved before the call, at any station. It has their notes by then.
 
         It may need another station's answer. The caller cancels this when it has waited enough.
         """

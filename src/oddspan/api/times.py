@@ -1,11 +1,13 @@
 """The time of any round, as text."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from datetime import UTC, datetime, timedelta
 from functools import cached_property, lru_cache
 from typing import Final, Protocol
 
 from oddspan.log.calendar import Calendar, Sighting
+from oddspan.log.decision import time_of
+from oddspan.log.record import Entry
 from oddspan.site.model import Site
 
 _UNIX: Final = datetime(1970, 1, 1)
@@ -49,11 +51,15 @@ class Times:
         before = Sighting.of(last, self._stored_ms(last)) if last >= 0 else None
         return self.of_record(round, self._calendar.infer(round, before))
 
-    def of_record(self, round: int, time_ms: int | None) -> str:
+    def ms_of(self, entries: Iterable[Entry]) -> list[int]:
+        return [self._ms(entry.round, time_of(entry.body)) for entry in entries]
+
+    def _ms(self, round: int, time_ms: int | None) -> int:
         """A saved round without a time of its own is dated from the start of the log."""
-        round_ms = self._calendar.round_ms
-        if time_ms is None:
-            time_ms = self._start_ms + round * round_ms
+        return self._start_ms + round * self._calendar.round_ms if time_ms is None else time_ms
+
+    def of_record(self, round: int, time_ms: int | None) -> str:
+        round_ms, time_ms = self._calendar.round_ms, self._ms(round, time_ms)
         moment = _UNIX + timedelta(milliseconds=time_ms)
         return (
             moment.isoformat(timespec="milliseconds" if time_ms % 1000 or round_ms % 1000 else "seconds")

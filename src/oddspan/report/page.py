@@ -45,7 +45,8 @@ class Trend(NamedTuple):
 def report(results: Results, start: When | None = None, end: When | None = None) -> str:
     # In this order and only once, as a live station saves rounds meanwhile.
     status, whole = results.status(), results.select()
-    rounds = results.select(last=whole.stop - 1, start=start, end=end)
+    selected = results.select(last=whole.stop - 1, start=start, end=end)
+    rounds = range(selected.start, selected.stop)
     if not (whole and rounds.stop):
         raise UserError(_NO_ROUND if whole else "no round has been saved")
     # A period within an outage has no rounds, and goes by the one before it.
@@ -66,7 +67,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     usual_s = usual_interval_s(results.rounds(near[:_MOST_PACING_ROUNDS]), stated_s, overview.round_seconds)
     revisions = results.revisions(judged)
     losses = Losses(revisions, results.layout, usual_s)
-    service = Service.of(results.rounds(rounds), losses, usual_s, period)
+    service = Service.of(results.rounds(selected), losses, usual_s, period)
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
     # An action in a standstill follows the last round, and may yet lie after the period.
@@ -83,7 +84,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
         site=overview,
-        rounds=rounds,
+        rounds=selected,
         service=service,
         losses=losses,
         slices=service.slices(_SLICES),

@@ -1,7 +1,7 @@
 """Alarms, what operators do with them, and one sensor's past."""
 
+import asyncio
 import math
-from bisect import bisect_left
 from typing import Annotated, Final, Literal
 
 from fastapi import APIRouter, HTTPException, Query, Response
@@ -11,6 +11,7 @@ from oddspan.alarms.episodes import Window
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act
 from oddspan.api.models import AlarmList, AlarmState, Change, Event, SensorHistory
+from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
@@ -87,21 +88,20 @@ async def events(
     alarm: str | None = None,
 ) -> Response:
     """Every change of every alarm and of works, in order. Only an empty page means that there are no more."""
+    span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+    if sensor is not None:
+        await station.know(sensor)
+    if since or until:
+        # The first search reads the whole log, which must not hold up the alarms.
+        await asyncio.to_thread(station.periods.find, station.watch.rounds, *span_ms)
 
-    since_ms, until_ms = unix_ms(since) if since else -(2**62), unix_ms(until) if until else 2**62
-
-    def page(index: AlarmIndex) -> Response:
-        window = None
-        if since or until:
-            start, stop = (
-                bisect_left(range(index.rounds), ms, key=station.views.time_ms) for ms in (since_ms, until_ms)
-            )
-            window = Window(range(start, stop), since_ms, until_ms)
+    def page(index: AlarmIndex) -> list[Event]:
+        window = Window(station.periods.find(index.rounds, *span_ms), *span_ms) if since or until else None
         number = None if sensor is None else sensor_number(station, sensor)
         found = index.events(after, min(limit, MAX_PAGE), before, window, number, alarm)
-        return answer([station.views.event(each) for each in found])
+        return [station.views.event(each) for each in found]
 
-    return await station.ask(page)
+    return answer(await station.up_to_date(lambda: station.ask(page)))
 
 
 @router.get("/pending/alarms", response_model=list[Change])
@@ -114,6 +114,7 @@ async def pending_alarms(station: Station) -> Response:
 @router.get("/sensor", response_model=SensorHistory, responses=UNKNOWN)
 async def sensor(station: Station, name: str, before: Number = 2**62, limit: Limit = 100) -> Response:
     """When one sensor was flagged or absent, and its alarms."""
+    await station.know(name)
 
     def history(index: AlarmIndex) -> Response:
         number, site = sensor_number(station, name), station.backend.site

@@ -9,6 +9,7 @@ from fastapi import APIRouter, Header, HTTPException, Query, Response
 from fastapi.responses import StreamingResponse
 
 from oddspan.api.models import PendingRound, Problem, Round, RoundView, Status, Tally
+from oddspan.api.periods import NEVER_MS
 from oddspan.web.feed import PAGE_BYTES, Feed
 from oddspan.web.pages import Page
 from oddspan.web.service import Service, Station, answer
@@ -36,8 +37,22 @@ async def status(station: Station) -> Response:
 @router.get("/rounds", response_model=list[Round])
 async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Response:
     """Saved rounds, in order. A page may be short; only an empty one means that there are no more."""
-    station.require_serving()
+    await station.catch_up(after + 2)
     return Page(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
+
+
+@router.get("/period", response_model=list[tuple[int, int]])
+async def period(
+    station: Station,
+    since_ms: Annotated[int, Query(description="In Unix milliseconds")] = -NEVER_MS,
+    until_ms: Annotated[int, Query(description="Not included")] = NEVER_MS,
+) -> Response:
+    """The saved rounds with such times, as ranges `[start, stop)`. There are several if time went back."""
+    await station.catch_up()
+    found = await asyncio.to_thread(
+        station.periods.find, station.watch.rounds, max(since_ms, -NEVER_MS), min(until_ms, NEVER_MS)
+    )
+    return answer([(each.start, each.stop) for each in found])
 
 
 @router.get("/rounds/{number}", response_model=Round, responses=NOT_SAVED)

@@ -28,7 +28,7 @@ class Pinning(Signed):
 @router.get("/values", response_model=list[RoundValues])
 async def values(station: Station, after: After = -1, limit: Limit = 100) -> Response:
     """Every exact value that is saved, round by round. Only an empty page means that there are no more."""
-    station.require_serving()
+    await station.catch_up(after + 2)
     return Page(await station.values.page(after + 1, min(limit, MAX_PAGE)))
 
 
@@ -40,9 +40,14 @@ async def sensor_values(
     limit: Annotated[int, Query(ge=0, description="At most 2,880 are given")] = MOST_VALUES,
 ) -> Response:
     """One sensor's saved values, in order. Only an empty page means that there are no more."""
+    await station.know(name)
     sensor = await asyncio.to_thread(sensor_number, station, name)
-    stretches = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
-    return answer(await station.sensor_values.page(sensor, stretches, min(limit, MOST_VALUES)))
+
+    async def page() -> list[SensorValue]:
+        stretches = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
+        return await station.sensor_values.page(sensor, stretches, min(limit, MOST_VALUES))
+
+    return answer(await station.up_to_date(page))
 
 
 @router.get("/sensor/trend", response_model=Trend, responses=UNKNOWN)
@@ -60,6 +65,7 @@ async def trend(
 ) -> Response:
     """The values of a sensor and of its neighbours, in an even sample of rounds, for drawing."""
     station.require_serving()
+    await station.know(name, *(beside or ()))
     sensor, *others = [await asyncio.to_thread(sensor_number, station, n) for n in (name, *(beside or ()))]
     stop = station.watch.rounds if last is None else min(last + 1, station.watch.rounds)
     span = await in_turn(station.trends.within, range(stop), seconds) if seconds else range(stop)[-rounds:]
@@ -75,6 +81,7 @@ async def watched(station: Station) -> Response:
 @router.post("/sensor/pin", response_model=list[Watched], responses=UNKNOWN)
 async def pin(station: Station, request: Pinning, idempotency_key: Key = None) -> Response:
     """Pins a sensor to the watch list, or unpins it, and answers once that is saved."""
+    await station.know(request.name)
     sensor = await asyncio.to_thread(sensor_number, station, request.name)
     note = Pin(nonce_for(idempotency_key), sensor, request.pinned, request.operator, request.comment)
     await save_once(station, note)

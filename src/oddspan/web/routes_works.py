@@ -69,6 +69,7 @@ async def plan_works(station: Station, request: Planning, idempotency_key: Key =
     if lack := request.lack():
         raise HTTPException(422, f"nothing was saved, because {lack}")
     station.require_serving()
+    await station.know(*request.sensors)
 
     def as_note() -> notes.Works:
         return notes.Works(

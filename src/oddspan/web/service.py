@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from time import time as wall_s
@@ -20,9 +20,10 @@ from oddspan.alarms.webhook import Webhook
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
+from oddspan.api.periods import Periods
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
-from oddspan.api.trends import Trends
+from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import StoreError
 from oddspan.net.health import HostHealth
@@ -40,6 +41,9 @@ LAGGING_ROUNDS: Final = 10
 """A host whose last report is this much older than the newest is taken to be down."""
 CATCH_UP_S: Final = 2.0
 """How long a request waits for the station to catch up. More delays its move to another station."""
+_BEHIND: Final = (
+    "this station may be behind the others, and could not catch up: ask another, or read its folder"
+)
 _only_reading = ContextVar("only_reading", default=False)
 """However many clients read, actions and new rounds go first."""
 
@@ -49,7 +53,9 @@ class Service:
         self.backend = backend
         self.options = options
         self.watch = StatusWatch(backend)
-        self._views = AlarmViews(backend.site, Times(backend, lambda: self.watch.rounds), backend.history)
+        times = Times(backend, lambda: self.watch.rounds)
+        self._views = AlarmViews(backend.site, times, backend.history)
+        self.periods = Periods(lambda rounds: times.ms_of(saved_entries(backend, rounds)))
         self.rounds = Feed(backend, self.watch, self.views.round)
         self.round_views = Feed(backend, self.watch, self.views.round_view)
         self.tallies = Feed(backend, self.watch, self.views.tally)
@@ -88,7 +94,7 @@ class Service:
             raise Unavailable("this station has not caught up" + (f": {reason}" if reason else ""))
 
     async def catch_up(self, rounds: float = math.inf) -> None:
-        """Waits until all that are saved anywhere, of the first `rounds` rounds, are saved here.
+        """Waits until it has the first `rounds` rounds, or else every round and note that is saved anywhere.
 
         Call this before denying anything: a paused or cut-off station serves without knowing that it lags.
         """
@@ -101,8 +107,28 @@ class Service:
                 while self.watch.rounds < rounds:
                     await self.watch.changed.wait()
         except TimeoutError:
-            raise Unavailable("this station may be behind the others, and could not catch up") from None
+            raise Unavailable(_BEHIND) from None
         self.require_serving()
+
+    async def up_to_date(self, read: Callable[[], Awaitable[list[T]]]) -> list[T]:
+        """A page that is empty only if no station has more."""
+        self.require_serving()
+        if page := await read():
+            return page
+        await self.catch_up()
+        return await read()
+
+    async def know(self, *sensors: str) -> None:
+        """Call this before denying a sensor's name, which a revision may have added."""
+
+        def known() -> bool:
+            site = self.backend.history().site
+            with suppress(KeyError):
+                return all(site.number(name) < site.sensors for name in sensors)
+            return False
+
+        if sensors and not await asyncio.to_thread(known):
+            await self.catch_up()
 
     async def history_with(self, revision: int) -> History:
         """Raises 404 if there is no such revision."""

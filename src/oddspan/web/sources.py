@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterator
+from datetime import datetime
 from itertools import groupby, islice
 from pathlib import Path
 from typing import Final, Protocol
@@ -9,6 +10,8 @@ from typing import Final, Protocol
 import msgspec
 
 from oddspan.api.models import ChannelValues, Round, RoundValues, Verdict
+from oddspan.api.periods import stretches_in
+from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
 from oddspan.site.write import written_whole
 from oddspan.web.export import write_lines
@@ -19,11 +22,18 @@ _AS_BEFORE: Final = b"null"
 """In place of a layout that its revision has not changed."""
 
 
+class _Dated(msgspec.Struct):
+    time: datetime
+
+
 class Source(Protocol):
     """Every method raises UserError if it cannot read."""
 
     def saved(self) -> int:
         """How many rounds."""
+
+    def period(self, since_ms: int, until_ms: int) -> list[range]:
+        """The rounds with such times. The end is not included."""
 
     def rounds(self, wanted: range) -> Iterator[bytes]: ...
 
@@ -52,6 +62,13 @@ class RunSource:
 
     def saved(self) -> int:
         return sum(1 for _ in self._lines("rounds"))
+
+    def period(self, since_ms: int, until_ms: int) -> list[range]:
+        try:
+            times = [msgspec.json.decode(line, type=_Dated).time for line in self._lines("rounds")]
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise UserError(f"not a valid round: {error}") from None
+        return stretches_in(map(unix_ms, times), since_ms, until_ms)
 
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return islice(self._lines("rounds"), wanted.start, wanted.stop)

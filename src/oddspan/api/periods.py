@@ -1,0 +1,86 @@
+"""Finding rounds by time. Times mostly rise, but go back where a clock was set or a log was played fast."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import chain
+from typing import Final, overload
+
+from oddspan.log.decision import ranges
+
+BLOCK_ROUNDS: Final = 1024
+NEVER_MS: Final = 2**62
+
+
+def stretches_in(times_ms: Iterable[int], since_ms: int, until_ms: int, first: int = 0) -> list[range]:
+    """The rounds in this period, whose end is not included. The times are those from round `first` on."""
+    numbers = (number for number, ms in enumerate(times_ms, first) if since_ms <= ms < until_ms)
+    return [range(*span) for span in ranges(numbers)]
+
+
+class Periods:
+    """Reads each round once, and keeps the earliest and the latest time of each block. For any thread."""
+
+    def __init__(self, times_ms: Callable[[range], Sequence[int]]) -> None:
+        self._times_ms = times_ms
+        self._bounds: dict[range, tuple[int, int]] = {}
+
+    def find(self, saved: int, since_ms: int, until_ms: int) -> list[range]:
+        """As `stretches_in`, among the first `saved` rounds."""
+        found: list[range] = []
+        for first in range(0, saved, BLOCK_ROUNDS):
+            block = range(first, min(first + BLOCK_ROUNDS, saved))
+            earliest, latest = self._bounds.get(block, (-NEVER_MS - 1, NEVER_MS))
+            if since_ms <= earliest and latest < until_ms:
+                found.append(block)
+            elif since_ms <= latest and earliest < until_ms:
+                times_ms = self._times_ms(block)
+                found += stretches_in(times_ms, since_ms, until_ms, first)
+                if len(block) == BLOCK_ROUNDS:
+                    self._bounds[block] = min(times_ms), max(times_ms)
+        return [range(*span) for span in ranges((), ((each.start, each.stop) for each in found))]
+
+
+@dataclass(frozen=True)
+class Stretches(Sequence[int]):
+    """Round numbers like a `range`, but with gaps. Its `parts` are in order, and none is empty."""
+
+    parts: tuple[range, ...]
+
+    @property
+    def start(self) -> int:
+        return self.parts[0].start
+
+    @property
+    def stop(self) -> int:
+        return self.parts[-1].stop
+
+    def __len__(self) -> int:
+        return sum(map(len, self.parts))
+
+    def __iter__(self) -> Iterator[int]:
+        return chain.from_iterable(self.parts)
+
+    def __contains__(self, number: object) -> bool:
+        return any(number in part for part in self.parts)
+
+    @overload
+    def __getitem__(self, index: int) -> int: ...
+
+    @overload
+    def __getitem__(self, index: slice) -> "Rounds": ...
+
+    def __getitem__(self, index: int | slice) -> "int | Rounds":
+        picked = list(self)[index]
+        return picked if isinstance(picked, int) else joined([range(*span) for span in ranges(picked)])
+
+
+Rounds = range | Stretches
+
+
+def joined(parts: Iterable[range]) -> Rounds:
+    kept = tuple(filter(None, parts))
+    return Stretches(kept) if len(kept) > 1 else next(iter(kept), range(0))
+
+
+def parts_of(rounds: Rounds) -> tuple[range, ...]:
+    return rounds.parts if isinstance(rounds, Stretches) else (rounds,)
