@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 from contextlib import closing
 from itertools import count
+from pathlib import Path
 
 import pytest
 
@@ -134,6 +135,42 @@ def test_a_snapshot_that_finds_no_room_leaves_the_files_as_they_were(tmp_path):
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert {each: each.read_bytes() for each in path.parent.iterdir()} == files
+
+
+def test_no_disk_holds_any_part_of_a_large_index():
+    """A disk could return other bytes than it was given, which SQLite would not notice."""
+
+    def nameless():
+        links = (each.readlink() for each in Path("/proc/self/fd").iterdir() if each.exists())
+        return {each for each in links if each.name.endswith("(deleted)")}
+
+    before = nameless()
+    with closing(snapshot.load(None)) as db:
+        db.execute("CREATE TABLE events (body BLOB)")
+        db.executemany("INSERT INTO events VALUES (?)", ((bytes(2000),) for _ in range(30_000)))
+        db.execute("CREATE INDEX by_body ON events (body)")
+        db.commit()
+        assert nameless() <= before
+
+
+@pytest.mark.parametrize("renames", [0, 1])
+def test_a_snapshot_that_is_cut_short_costs_no_rebuild(tmp_path, monkeypatch, renames):
+    log, path = Log(small_site(tmp_path)), tmp_path / "derived.sqlite"
+    busy_log(log, 1, 60)
+    catch_up(path, log)
+    busy_log(log, 2, 60)
+    replace, done = Path.replace, count()
+
+    def failing(new, old):
+        if next(done) == renames:
+            raise OSError("the power is gone")
+        return replace(new, old)
+
+    monkeypatch.setattr(Path, "replace", failing)
+    with pytest.raises(OSError, match="power"):
+        catch_up(path, log)
+    with closing(AlarmIndex(path, lambda: log.history)) as index:
+        assert index.rounds >= 60
 
 
 @pytest.fixture

@@ -1,18 +1,19 @@
 """The index's database, and the copy of it that spares a start from reading the whole log.
 
-The index works in a private database of SQLite's own, which lives in memory and spills into a nameless
-temporary file. So nothing that happens to the station's folder can change an answer, or stop one. The copy is
-believed only if it has the digest that was stored beside it: a search in a damaged table just finds less.
+The index works in memory, so nothing that happens to a disk can change an answer, or stop one. The copy is
+believed only if it has a digest that was stored beside it: a search in a damaged table just finds less.
 """
 
 import hashlib
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
 
-CACHE_KIB: Final = 32_000
-"""So much of the index stays in memory."""
+from oddspan.log.store import sync
+
+_KEPT_DIGESTS: Final = 8
+"""The last sound copy stays believed through so many snapshots in a row that fail at their last step."""
 
 
 class Untrusted(Exception):
@@ -21,12 +22,12 @@ class Untrusted(Exception):
 
 def load(path: Path | None) -> sqlite3.Connection:
     """A private database with the copy's content, or an empty one if there is no copy."""
-    db = sqlite3.connect("")
-    db.executescript(f"PRAGMA cache_size = -{CACHE_KIB}; PRAGMA journal_mode = OFF")
+    db = sqlite3.connect(":memory:")
+    db.executescript("PRAGMA temp_store = MEMORY; PRAGMA journal_mode = OFF")
     if path is None or not path.exists():
         return db
     try:
-        if _digest(path) != _digest_path(path).read_bytes():
+        if _digest(path) not in _digest_path(path).read_bytes().split():
             raise Untrusted("it is damaged")
         with closing(sqlite3.connect(f"{path.absolute().as_uri()}?immutable=1", uri=True)) as copy:
             copy.backup(db)
@@ -39,10 +40,7 @@ def load(path: Path | None) -> sqlite3.Connection:
 
 
 def save(db: sqlite3.Connection, path: Path) -> None:
-    """A failure leaves the earlier copy. A power cut may leave one that fails its check.
-
-    The temporary file has no digest, so its structure is checked before a digest vouches for it.
-    """
+    """A failure or a power cut leaves this copy or the earlier one, and the digests of both."""
     draft, digest = path.with_suffix(".new"), path.with_suffix(".new-sha256")
     db.commit()
     try:
@@ -51,10 +49,15 @@ def save(db: sqlite3.Connection, path: Path) -> None:
             copy.execute("PRAGMA journal_mode = OFF")
             db.backup(copy)
             if copy.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
-                raise Untrusted("the temporary file from which it is made is damaged")
-        digest.write_bytes(_digest(draft))
-        draft.replace(path)
-        digest.replace(_digest_path(path))
+                raise Untrusted("the database from which it is made is damaged")
+        earlier = []
+        with suppress(OSError):
+            earlier = _digest_path(path).read_bytes().split()[:_KEPT_DIGESTS]
+        digest.write_bytes(b"\n".join([_digest(draft), *earlier]))
+        for new, old in (digest, _digest_path(path)), (draft, path):
+            sync(new)
+            new.replace(old)
+            sync(path.parent)
     finally:
         draft.unlink(missing_ok=True)
         digest.unlink(missing_ok=True)
