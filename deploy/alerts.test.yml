@@ -82,6 +82,23 @@ tests:
           - {labels: '{alertname="OddspanNewAlarms"}', value: 1}
           - {labels: '{alertname="OddspanWebhookFailing"}', value: 1}
 
+  - name: a receiver that asks for a long pause pages, and a former leader's stall does not
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x40}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x40}
+      - {series: 'oddspan_webhook_failures_total{instance="a"}', values: 0 1x39}
+      - {series: 'oddspan_webhook_deliveries_total{instance="a"}', values: 5x40}
+      - {series: 'oddspan_stalled{instance="a", part="webhook"}', values: 0 1x39}
+      - {series: 'oddspan_leader{instance="a"}', values: 1x20 0x19}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="OddspanWebhookFailing"}', value: 1}
+      - expr: *firing
+        eval_time: 30m
+
   - name: damage that is mended at once is quiet, and damage that stays is not
     interval: 1m
     input_series:

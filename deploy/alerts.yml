@@ -71,9 +71,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the sensors are unreached, besides those out of service"
 
+      # A receiver can ask for a pause of an hour, in which nothing is tried and so nothing fails.
       - alert: OddspanWebhookFailing
         expr: >-
-          sum(increase(oddspan_webhook_failures_total[5m])) > 0
+          (
+            sum(increase(oddspan_webhook_failures_total[5m])) > 0
+            or sum(oddspan_stalled{part="webhook"} and on (instance) oddspan_leader == 1) > 0
+          )
           and sum(increase(oddspan_webhook_deliveries_total[5m])) == 0
         for: 5m
         labels: {severity: page}

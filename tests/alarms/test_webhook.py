@@ -1,11 +1,15 @@
 import random
+import threading
 
 import pytest
 
 from harness.web.fake import decide, served
-from harness.web.helpers import eventually, get, small_site
+from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alarms import indexer, webhook
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.notes import Numbering, encode_note
 from oddspan.api.watch import StatusWatch
+from oddspan.web import stalls
 from tests.alarms.test_index import ALARM, busy_log, post
 from tests.web.receiver import changes, handled, receiving
 
@@ -200,3 +204,108 @@ def test_a_station_that_is_merely_cut_off_hides_no_delivery_of_the_leaders(tmp_p
         eventually(lambda: changes(hook.accepted)[-1][1] == "outlier-6-5")
     saved = [each for each in handled(hook.accepted) if each["saved"]]
     assert [change[1] for change in changes(saved)] == [ALARM, "outlier-6-5"]
+
+
+def told(hook, change):
+    return [each[1] for each in changes(list(hook.accepted)) if each[0] == change]
+
+
+def stalled(cluster):
+    return get(f"{cluster.urls[0]}/api/status")["stalls"].get("webhook")
+
+
+def test_a_delivery_that_is_always_refused_keeps_no_other_alarm_from_the_receiver(
+    tmp_path, hook, impatient, monkeypatch
+):
+    monkeypatch.setattr(stalls, "FAILING_S", 0.1)
+    hook.dislikes = lambda body: any(each["alarm"] == ALARM for each in body["changes"])
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4, 6], times=3)
+        cluster.save(outliers=[4, 6, 8], times=3)
+        eventually(lambda: len(told(hook, "unsaved_raised")) == 2)
+        eventually(lambda: "keeps refusing one" in (stalled(cluster) or "") and cluster.backends[0].fit)
+        assert "oddspan_webhook_deliveries_total 0.0" in http.get(f"{cluster.urls[0]}/metrics").text
+        assert sorted(told(hook, "unsaved_raised")) == ["outlier-6-2", "outlier-8-5"]
+        hook.dislikes = lambda body: False
+        eventually(lambda: len(told(hook, "raised")) == 3 and not stalled(cluster))
+    saved = [each for each in handled(hook.accepted) if each["saved"]]
+    assert [change[1] for change in changes(saved)] == [ALARM, "outlier-6-2", "outlier-8-5"]
+
+
+def test_a_receiver_that_refuses_notices_still_gets_the_alarms(tmp_path, hook, impatient):
+    hook.dislikes = lambda body: body["changes"][0]["kind"] == "saving"
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.pending += [decide(cluster.site, number, [4]) for number in range(3)]
+        cluster.saving = False
+        eventually(lambda: told(hook, "unsaved_raised") == [ALARM])
+        cluster.pending, cluster.saving = [], True
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: told(hook, "raised") == [ALARM])
+
+
+def test_a_long_pause_is_a_stall_that_no_other_leader_cuts_short(tmp_path, hook, impatient, monkeypatch):
+    monkeypatch.setattr(stalls, "FAILING_S", 0.1)
+    hook.status, hook.headers = 503, {"Retry-After": "600"}
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: stalled(cluster))
+        assert (len(hook.refused), cluster.backends[0].fit) == (1, True)
+
+
+def test_a_restart_loses_no_saving_again(tmp_path, hook, impatient):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(times=2)
+        cluster.saving = False
+        eventually(lambda: told(hook, "not_saving"))
+        cluster.stop(0)
+        cluster.saving = True
+        cluster.save()
+        cluster.start(0)
+        eventually(lambda: told(hook, "saving_again") == ["saving-a-2"])
+        eventually(lambda: not list(cluster.options[0].folder.glob("not-saving-*")))
+
+
+@pytest.mark.parametrize("saving", [True, False])
+def test_a_crack_is_told_while_the_index_is_rebuilt(tmp_path, hook, impatient, monkeypatch, saving):
+    monkeypatch.setattr(indexer, "PATIENCE_S", 0.05)
+    rebuilt, take = threading.Event(), AlarmIndex.take
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: len(cluster.notes) == 2)
+        cluster.stop(0)
+        cluster.save(outliers=[4], times=2500)
+        (cluster.options[0].folder / "derived.sqlite").unlink()
+        monkeypatch.setattr(AlarmIndex, "take", lambda *arguments: rebuilt.wait() and take(*arguments))
+        cluster.start(0)
+        try:
+            cracked = [decide(cluster.site, number, [4, 6]) for number in range(2503, 2506)]
+            cluster.pending, cluster.saving = [] if saving else cracked, saving
+            for decision in cracked if saving else ():
+                cluster.save(decision)
+            eventually(lambda: told(hook, "unsaved_raised"))
+        finally:
+            rebuilt.set()
+        cluster.pending, cluster.saving = [], True
+        for decision in () if saving else cracked:
+            cluster.save(decision)
+        eventually(lambda: told(hook, "raised") == [ALARM, "outlier-6-2505"])
+    assert told(hook, "unsaved_raised") == ["outlier-6-2505"]
+
+
+def test_keys_tell_deliveries_apart_where_a_clock_ran_ahead_before_a_restore(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        eventually(lambda: cluster.notes)
+        cluster.save_note(encode_note(Numbering(2**52)))
+        backup = cluster.tip
+        for sensor in 4, 6:
+            hook.status, refusals = 500, len(hook.refused)
+            cluster.save(outliers=[sensor], times=3)
+            eventually(lambda: len(hook.refused) > refusals)  # noqa: B023
+            hook.status = 204
+            eventually(lambda: f"outlier-{sensor}-2" in told(hook, "raised"))  # noqa: B023
+            cluster.stop(0)
+            del cluster.entries[backup.rounds :], cluster.notes[backup.notes :]
+            cluster.tip = backup
+            cluster.start(0)
+    assert len(hook.keys) >= 4
+    assert len(set(hook.keys)) == 2

@@ -8,12 +8,14 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 @contextmanager
 def receiving():
-    """It records every request, and answers with its `status` and `headers`."""
+    """It records every request, and answers with its `status` and `headers`, or 400 if it `dislikes` it."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             status = server.status
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            status = 400 if server.dislikes(body) else status
+            server.keys.append(self.headers["Idempotency-Key"])
             (server.accepted if status == 204 else server.refused).append(body)
             server.logins.append(self.headers["Authorization"])
             self.send_response(status)
@@ -26,7 +28,7 @@ def receiving():
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         server.status, server.accepted, server.refused, server.headers = 204, [], [], {}
-        server.logins = []
+        server.logins, server.keys, server.dislikes = [], [], lambda body: False
         server.url = f"http://127.0.0.1:{server.server_port}/"
         threading.Thread(target=server.serve_forever, args=(0.02,)).start()
         yield server

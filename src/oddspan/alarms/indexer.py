@@ -84,9 +84,14 @@ class AlarmIndexer:
     def stalled(self) -> str | None:
         """Why alarms have been behind the log, or kept from the webhook, for `STALL_S`. For any thread.
 
-        A long rebuild counts, as no alarm is sent until it is over.
+        A long rebuild counts, as no saved delivery is sent until it is over.
         """
         return (self._indexing.stall or self.feeding.stall) if self._watch.serving else None
+
+    @property
+    def behind(self) -> bool:
+        """It has been behind the log for `STALL_S`, as in a long rebuild."""
+        return self._indexing.stall is not None
 
     async def ask(self, question: Callable[[AlarmIndex], T], yielding: bool = False) -> T:
         """Asks an index that holds all that is saved so far.
@@ -191,10 +196,6 @@ class AlarmIndexer:
         self._damage = None
         if isinstance(error, StoreError | Unavailable):
             pass  # The fault is in the log, whose replica node reports and repairs it.
-        elif isinstance(error, sqlite3.OperationalError):
-            self._trouble.report(
-                f"the alarms' temporary file failed: {error}", "no alarms are served here meanwhile"
-            )
         elif isinstance(error, _DAMAGE):
             self._trouble.report(f"{self._path}: {error}", "working out the alarms again from the log")
             self._suspect, self._snapshot_s = True, 0.0

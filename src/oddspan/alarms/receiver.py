@@ -1,6 +1,7 @@
 """One request to the webhook's receiver, by the conventions of HTTP."""
 
 import asyncio
+import hashlib
 import logging
 import time
 from contextlib import suppress
@@ -48,7 +49,8 @@ class Receiver:
             await client.aclose()
 
     async def _last_answer(self, body: bytes) -> httpx.Response:
-        url, headers = httpx.URL(self._url), httpx.Headers({"Content-Type": "application/json"})
+        url, key = httpx.URL(self._url), hashlib.sha256(body).hexdigest()
+        headers = httpx.Headers({"Content-Type": "application/json", "Idempotency-Key": key})
         for _ in range(1 + MOST_REDIRECTS):
             async with self._client(url).stream("POST", url, content=body, headers=headers) as answer:
                 if answer.status_code not in _KEEPING_THE_BODY or answer.next_request is None:

@@ -1,11 +1,11 @@
-"""What a station can tell while rounds are not being saved: that fact, and the alarms of its pending rounds.
+"""Alarms that cannot wait for the index: those of pending rounds, and those that rise during a rebuild.
 
-The saved alarms' state is copied, and taken on through the pending rounds. Nothing of this is stored. Once
-the rounds are saved, they raise their alarms in the usual way.
+Nothing of this is stored. Once the index has taken the rounds, they raise their alarms in the usual way.
 """
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from copy import deepcopy
 from dataclasses import replace
 from typing import Final
@@ -13,17 +13,23 @@ from typing import Final
 from oddspan.alarms.episodes import Happening, Shelf
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer
+from oddspan.alarms.notes import Delivered, decode_note
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.views import AlarmViews
-from oddspan.api.backend import Backend
+from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
 from oddspan.api.watch import StatusWatch
+from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 
 _BATCH: Final = 256
+RECENT_ROUNDS: Final = 1000
+"""The most that are told of in a rebuild, and how many before them show what was in alarm already."""
 
 
 class UnsavedAlarms:
+    """The saved alarms' state is copied, and taken on through the pending rounds."""
+
     def __init__(
         self, backend: Backend, watch: StatusWatch, indexer: AlarmIndexer, views: AlarmViews
     ) -> None:
@@ -50,21 +56,76 @@ class UnsavedAlarms:
             if built_on != saved:
                 (self._tracker, self._shelves), self._raised = await self._indexer.ask(_state), []
             while decisions := await self._backend.pending(_BATCH, self._tracker.rounds):
-                self._raised += await asyncio.to_thread(self._take, self._tracker, decisions)
+                self._raised += await asyncio.to_thread(
+                    _rises, self._backend, self._views, self._tracker, self._shelves, decisions
+                )
             self._saved = saved
             return list(self._raised)
 
-    def _take(self, tracker: Tracker, decisions: Sequence[Decision]) -> list[Change]:
-        changes, sites = [], self._backend.history().sites
-        for decision in decisions:
-            for rise in tracker.take(decision, site := sites[decision.revision]).raised:
-                shelf, remarks = self._shelves.get(rise.alarm.tag), tracker.remarks_on(rise.alarm)
-                shelved = shelf is not None and shelf.holds(tracker, site)
-                event = Happening(
-                    0, decision.round, "unsaved_raised", rise, shelved, rise.severity, None, None, remarks
-                )
-                changes.append(replace(self._views.change(event), time=self._views.pending_time(decision)))
-        return changes
+
+class RecentAlarms:
+    """Goes by the last rounds alone. It knows no shelves or works, so it errs towards telling."""
+
+    def __init__(self, backend: Backend, views: AlarmViews) -> None:
+        self._backend = backend
+        self._views = views
+        self._tracker: Tracker | None = None
+        self._first = 0
+        """The rounds before it are taken to be delivered."""
+        self._raised: list[Change] = []
+
+    async def raised(self, rounds: int, notes: int, pending: bool) -> list[Change]:
+        """By a log of so many rounds and notes and, if `pending`, by the rounds that wait."""
+        # Until the work is whole, an error or a cancellation must make the next call begin again.
+        tracker, self._tracker = self._tracker, None
+        if tracker is None:
+            self._first = max(await asyncio.to_thread(self._delivered, notes), rounds - RECENT_ROUNDS)
+            tracker, self._raised = Tracker(rounds=max(self._first - RECENT_ROUNDS, 0)), []
+        while tracker.rounds < rounds or pending:
+            if tracker.rounds < rounds:
+                decisions = await asyncio.to_thread(self._saved, tracker.rounds, rounds)
+            elif not (decisions := await self._backend.pending(_BATCH, tracker.rounds)):
+                break
+            rises = await asyncio.to_thread(_rises, self._backend, self._views, tracker, {}, decisions)
+            self._raised += (each for each in rises if each.round >= self._first)
+        self._tracker = tracker
+        return list(self._raised)
+
+    def forget(self) -> None:
+        self._tracker, self._raised = None, []
+
+    def _delivered(self, notes: int) -> int:
+        """How many rounds were saved when the webhook last noted its progress."""
+        for number in reversed(range(max(notes - _BATCH, 0), notes)):
+            with suppress(DecodeError):
+                for note in self._backend.notes(number, 1):
+                    if isinstance(decode_note(note.body), Delivered):
+                        return note.rounds_before
+        return 0
+
+    def _saved(self, first: int, stop: int) -> Sequence[Decision]:
+        if not (entries := self._backend.rounds(first, min(_BATCH, stop - first))):
+            raise Unavailable("this station is copying its log again")
+        return [Decision.decode(entry.body) for entry in entries]
+
+
+def _rises(
+    backend: Backend,
+    views: AlarmViews,
+    tracker: Tracker,
+    shelves: dict[str, Shelf],
+    decisions: Sequence[Decision],
+) -> list[Change]:
+    changes, sites = [], backend.history().sites
+    for decision in decisions:
+        for rise in tracker.take(decision, site := sites[decision.revision]).raised:
+            shelf, remarks = shelves.get(rise.alarm.tag), tracker.remarks_on(rise.alarm)
+            shelved = shelf is not None and shelf.holds(tracker, site)
+            event = Happening(
+                0, decision.round, "unsaved_raised", rise, shelved, rise.severity, None, None, remarks
+            )
+            changes.append(replace(views.change(event), time=views.pending_time(decision)))
+    return changes
 
 
 def _state(index: AlarmIndex) -> tuple[Tracker, dict[str, Shelf]]:

@@ -4,24 +4,28 @@ Each round or note that changes an alarm makes one delivery, numbered by its pla
 station would send the same. The leader posts each until it is accepted, and saves its progress as a note.
 Whoever leads next goes on from that note, and may repeat what was accepted just before it took over.
 
-A station that has long been unable to save says so, and sends the alarms of its pending rounds. A leader that
-has long had no rounds to save says so too. These unsaved deliveries are numbered below the first saved one
-that the station does not know to be accepted, so a receiver that ignores old numbers never drops a saved
-delivery for their sake.
+Where that has long been impossible, alarms go ahead in *unsaved* deliveries: those of pending rounds, those
+behind a delivery that the receiver keeps refusing, and those that rise while the index is rebuilt. So does
+the news that no rounds are saved. Unsaved deliveries are numbered below the first saved one that the station
+does not know to be accepted, so a receiver that ignores old numbers never drops a saved one for their sake.
 """
 
 import asyncio
 import time
+from collections import Counter
 from contextlib import aclosing, suppress
+from dataclasses import replace
 from typing import Final
 
 import msgspec
 
+from oddspan.alarms.episodes import Happening
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer, Delay
 from oddspan.alarms.notes import Content, Delivered, Numbering, encode_note
+from oddspan.alarms.outage import Outage
 from oddspan.alarms.receiver import Receiver, Undelivered
-from oddspan.alarms.unsaved import UnsavedAlarms
+from oddspan.alarms.unsaved import RecentAlarms, UnsavedAlarms
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Change, Delivery, Status
@@ -32,6 +36,8 @@ from oddspan.log.trouble import Trouble
 SAVE_TIMEOUT_S: Final = 10.0
 FIRST_RETRY_S: Final = 0.25
 LAST_RETRY_S: Final = 30.0
+HANDOVER_S: Final = 5.0
+"""Long enough for an unfit leader to give way."""
 UNNOTED: Final = 20
 """With a backlog, progress is saved after this many deliveries. That bounds the repeats after a crash."""
 _HELD_UP: Final = "it cannot work out what to send to the webhook"
@@ -55,54 +61,108 @@ class Webhook:
         self._indexer = indexer
         self._unsaved = unsaved
         self._views = views
+        self._recent = RecentAlarms(backend, views)
         self._numbered_term: int | None = None
         self._posted: int | None = None
         self._unnoted = 0
-        self._outage = Delay()
+        self._outage = Outage(options.folder, views)
+        self._refusals = Delay()
+        self._trouble = Trouble("the webhook is no longer failing at this station")
         self._told: set[tuple[str, int]] = set()
-        """The unsaved changes that were accepted in this outage, by alarm and round."""
-        self._notice: Change | None = None
-        """The `not_saving` among them."""
+        """The alarms that went ahead and were accepted, by id and round."""
+        self._tries = Counter[tuple[str, int]]()
         self._last_unsaved = 0
+        self._paused_until_s = 0.0
         self.deliveries = 0
+        """Those that got past a refused one do not count, as the receiver is still failing."""
         self.failures = 0
+        self.bypassing = False
+        """The receiver keeps refusing one delivery, and has taken another since the last new alarm."""
+
+    @property
+    def paused(self) -> bool:
+        """It leads, and waits as the receiver has asked."""
+        return time.monotonic() < self._paused_until_s and _leads(self._watch.status)
 
     async def run(self) -> None:
-        retry_s, trouble = FIRST_RETRY_S, Trouble("the webhook is no longer failing at this station")
+        retry_s = FIRST_RETRY_S
         async with aclosing(self._receiver):
             while True:
                 wait_s = retry_s
                 try:
                     await self._step()
-                    trouble.end()
                     retry_s = FIRST_RETRY_S
                     continue
-                except (Unavailable, StoreError) as error:
-                    if _leads(self._watch.status):
-                        self._indexer.feeding.blame(f"{_HELD_UP}: {error}")
+                except (Unavailable, StoreError):
+                    wait_s = min(retry_s, StatusWatch.TICK_S)
                 except Undelivered as error:
-                    self.failures, wait_s = self.failures + 1, max(retry_s, error.wait_s)
-                    trouble.report(f"the webhook failed: {error}", "it will be tried until it accepts")
+                    self._paused_until_s = time.monotonic() + error.wait_s
+                    # The next leader knows of no pause, so the lead may move only once that is over.
+                    handover_s = HANDOVER_S if error.wait_s and self._refusals.stall else 0
+                    wait_s = max(retry_s, error.wait_s + handover_s)
                 except Exception as error:
                     self.failures += 1
-                    trouble.report(f"the webhook failed: {type(error).__name__}", "trying again")
+                    self._trouble.report(f"the webhook failed: {type(error).__name__}", "trying again")
                 await asyncio.sleep(wait_s)
                 retry_s = min(2 * retry_s, LAST_RETRY_S)
 
     async def _step(self) -> None:
+        """Does the first job that has something to do. One that has long failed holds up no other."""
         status = self._watch.status
+        failure: Exception | None = None
         if not _leads(status):
             self._indexer.feeding.end()
-        if cause := _outage(status, told=self._notice is not None):
-            self._outage.blame(cause)
+        self._outage.follow(status, _leads(status))
+        for job in self._tell_of_outage, self._send_saved, self._send_ahead:
+            deliveries = self.deliveries
+            try:
+                done = await job(status)
+            except Undelivered as error:
+                self.failures += 1
+                self._trouble.report(f"the webhook failed: {error}", "it will be tried until it accepts")
+                self._refusals.begin(str(error))
+                if error.wait_s or not self._refusals.stall:
+                    raise
+                failure = error
+            except (Unavailable, StoreError) as error:
+                if _leads(status):
+                    self._indexer.feeding.blame(f"{_HELD_UP}: {error}")
+                failure = failure or error
+            else:
+                if done and isinstance(failure, Undelivered):
+                    self.deliveries, self.bypassing = deliveries, True
+                    return
+                if done:
+                    break
         else:
-            self._outage.end()
-        if await self._tell_of_outage(status, cause) or (_leads(status) and await self._lead(status)):
+            if failure:
+                raise failure
+        self._refusals.end()
+        self._trouble.end()
+        self.bypassing = False
+        if done:
             return
-        if cause:
+        if self._outage.begun:
             await self._watch.next_round_or_tick()
         elif status == self._watch.status:
             await self._watch.changed.wait()
+
+    async def _tell_of_outage(self, status: Status) -> bool:
+        if notice := self._outage.notice(status.name, self._watch.rounds):
+            await self._post_unsaved([notice])
+            self._outage.accepted(notice)
+        return notice is not None
+
+    async def _send_saved(self, status: Status) -> bool:
+        if _leads(status):
+            return await self._lead(status)
+        if due := await self._indexer.ask(self._due) if self._stands_in(status) else None:
+            await self._post_saved(due)
+        return due is not None
+
+    def _stands_in(self, status: Status) -> bool:
+        """The station that has the gateways does so for a leader whose last alarms may not have gone out."""
+        return self._outage.lasting and not status.saving and status.pending > 0
 
     async def _lead(self, status: Status) -> bool:
         """Returns whether there was anything to do."""
@@ -121,31 +181,40 @@ class Webhook:
             await self._post_saved(due)
         return due is not None
 
-    async def _tell_of_outage(self, status: Status, cause: str | None) -> bool:
-        """Returns whether there was anything to tell."""
-        if self._notice and not cause:
-            await self._post_unsaved([self._views.notice(self._notice.alarm, self._watch.rounds, None)])
-            self._notice, self._told = None, set()
-            return True
-        if not self._outage.stall:
+    async def _send_ahead(self, status: Status) -> bool:
+        """Alarms that were refused together are tried in turn, so that none can hold up another."""
+        ahead = {(each.alarm, each.round): each for each in await self._ahead(status)}
+        if not (ahead or self._outage.begun):
+            self._told.clear()
+            self._tries.clear()
+        if not (untold := [key for key in ahead if key not in self._told]):
             return False
-        if self._notice is None:
-            rounds = self._watch.rounds
-            notice = self._views.notice(f"saving-{status.name}-{rounds}", rounds, cause)
-            await self._post_unsaved([notice])
-            self._notice = notice
-            return True
-        if status.saving or not status.pending:
-            return False
-        # The station that has the gateways stands in for the leader, whose last alarms may not have gone out.
-        if due := await self._indexer.ask(self._due):
-            await self._post_saved(due)
-            return True
-        news = [each for each in await self._unsaved.raised() if (each.alarm, each.round) not in self._told]
-        if news:
-            await self._post_unsaved(news)
-            self._told.update((each.alarm, each.round) for each in news)
-        return bool(news)
+        if keys := [key for key in untold if not self._tries[key]]:
+            self.bypassing = False
+        else:
+            keys = [min(untold, key=self._tries.__getitem__)]
+        self._tries.update(keys)
+        await self._post_unsaved([ahead[key] for key in keys])
+        self._told.update(keys)
+        return True
+
+    async def _ahead(self, status: Status) -> list[Change]:
+        standing_in = self._stands_in(status)
+        if not (standing_in or _leads(status)):
+            return []
+        if self._indexer.behind:
+            return await self._recent.raised(self._watch.rounds, status.notes, standing_in)
+        self._recent.forget()
+        held_up = await self._indexer.ask(self._held_up) if self._refusals.stall else []
+        return held_up + (await self._unsaved.raised() if standing_in else [])
+
+    def _held_up(self, index: AlarmIndex) -> list[Change]:
+        rises, sequence = list[Change](), self._accepted(index)
+        while found := index.next_changes(sequence):
+            sequence, happenings = found
+            raised = (each for each in happenings if isinstance(each, Happening) and each.change == "raised")
+            rises += (replace(self._views.change(each), change="unsaved_raised") for each in raised)
+        return rises
 
     def _accepted(self, index: AlarmIndex) -> int | None:
         return max((n for n in (index.progress.delivered, self._posted) if n is not None), default=None)
@@ -191,15 +260,6 @@ class Webhook:
                 await self._backend.submit(encode_note(note))
         except TimeoutError:
             raise Unavailable("the webhook's progress was not saved") from None
-
-
-def _outage(status: Status, told: bool) -> str | None:
-    """Why no rounds are saved. Only the leader tells of a standstill, and goes on until it is over."""
-    if not status.saving:
-        return f"station {status.name} cannot save rounds: {status.reason}"
-    if (standstill := status.stalls.get("rounds")) and (told or _leads(status)):
-        return f"station {status.name} has no rounds to save: {standstill}"
-    return None
 
 
 def _leads(status: Status) -> bool:

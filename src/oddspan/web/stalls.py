@@ -15,6 +15,7 @@ FAILING_S: Final = 30.0
 """The webhook has stalled once it has failed for this long. Another station may have a route to it."""
 FORGET_S: Final = 300.0
 """Only a leader tries the webhook, so its failures count for this long, and then it may have another turn."""
+_CHOSEN: Final = "the webhook keeps refusing one delivery, though it takes others"
 
 
 class Stalls:
@@ -27,7 +28,7 @@ class Stalls:
         self._webhook = webhook
         self._counts = (0, 0)
         self._failing_s: tuple[float, float] | None = None
-        """The first and the last of the webhook's failures since its last delivery."""
+        """The first and the last of the webhook's failures since its last delivery. A pause counts as one."""
 
     def status(self) -> Status:
         status = self._watch.timed_status()
@@ -40,14 +41,18 @@ class Stalls:
         while True:
             if self._webhook:
                 self._follow(self._webhook, time.monotonic())
-            self._backend.set_fit(not self._of_the_web())
+            stalls = self._of_the_web()
+            # Another leader would cut a pause short, and would fare no better with a receiver that chooses.
+            if self._webhook and (self._webhook.paused or self._webhook.bypassing):
+                stalls.pop("webhook", None)
+            self._backend.set_fit(not stalls)
             await asyncio.sleep(StatusWatch.TICK_S)
 
     def _follow(self, webhook: Webhook, now_s: float) -> None:
         (deliveries, failures), self._counts = self._counts, (webhook.deliveries, webhook.failures)
         if webhook.deliveries > deliveries or (self._failing_s and now_s - self._failing_s[1] > FORGET_S):
             self._failing_s = None
-        elif webhook.failures > failures:
+        elif webhook.failures > failures or webhook.paused:
             self._failing_s = self._failing_s[0] if self._failing_s else now_s, now_s
 
     def _of_the_web(self) -> dict[Part, str]:
@@ -55,5 +60,6 @@ class Stalls:
         if cause := self._indexer.stalled:
             stalls["alarms"] = cause
         if self._failing_s and self._failing_s[1] - self._failing_s[0] >= FAILING_S:
-            stalls["webhook"] = "its last tries of the webhook all failed"
+            chosen = self._webhook and self._webhook.bypassing
+            stalls["webhook"] = _CHOSEN if chosen else "its last tries of the webhook all failed"
         return stalls
