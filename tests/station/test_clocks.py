@@ -4,9 +4,11 @@ import pytest
 
 from harness.sites import random_site
 from oddspan.errors import DecodeError
+from oddspan.log.decision import Decision
 from oddspan.net.config import Cluster, Station
 from oddspan.net.hostlink import HostToStation
 from oddspan.net.port import GatewayToStation
+from oddspan.site.limits import MAX_ROUNDS
 from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
 from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
@@ -84,3 +86,15 @@ def test_the_clock_of_another_log_counts_for_nothing(wired):
     reply, _ = report(wired, 0, 0, 20 * ROUND, log="other")
     assert (reply.log, reply.clock, wired.gateways_up, wired.drain(10)[1]) == ("log", None, 0, [])
     assert (reply.is_of("other"), reply.leads(2)) == (False, True)
+
+
+def test_real_gateways_go_on_beyond_the_rounds_that_a_site_may_have(wired):
+    wired.era = Era("log", MAX_ROUNDS, DAY_S)
+    wired.lead(3, MAX_ROUNDS)
+    for gateway in 0, 1:
+        report(wired, gateway, 0, MAX_ROUNDS * ROUND, told=[answer(gateway, MAX_ROUNDS)])
+    decisions = report(wired, 0, 30, (MAX_ROUNDS + 1) * ROUND)[1]
+    assert ([Decision.decode(each.encode()).round for each in decisions], wired.standstill) == (
+        [MAX_ROUNDS],
+        None,
+    )

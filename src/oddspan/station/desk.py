@@ -34,6 +34,8 @@ REGATHER_S: Final = 3.0
 """The same after all peers were down or out of reach, when sensors gain nothing by a longer wait."""
 LEAD_ROUNDS: Final = 2
 """A revision takes effect so many rounds after the present one, so every peer has a whole round to get it."""
+ENDLESS_ROUNDS: Final = 2**39
+"""Real gateways' readings never end. This is 17,000 years of the shortest rounds."""
 LEAP_ROUNDS: Final = 100
 """No clock gets so far ahead between two reports."""
 SLACK_ROUNDS: Final = 1000
@@ -67,7 +69,8 @@ class Desk(ABC, Generic[Report, Reply]):
         self._history = History.played(site) if cluster.lockstep else History.begin(site)
         self._conductor = Succession(self._history, settings, cluster.lockstep)
         self._round_slots, self._lockstep = settings.round_slots, cluster.lockstep
-        self._rounds = min(cluster.rounds or MAX_ROUNDS, site.rounds or MAX_ROUNDS)
+        most = ENDLESS_ROUNDS if cluster.gateways else site.rounds or MAX_ROUNDS
+        self._rounds = min(cluster.rounds or most, most)
         self._peers = len(cluster.peer_names)
         self._assign_gateways()
         self._connected: set[int] = set()
