@@ -11,7 +11,7 @@ import pytest
 from harness.web.fake import decide, served
 from harness.web.helpers import bridge, eventually, get, http, small_site, stream
 from oddspan.api import models
-from oddspan.log.decision import Band, Explanation, Pass
+from oddspan.log.decision import Band, Explanation, Pass, refused
 from oddspan.log.store import StoreError
 from oddspan.net.health import Gauge
 from oddspan.web import feed
@@ -249,3 +249,16 @@ def test_rounds_shorter_than_a_second_have_distinct_times(tmp_path):
     with served(small_site(tmp_path, round_seconds=2.5), tmp_path) as cluster:
         cluster.save(times=2)
         assert get(f"{cluster.urls[0]}/api/rounds/1")["time"] == "2027-03-02T08:30:02.500Z"
+
+
+@pytest.mark.parametrize(("sensors", "channels"), [(5, 1), (9000, 3)])
+def test_a_refusal_that_was_saved_with_the_counts_of_another_folder_is_served(tmp_path, sensors, channels):
+    with served(bridge(tmp_path, 1), tmp_path) as cluster:
+        cluster.save()
+        cluster.save(refused(1, "nobody decided", sensors, channels))
+        cluster.save()
+        (url,), site = cluster.urls[:1], cluster.site
+        round = get(f"{url}/api/rounds")[1]
+        assert (len(round["unreached"]), len(round["channels"])) == (site.sensors, len(site.channels))
+        for path in "rounds/1/view", "values", "events", "absences?round=1", "timeline":
+            get(f"{url}/api/{path}")

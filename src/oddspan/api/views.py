@@ -327,7 +327,8 @@ def values_in_roster(decision: Decision, site: Site) -> dict[int, Value]:
 
 
 def _verdict(decision: Decision, channel: int) -> ChannelVerdict:
-    return decision.channels[channel] if decision.channels else ChannelVerdict(False, [], [])
+    """An earlier version could save a refusal with the channels of another site."""
+    return ChannelVerdict(False, [], []) if decision.status == "refused" else decision.channels[channel]
 
 
 def _last_named(report: HostHealth) -> int:
