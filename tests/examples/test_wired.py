@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from contextlib import nullcontext, suppress
+from datetime import datetime
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -17,11 +18,13 @@ from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
 from oddspan import UserError
 from oddspan.detect.query import Lane, Query
-from oddspan.gateway import Port
+from oddspan.gateway import Ask, Port
 from oddspan.launch.ports import Ports
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import load_cluster
-from oddspan.net.port import StationToGateway
+from oddspan.net.port import GatewayToStation, StationToGateway
+from oddspan.site.load import load_site
+from oddspan.station.pacing import gateway_desk
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "wired"
 LINES = (EXAMPLE / "lines.csv").read_bytes()
@@ -43,13 +46,15 @@ def edit(path, old, new):
     path.write_text(path.read_text().replace(old, new))
 
 
-def start_stations(processes, cluster):
+def start_stations(processes, cluster, started=None, keys=True):
     """Returns the first one's URL. Each logs what it imports."""
-    assert oddspan("keys", "--cluster", cluster).returncode == 0
+    assert not keys or oddspan("keys", "--cluster", cluster).returncode == 0
     assert oddspan("init", "--cluster", cluster, "--name", "a").returncode == 0
     for name in "ab":
         python = sys.executable, "-X", "importtime", "-m", "oddspan"
-        processes.spawn([*python, "station", "--cluster", cluster, "--name", name])
+        station = processes.spawn([*python, "station", "--cluster", cluster, "--name", name])
+        if started is not None:
+            started.append(station)
     return load_cluster(cluster).stations[0].local_url
 
 
@@ -112,6 +117,54 @@ def test_a_gateway_follows_a_revision_without_a_restart(processes, cluster):
     assert oddspan("revise", site, "--to", url, "--yes").returncode == 0
     after = until(lambda: next((each for each in processes.rounds(url) if each["revision"]), None))
     assert (before["revision"], after["covered"], after["channels"]["strain"]["threshold"]) == (0, 5, [])
+
+
+@pytest.mark.parametrize("revised", [False, True])
+def test_a_running_gateway_judges_by_the_site_of_a_new_log(processes, cluster, revised):
+    site, stations = cluster.with_name("site"), []
+    url = start_stations(processes, cluster, stations)
+    start_gateway(processes, cluster, LINES)
+    await_round(processes, url, covered=6, after=1)
+    if revised:
+        edit_site(site, site, sensors=with_cells("zero", H1=300))
+        assert oddspan("revise", site, "--to", url, "--yes").returncode == 0
+        until(lambda: processes.rounds(url)[-1]["revision"])
+    for name, station in zip("ab", stations, strict=True):
+        station.terminate()
+        station.wait(60)
+        shutil.rmtree(load_cluster(cluster).folder(name))
+    edit_site(site, site, sensors=lambda rows: with_cells("zero", H1=0, H4=-197.4, H5=250)(rows[::-1]))
+
+    start_stations(processes, cluster, keys=False)
+    await_round(processes, url, covered=6)
+    rounds = processes.rounds(url)
+    for each in rounds:
+        flagged = [flag["sensor"] for flag in each["channels"]["strain"]["threshold"]]
+        assert each["status"] == "refused" or (flagged, each["unreached"]) == (["H5"], ["H7"]), each
+    assert datetime.fromisoformat(rounds[-1]["time"]).timestamp() < time.time() + 3
+
+
+def test_readings_that_were_taken_under_a_replaced_site_do_not_count(cluster):
+    port, site, reports = Port(cluster), cluster.with_name("site"), []
+    port._endpoint = SimpleNamespace(send_all=lambda _, report: reports.append(report))
+    port._receive("a", StationToGateway(term=3, clock=0))
+    round = asyncio.run(anext(port.rounds()))
+    edit_site(site, site, sensors=with_cells("zero", H4=-200))
+    desk = gateway_desk(load_cluster(cluster), load_site(site, need_readings=False, live=True))
+    desk.lead(3, round)
+
+    readings, ask, decisions = {"H1": 600, "H2": 600, "H3": 600, "H4": 400}, None, []
+    for _ in range(5):
+        port.tell(port.answer(round, readings, ask))
+        while reports:
+            desk.receive(0, reports.pop(0), 0)
+        replies, decided = desk.drain(0)
+        decisions += decided
+        for _, reply in replies:
+            port._receive("a", reply)
+            ask = next((word for _, _, word in reply.words if isinstance(word, Ask)), ask)
+    desk.receive(0, GatewayToStation(port.site.round_slots), 2)
+    assert [each.status for each in decisions + desk.drain(2)[1]] == ["refused"]
 
 
 def test_a_sensor_that_two_gateways_hear_counts_once_and_old_readings_in_the_site_are_ignored(
