@@ -99,6 +99,21 @@ tests:
       - expr: *firing
         eval_time: 30m
 
+  - name: refusals that are saved all at once, when the stations are back, page for a while
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x19 _x20 80+2x40}
+      - {series: 'oddspan_inexact_rounds_total{instance="a"}', values: 0x19 _x20 40x40}
+      - {series: 'oddspan_round_status{instance="a", status="refused"}', values: 0x19 _x20 0x40}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x80}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 47m
+        exp_samples:
+          - {labels: '{alertname="OddspanRoundsNotExact"}', value: 1}
+      - expr: *firing
+        eval_time: 60m
+
   - name: damage that is mended at once is quiet, and damage that stays is not
     interval: 1m
     input_series:

@@ -36,7 +36,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a damaged log or a failing disk; see its /api/status"
 
-      # Such a station gives up the lead. A rebuild of three years takes about 9 minutes.
+      # Such a station gives up the lead. A rebuild takes about 11 minutes for each year of rounds.
       - alert: OddspanStationLacksAlarms
         expr: oddspan_serving == 1 unless on (instance) oddspan_alarms
         for: 15m
@@ -44,11 +44,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot work out the alarms; see its log"
 
+      # The second half counts the rounds that are saved all at once after an outage, which no scrape sees.
       - alert: OddspanRoundsNotExact
         expr: >-
           avg_over_time(
             max(oddspan_round_status{status=~"incomplete|refused"} and on (instance) oddspan:current)[15m:30s]
           ) > 0.2
+          or (max(oddspan_inexact_rounds_total) - max(max_over_time(oddspan_inexact_rounds_total[1d] offset 15m)))
+          / (max(oddspan_last_saved_round) - max(max_over_time(oddspan_last_saved_round[1d] offset 15m)) > 0) > 0.2
         for: 5m
         labels: {severity: page}
         annotations:

@@ -80,11 +80,16 @@ def _of_actions(history, changes):
     """Each action has a comment of its own. One that was confirmed before another was sent comes first."""
     sent = {act["comment"]: ("acknowledged", act["alarm"]) for act in history.events["act"]}
     sent |= {act["comment"]: ("shelved", act["alarm"]) for act in history.events["shelving"]}
-    places = {}
+    places, seen = {}, set()
     for place, change in enumerate(change for change in changes if change["action"]):
         comment = change["action"]["comment"]
-        if comment in places or sent.get(comment) != (change["change"], change["alarm"]):
+        kind, named = sent.get(comment, (None, None))
+        # After the alarm that it names, a shelving also changes the others of that sensor.
+        follows = kind == "shelved" and comment in places and tag(named) == tag(change["alarm"])
+        asked = kind == change["change"] and (named == change["alarm"] or follows)
+        if (comment, change["alarm"]) in seen or not asked:
             yield f"nobody asked for this, or it came under two numbers: {change['change']} {comment}"
+        seen.add((comment, change["alarm"]))
         places[comment] = place
     confirmed = history.confirmed_actions()
     came = [event for event in confirmed if event["comment"] in places]
@@ -113,11 +118,14 @@ def _shelves(history, changes):
     times = [
         (number, datetime.fromisoformat(each["time"])) for number, each in sorted(history.rounds.items())
     ]
-    until = {}
+    until, freed = {}, {}
     for change in changes:
         shelf, number = tag(change["alarm"]), change["round"]
         if change["change"] == "unshelved":
-            due = until.pop(shelf, None)
+            # A shelf may hold several alarms of one sensor, and frees each once.
+            due, alarms = (until.pop(shelf), ()) if shelf in until else freed.get((shelf, number), (None, ()))
+            freed[shelf, number] = due, (*alarms, change["alarm"])
+            due = None if change["alarm"] in alarms else due
             if due != number and not (due == math.inf and number not in history.rounds):
                 yield f"{change['alarm']} was unshelved in round {number}, when no shelving of it ran out"
             continue

@@ -2,12 +2,18 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.notes import Act, EndWorks, Stamp, Works, decode_note, encode_note
+from oddspan.report.page import report
+from oddspan.results import Results
+from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.web import service
 from tests.alarms.test_index import ALARM, post, states
@@ -70,14 +76,18 @@ def test_a_shelf_ends_at_its_stated_time_however_few_rounds_there_were(standstil
     assert states(url) == {ALARM: "new"}
 
 
-def test_on_hourly_readings_a_shelf_of_eight_hours_lasts_eight_rounds(tmp_path):
+def hourly_site(tmp_path):
     folder = small_site(tmp_path).folder
     for old in folder.glob("readings.*"):
         old.unlink()
     names = ",".join(f"S{sensor}" for sensor in range(40))
     rows = (f"2027-03-01T{hour:02}:00:00Z" + ",0" * 40 for hour in range(24))
     (folder / "readings.csv").write_text("\n".join([f"time,{names}", *rows, ""]))
-    site = load_site(folder)
+    return load_site(folder)
+
+
+def test_on_hourly_readings_a_shelf_of_eight_hours_lasts_eight_rounds(tmp_path):
+    site = hourly_site(tmp_path)
     with served(site, tmp_path, real_time=True) as cluster:
         for round in range(11):
             save_at(cluster, site.time_of(round).timestamp())
@@ -149,3 +159,128 @@ def test_a_group_alarm_names_only_the_sensors_that_are_still_missing(cluster):
     cluster.save()
     assert (group()["state"], group()["sensors"]["count"]) == ("new", 0)
     assert "are back" in group()["reason"]
+
+
+def events_of(log, history):
+    with closing(AlarmIndex(None, lambda: history)) as index:
+        index.take(log.entries, log.notes)
+        return index.events(0, 1000)
+
+
+def as_released(log):
+    """Rewrites its actions without what the stamps of version 0.2.0 lacked."""
+    for number, note in enumerate(log.notes):
+        action = decode_note(note.body)
+        body = encode_note(replace(action, stamp=Stamp(*action.stamp[:2])))
+        log.notes[number] = replace(note, body=body)
+
+
+@pytest.mark.parametrize(("rounds", "released"), [(1, False), (3, False), (3, True)])
+def test_works_and_shelves_on_hourly_readings_are_the_same_without_the_readings(tmp_path, rounds, released):
+    site = hourly_site(tmp_path)
+    with served(site, tmp_path) as cluster:
+        for round in range(24):
+            if round == rounds:
+                works = {"sensors": ["S5"], "seconds": 4.5 * 3600}
+                http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
+            save_at(cluster, site.time_of(round).timestamp(), unreached=[(5, 6)] * (round >= rounds))
+        post(cluster.urls[0], "shelve", f"unreached-{rounds + 14}", seconds=7200).raise_for_status()
+    if released:
+        as_released(cluster)
+    events = events_of(cluster, cluster.history)
+    (site.folder / "readings.csv").unlink()
+    assert events_of(cluster, History.begin(load_site(site.folder, need_readings=False))) == events
+    assert events[-1].deed.shelf.until_round == 25
+
+
+def test_an_action_on_an_alarm_that_other_delays_move_or_remove_is_still_shown(cluster):
+    cluster.save_note(encode_note(Act(b"1", ("outlier-4-1",), "day shift", "moved")))
+    cluster.save_note(encode_note(Act(b"2", ("outlier-7-1", "unreached-2"), "day shift", "removed")))
+    events = answered(f"{cluster.urls[0]}/api/events", after=1)
+    assert [(each["change"], each["alarm"], each["comment"], bool(each["reason"])) for each in events] == [
+        ("acknowledged", ALARM, "moved", False),
+        ("acknowledged", "outlier-7-1", "removed", True),
+        ("acknowledged", "unreached-2", "removed", True),
+    ]
+    assert states(cluster.urls[0]) == {ALARM: "standing"}
+    assert "moved" in report(Results(cluster.urls[0]))
+
+
+def overtaken(cluster, meanwhile):
+    """The next action at the first station is saved only after that has happened."""
+    submit = cluster.backends[0].submit
+
+    async def late(note):
+        cluster.backends[0].submit = submit
+        await asyncio.to_thread(meanwhile)
+        await submit(note)
+
+    cluster.backends[0].submit = late
+
+
+def test_an_acknowledgement_without_a_round_covers_no_rise_that_overtakes_it(cluster):
+    overtaken(cluster, lambda: cluster.save(outliers={4: (12026, 9632)}, times=3))
+    assert post(cluster.urls[0], "acknowledge").status_code == 409
+    assert states(cluster.urls[0]) == {ALARM: "new"}
+
+
+def test_a_shelving_replaces_no_shelf_that_overtakes_it(cluster):
+    first, second = cluster.urls
+    overtaken(cluster, lambda: post(second, "shelve", seconds=60, comment="first").raise_for_status())
+    assert post(first, "shelve", seconds=600, notes=0).status_code == 409
+    assert answered(f"{first}/api/alarms")["alarms"][0]["shelved"]["comment"] == "first"
+
+
+@pytest.mark.parametrize("ended", [True, False], ids=["ended", "runs out"])
+def test_each_alarm_that_a_shelf_takes_or_frees_has_an_event(cluster, ended):
+    url, later = cluster.urls[0], "outlier-4-15"
+    cluster.save(times=10)
+    cluster.save(outliers=[4], times=3)
+    post(url, "shelve", seconds=60)
+    if ended:
+        post(url, "shelve", seconds=0)
+    cluster.save(outliers=[4], times=2)
+    assert states(url) == {later: "new", ALARM: "returned"}
+    for alarm in ALARM, later:
+        events = get(f"{url}/api/events", alarm=alarm)[-2:]
+        assert [(each["change"], each["shelved"]) for each in events] == [
+            ("shelved", True),
+            ("unshelved", False),
+        ]
+
+
+def test_works_that_ran_out_in_a_standstill_cannot_be_ended(standstill, monkeypatch):
+    url = f"{standstill.urls[0]}/api/works"
+    http.post(url, json={"sensors": ["S5"], "seconds": 60}).raise_for_status()
+    monkeypatch.setattr(service, "wall_s", lambda: NEXT_NOON_S + 60)
+    assert http.post(f"{url}/end", json={"id": 1}).status_code == 409
+    assert [(each["state"], each["ended"]) for each in get(url)] == [("over", None)]
+
+
+def test_actions_of_the_last_release_keep_their_events(cluster):
+    cluster.save(times=10)
+    cluster.save(outliers=[4], times=3)
+    first_ms, now_ms = int(1000 * START.timestamp()), int(1000 * NEXT_NOON_S)
+    for action in (
+        Act(b"1", (ALARM,), "", "", lasts_ms=60_000, stamp=Stamp(first_ms, now_ms)),
+        Works(b"2", [(5, 6)], None, None, None, 1000, first_ms, "", "", Stamp(first_ms, now_ms)),
+        EndWorks(b"3", 1, "", "", Stamp(first_ms, now_ms + 5000)),
+    ):
+        cluster.save_note(encode_note(action))
+    events = answered(f"{cluster.urls[0]}/api/events", after=3)
+    assert [each["change"] for each in events] == ["shelved", "works_planned", "works_ended"]
+
+
+def test_works_that_were_planned_before_the_first_round_can_be_sent_again_after_it(tmp_path):
+    request = {"json": {"sensors": ["S5"], "seconds": 3600}, "headers": {"Idempotency-Key": "once"}}
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        http.post(f"{cluster.urls[0]}/api/works", **request).raise_for_status()
+        save_at(cluster, START.timestamp() + 7)
+        assert http.post(f"{cluster.urls[0]}/api/works", **request).json()["id"] == 1
+
+
+def test_rounds_that_no_scrape_saw_are_counted_if_they_are_not_exact(cluster):
+    cluster.save(status="refused", times=7)
+    cluster.save(status="incomplete")
+    cluster.save()
+    eventually(lambda: "oddspan_inexact_rounds_total 8.0" in http.get(f"{cluster.urls[0]}/metrics").text)

@@ -51,7 +51,7 @@ def fail_for_a_while(cluster, monkeypatch, owner, name, outcome):
 @pytest.mark.parametrize(
     ("error", "line"),
     [
-        (sqlite3.OperationalError("disk I/O error"), "{}: disk I/O error; working out the alarms again"),
+        (sqlite3.OperationalError("disk is full"), "the alarms' database failed: disk is full; no alarms"),
         (sqlite3.DatabaseError("malformed"), "{}: malformed; working out the alarms again"),
         (Untrusted("a row is missing"), "{}: a row is missing; working out the alarms again"),
         (ZeroDivisionError(), "cannot keep {}; trying again"),

@@ -1,9 +1,10 @@
 import random
 import threading
+from contextlib import closing
 
 import pytest
 
-from harness.web.fake import decide, served
+from harness.web.fake import Cluster, decide, served
 from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alarms import indexer, webhook
 from oddspan.alarms.index import AlarmIndex
@@ -81,8 +82,7 @@ def test_a_failing_webhook_is_logged_once_and_never_with_its_url(tmp_path, hook,
 
 
 def test_a_webhook_added_to_an_old_log_starts_a_day_back(tmp_path, hook):
-    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
-        cluster.stop(0)
+    with closing(Cluster(small_site(tmp_path), tmp_path, 1, webhook=hook.url)) as cluster:
         cluster.save(outliers=[4], times=3)
         cluster.save(outliers=[4, 6], times=2880)
         cluster.start(0)
@@ -309,3 +309,17 @@ def test_keys_tell_deliveries_apart_where_a_clock_ran_ahead_before_a_restore(tmp
             cluster.start(0)
     assert len(hook.keys) >= 4
     assert len(set(hook.keys)) == 2
+
+
+def test_a_first_alarm_waits_for_a_receiver_that_is_down_for_over_a_day(tmp_path, hook):
+    hook.status = 500
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: hook.refused)
+        cluster.stop(0)
+        cluster.save(outliers=[4], times=2880)
+        cluster.save(outliers=[4, 6], times=3)
+        hook.status = 204
+        cluster.start(0)
+        eventually(lambda: "outlier-6-2885" in told(hook, "raised"))
+    assert told(hook, "raised") == [ALARM, "outlier-6-2885"]

@@ -20,6 +20,8 @@ from oddspan.site.model import Site
 FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
 SHOWN_ACTIONS: Final = 20
+UNFOUNDED: Final = 0
+"""The severity of an action's event, if the rounds do not raise the alarm that it names."""
 VALUE_BLOCK: Final = 256
 """Rounds. A longer block makes the file smaller, and a sensor's scattered values slower to find."""
 STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
@@ -54,7 +56,7 @@ CREATE INDEX by_ender ON alarms (ended_by, cleared) WHERE ended_by NOT NULL;
 CREATE TABLE events (
     number INTEGER PRIMARY KEY, sequence INTEGER, round INTEGER, change TEXT, alarm TEXT,
     shelved INTEGER, severity INTEGER, act INTEGER,
-    escalation BLOB,       -- the Rise, if it was raised again
+    escalation BLOB,       -- the Rise, if it was raised again or is not among the alarms
     remarks BLOB,
     works INTEGER,         -- those that it is about, in place of an alarm
     time_ms INTEGER        -- if that is not its round's
@@ -195,6 +197,8 @@ class Progress(Struct):
     delivered: int | None = None
     charged: int = 0
     """How many sensors have a `Charge`. Counting the rows would be slow on a large site."""
+    inexact: int = 0
+    """How many rounds were incomplete or refused."""
     pins: dict[int, int] = field(default_factory=dict)
     """By sensor, the act that pinned it."""
 

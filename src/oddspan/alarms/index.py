@@ -9,6 +9,7 @@ import math
 import sys
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from itertools import accumulate, chain
 from pathlib import Path
 from typing import Final, Protocol, TypeVar
@@ -16,8 +17,8 @@ from typing import Final, Protocol, TypeVar
 import msgspec
 
 from oddspan.alarms import snapshot
-from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, VALUE_BLOCK, Deed, Episodes, Progress, Shelf
-from oddspan.alarms.former import has_first_rules
+from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, UNFOUNDED, VALUE_BLOCK, Deed, Episodes, Progress, Shelf
+from oddspan.alarms.former import has_first_rules, has_former_actions, names_one_unshelved
 from oddspan.alarms.notes import (
     Act,
     Action,
@@ -28,7 +29,7 @@ from oddspan.alarms.notes import (
     Works,
     decode_note,
 )
-from oddspan.alarms.rules import Rise
+from oddspan.alarms.rules import GROUP, AlarmId, Rise
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.snapshot import Untrusted
 from oddspan.alarms.watched import wanted
@@ -46,7 +47,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 11
+_VERSION: Final = 12
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -149,8 +150,9 @@ class AlarmIndex(Episodes):
         for tag in sorted(
             tag for tag, shelf in self.progress.shelves.items() if not shelf.holds(tracker, site)
         ):
-            self._move_shelf(tag, None)
-            self._record("unshelved", self._latest(tag), round)
+            held = self._move_shelf(tag, None)
+            for alarm_id in [self._latest(tag)] if names_one_unshelved(decision) else held:
+                self._record("unshelved", alarm_id, round)
         for alarm in step.cleared:
             self._record("cleared", str(alarm), round)
         for rise in step.raised:
@@ -161,6 +163,7 @@ class AlarmIndex(Episodes):
         for change, alarm in step.remarked:
             self._record(change, str(alarm), round)
         self._file_values(decision)
+        self.progress.inexact += decision.status in ("incomplete", "refused")
         for sensor, parts in decision.charges:
             self.progress.charged += self.charge_of(sensor) is None
             self._db.execute("REPLACE INTO charges VALUES (?, ?, ?)", (sensor, round, parts))
@@ -231,12 +234,16 @@ class AlarmIndex(Episodes):
 
     def _number_from(self, floor: int) -> None:
         progress = self.progress
-        if not progress.numbered and progress.delivered is None:
+        if progress.delivered is None:
             # Nothing has been sent yet, so the events so far are lifted above any earlier log's too.
             # They stay below the clock, above which a later log's will begin.
             query = "UPDATE events SET sequence = ? - (? - sequence) * ?"
             self._db.execute(query, (floor, progress.sequence, SPACING))
         progress.sequence, progress.numbered = max(progress.sequence, floor), True
+        if progress.delivered is None:
+            # The webhook's start is fixed here, however long its receiver takes to accept anything.
+            first, _ = self.next_changes(None) or (self.next_sequence, None)
+            progress.delivered = first - SPACING
 
     def _take_act(self, note: Note, act: Action) -> None:
         """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
@@ -260,12 +267,12 @@ class AlarmIndex(Episodes):
         if isinstance(act, Act) and act.rounds:
             shelf = Shelf(note.number, round + act.rounds, None)
         if act.stamp:
-            schedule.date(act.stamp.first_round_ms)
+            schedule.date(act.stamp.first_round_ms, act.stamp, self.site)
             round_ms = schedule.time_ms(round, self.site)
             time_ms = act.stamp.now_ms and max(act.stamp.now_ms, round_ms)
             if isinstance(act, Act) and act.lasts_ms:
                 until_ms = (time_ms or round_ms) + act.lasts_ms
-                rounds = math.ceil((until_ms - round_ms) / (1000 * self.site.interval_s))
+                rounds = math.ceil((until_ms - round_ms) / schedule.step(self.site))
                 shelf = Shelf(note.number, round + rounds, until_ms)
         change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
         return Deed(round, time_ms, act.operator, act.comment, change, shelf)
@@ -275,12 +282,9 @@ class AlarmIndex(Episodes):
             hidden = self.progress.tracker.hidden()
             if other := next((alarm for alarm in act.alarms if alarm not in hidden), None):
                 return f"{other} is not hidden, and only such an alarm can be reset"
-        if isinstance(act, Act) and act.seen_round is not None and act.change != "unshelved":
-            query = "SELECT round FROM alarms JOIN events ON number = alarms.escalation WHERE id = ?"
-            for alarm in act.alarms:
-                if (self._value(query, alarm) or -1) > act.seen_round:
-                    return f"{alarm} was raised again after you saw it; look at it once more"
-        elif isinstance(act, Pin) and act.pinned:
+        if isinstance(act, Act):
+            return self._unseen(act)
+        if isinstance(act, Pin) and act.pinned:
             site = self.site
             pins = {s for s in (*self.progress.pins, act.sensor) if s >= site.sensors or site.in_use([s])[0]}
             if act.sensor not in pins:
@@ -289,30 +293,72 @@ class AlarmIndex(Episodes):
                 return (
                     f"at most {site.alarms.watched_sensors} sensors are watched, and all of them are pinned"
                 )
-        elif isinstance(act, EndWorks) and act.id not in self.progress.tracker.schedule.bookings:
+        elif isinstance(act, EndWorks) and self._are_over(act):
             ender = next((each.ended.operator for each in self.works_with(act.id) if each.ended), None)
             return f"works {act.id} " + (
                 f"have already been ended by {ender}" if ender else "are already over"
             )
         return None
 
+    def _unseen(self, act: Act) -> str | None:
+        """What has happened to its alarms since the operator looked."""
+        seen_round = act.stamp.last_round if act.seen_round is None and act.stamp else act.seen_round
+        query = "SELECT round FROM alarms JOIN events ON number = alarms.escalation WHERE id = ?"
+        for alarm in act.alarms:
+            if act.seen_notes is not None and self.shelved_since(alarm, act.seen_notes):
+                return f"{alarm} was shelved after you saw it"
+            again = self._value(query, alarm) or -1
+            if seen_round is not None and act.change != "unshelved" and again > seen_round:
+                return f"{alarm} was raised again after you saw it; look at it once more"
+        return None
+
+    def _are_over(self, act: EndWorks) -> bool:
+        """In a standstill they run out by the clock."""
+        booking = self.progress.tracker.schedule.bookings.get(act.id)
+        now_ms = act.stamp.now_ms if act.stamp and not has_former_actions(act.stamp) else None
+        return booking is None or (now_ms is not None and booking.end_ms <= now_ms)
+
     def _act_on_alarms(self, note: int, act: Act, deed: Deed) -> None:
         hidden = self.progress.tracker.hidden() if act.reset else {}
-        for alarm in act.alarms:
-            # An alarm that was named under other delays may not exist under these.
-            if (tag := self._value("SELECT tag FROM alarms WHERE id = ?", alarm)) is None:
+        named, moved = list[str](), list[str]()
+        for name in act.alarms:
+            if (alarm := name if self.has_alarm(name) else self._renamed(name)) is None:
+                self._record_unfounded(name, note, act, deed)
                 continue
+            tag = self._value("SELECT tag FROM alarms WHERE id = ?", alarm)
             if act.reset:
                 self.progress.tracker.reset(hidden[alarm], self.site)
             if act.change in ("acknowledged", "reset"):
                 query = "UPDATE alarms SET acknowledged = coalesce(acknowledged, ?) WHERE id = ?"
                 self._db.execute(query, (note, alarm))
             else:
-                self._move_shelf(tag, deed.shelf)
+                moved += self._move_shelf(tag, deed.shelf)
             if deed.shelf:
-                query = "UPDATE alarms SET shelf = ? WHERE id IN (?, ?)"
-                self._db.execute(query, (note, alarm, self._latest(tag)))
+                moved.append(self._latest(tag))
+                self._db.execute("UPDATE alarms SET shelf = ? WHERE id IN (?, ?)", (note, alarm, moved[-1]))
             self._record(act.change, alarm, deed.round, note, time_ms=deed.time_ms)
+            named.append(alarm)
+        for alarm in () if has_former_actions(act.stamp) else sorted({*moved} - {*named}):
+            self._record(act.change, alarm, deed.round, note, time_ms=deed.time_ms)
+
+    def _renamed(self, name: str) -> str | None:
+        """The first version's logs hold no delays. Under others, an alarm rises in another round."""
+        alarm, query = _parsed(name), "SELECT id FROM alarms WHERE id = ? AND coalesce(cleared >= ?, 1)"
+        found: str | None = alarm and self._value(query, self._latest(alarm.tag), alarm.raised)
+        return found
+
+    def _record_unfounded(self, name: str, note: int, act: Act, deed: Deed) -> None:
+        """Or it does not rise at all. An action on it was confirmed all the same."""
+        if alarm := _parsed(name):
+            sensors = [] if alarm.sensor == GROUP else [(alarm.sensor, alarm.sensor + 1)]
+            rise = _encoded(Rise(alarm, sensors, None, UNFOUNDED, False, self.site.revision))
+            place = self.progress.sequence, max(deed.round, 0), deed.time_ms
+            self._file_members(name, sensors)
+            self._db.execute(
+                "INSERT INTO events (sequence, round, time_ms, change, alarm, severity, act, escalation)"
+                " VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+                (*place, act.change, name, UNFOUNDED, note, rise),
+            )
 
     def _take_works(self, note: int, act: Works | EndWorks, deed: Deed) -> None:
         db, schedule = self._db, self.progress.tracker.schedule
@@ -332,13 +378,17 @@ class AlarmIndex(Episodes):
                 (*place, works_name(works_id), note, works_id),
             )
 
-    def _move_shelf(self, tag: str, shelf: Shelf | None) -> None:
-        """Puts what the tag's shelf holds on another one, or on none."""
+    def _move_shelf(self, tag: str, shelf: Shelf | None) -> list[str]:
+        """Puts what the tag's shelf holds on another one, or on none. Returns their ids, the oldest first."""
+        held = []
         if old := self.progress.shelves.pop(tag, None):
+            query = "SELECT id FROM alarms WHERE shelf = ? AND tag = ? ORDER BY raised"
+            held = [alarm for (alarm,) in self._db.execute(query, (old.act, tag))]
             query = "UPDATE alarms SET shelf = ? WHERE shelf = ? AND tag = ?"
             self._db.execute(query, (shelf and shelf.act, old.act, tag))
         if shelf:
             self.progress.shelves[tag] = shelf
+        return held
 
     def _latest(self, tag: str) -> str:
         """The id of its newest alarm, or an empty one."""
@@ -362,6 +412,13 @@ class AlarmIndex(Episodes):
             " iif(cleared IS NULL, ?, remarks), NULL, ? FROM alarms WHERE id = ?",
             (self.progress.sequence, round, change, act, escalation, remarks, time_ms, alarm),
         )
+
+
+def _parsed(name: str) -> AlarmId | None:
+    kind, *numbers = name.split("-")
+    with suppress(ValueError, msgspec.ValidationError):
+        return msgspec.convert((kind, *[GROUP, *map(int, numbers)][-2:]), AlarmId)
+    return None
 
 
 def _encoded(value: object) -> bytes | None:

@@ -196,6 +196,10 @@ class AlarmIndexer:
         self._damage = None
         if isinstance(error, StoreError | Unavailable):
             pass  # The fault is in the log, whose replica node reports and repairs it.
+        elif isinstance(error, sqlite3.OperationalError):
+            self._trouble.report(
+                f"the alarms' database failed: {error}", "no alarms are served here meanwhile"
+            )
         elif isinstance(error, _DAMAGE):
             self._trouble.report(f"{self._path}: {error}", "working out the alarms again from the log")
             self._suspect, self._snapshot_s = True, 0.0

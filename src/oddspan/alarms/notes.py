@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from oddspan.api.models import ActionKind, Region
 from oddspan.errors import DecodeError
@@ -17,6 +17,10 @@ class Stamp(NamedTuple):
     """It dates the rounds that have no time of their own."""
     now_ms: int | None
     """The true time, in a cluster that runs by it. Otherwise the site's time is that of the last round."""
+    step_ms: float | None = None
+    """From one round's time to the next one's. It may come from readings, which the log does not hold."""
+    last_round: int | None = None
+    """The last that the station had when the request came. No operator can have seen more there."""
 
 
 class Act(Struct, frozen=True, array_like=True, tag=1):
@@ -34,6 +38,8 @@ class Act(Struct, frozen=True, array_like=True, tag=1):
     """The last round of which the operator knew."""
     stamp: Stamp | None = None
     reset: bool = False
+    seen_notes: int | None = None
+    """How many notes the operator knew of."""
 
     @property
     def change(self) -> ActionKind:
@@ -101,6 +107,15 @@ class EndWorks(Struct, frozen=True, array_like=True, tag=10):
 Action = Act | Pin | Works | EndWorks
 Content = Action | Delivered | Numbering
 _DECODER: msgspec.msgpack.Decoder[Content] = msgspec.msgpack.Decoder(Content)
+
+
+def as_asked(action: Action) -> Action:
+    """Without what may differ when its request is sent again."""
+    if isinstance(action, Works):
+        action = structs.replace(action, first_round_ms=0)
+    elif isinstance(action, Act):
+        action = structs.replace(action, seen_notes=None)
+    return structs.replace(action, stamp=None)
 
 
 def encode_note(note: Content) -> bytes:

@@ -6,7 +6,16 @@ from datetime import UTC, datetime
 from itertools import islice
 from typing import Final, Literal, TypedDict
 
-from oddspan.alarms.episodes import Charge, Deed, Episode, Episodes, Happening, Planned, WorksHappening
+from oddspan.alarms.episodes import (
+    UNFOUNDED,
+    Charge,
+    Deed,
+    Episode,
+    Episodes,
+    Happening,
+    Planned,
+    WorksHappening,
+)
 from oddspan.alarms.homes import WORDS
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.outliers import Remarks
@@ -24,6 +33,7 @@ from oddspan.site.nearest import nearest
 ALARM_RANGES: Final = 1_000
 LOWEST_BATTERIES: Final = 10
 ALL_BACK: Final = "all of its sensors are back, and it clears if they stay"
+_NOT_RAISED: Final = "under the log's delays this alarm did not rise, so the action had no effect"
 _NAMED_HIDERS: Final = 3
 
 
@@ -118,6 +128,8 @@ class AlarmViews(Views):
 
     def _outcome(self, rise: Rise, ending: Ending | None, remarks: Remarks | None) -> _Outcome:
         value, reason, names = None, str(ending) if ending else None, []
+        if rise.severity == UNFOUNDED:
+            reason = _NOT_RAISED
         if remarks:
             then = self.under(remarks.revision)
             value = then._units(int(then._site.channel_of[rise.alarm.sensor]), remarks.value)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
-from oddspan.alarms.notes import Works
+from oddspan.alarms.notes import Stamp, Works
 from oddspan.api.models import Region
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.site.model import Site, ranges_of
@@ -29,18 +29,29 @@ class Booking(NamedTuple):
         return self._replace(sensors=ranges((), [*self.listed, *inside]))
 
 
-class Schedule(Struct):
+class Schedule(Struct, omit_defaults=True):
     bookings: dict[int, Booking] = field(default_factory=dict)
     """By id, the works that are not over."""
     dated: tuple[int, int] | None = None
     """The last round whose time is known, and that time."""
+    step_ms: float | None = None
+    """From one round's time to the next one's, by the last action."""
+    gaps_ms: list[int] = field(default_factory=list)
+    """Between the last three rounds that have a time."""
 
-    def date(self, first_round_ms: int) -> None:
-        """Makes `time_ms` known, even if no round has a time of its own."""
+    def date(self, first_round_ms: int, stamp: Stamp | None, site: Site) -> None:
+        """Makes `time_ms` known, even if no round has a time of its own.
+
+        Earlier versions saved no step, and took it from the readings. Without those, the rounds show it.
+        """
         self.dated = self.dated or (0, first_round_ms)
+        self.step_ms = stamp.step_ms if stamp else None
+        by_readings = len(set(self.gaps_ms)) == 1 and not (stamp and stamp.now_ms)
+        if self.step_ms is None and by_readings and site.interval_s == site.round_seconds:
+            self.step_ms = self.gaps_ms[0]
 
     def book(self, works_id: int, works: Works, next_round: int, site: Site) -> Booking:
-        self.date(works.first_round_ms)
+        self.date(works.first_round_ms, works.stamp, site)
         period = works.period(self.earliest_ms(next_round, site, works.stamp and works.stamp.now_ms))
         booking = Booking(*period, works.sensors, works.region, []).placed(site)
         self.bookings[works_id] = booking
@@ -52,6 +63,8 @@ class Schedule(Struct):
     def take(self, decision: Decision, site: Site) -> Ranges:
         """Returns the sensors that are out of service in this round."""
         if decision.time_ms is not None:
+            if self.dated and self.dated[0] == decision.round - 1:
+                self.gaps_ms = [*self.gaps_ms[-1:], decision.time_ms - self.dated[1]]
             self.dated = decision.round, decision.time_ms
         if not self.bookings:
             return []
@@ -71,7 +84,11 @@ class Schedule(Struct):
     def time_ms(self, round: int, site: Site) -> int:
         """Of the last round, or as expected of a later one."""
         assert self.dated
-        return self.dated[1] + int((round - self.dated[0]) * site.interval_s * 1000 + 0.5)
+        return self.dated[1] + int((round - self.dated[0]) * self.step(site) + 0.5)
+
+    def step(self, site: Site) -> float:
+        """In milliseconds."""
+        return self.step_ms or 1000 * site.interval_s
 
 
 def works_name(works_id: int) -> str:

@@ -100,6 +100,8 @@ def cases(events: Iterable[Event], rounds: range, start_s: float) -> list[Case]:
             by_alarm[each.alarm].append(each)
     by_subject: dict[tuple[str, str], list[Event]] = defaultdict(list)
     for alarm, own in by_alarm.items():
+        if own[0].change != "raised":  # Only an action on it is left.
+            continue
         if _lies_in(own[-1], rounds, start_s) or not any(each.change == "cleared" for each in own):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
     found = [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]

@@ -11,7 +11,7 @@ from fastapi import Header, HTTPException
 from msgspec import structs
 from pydantic import BaseModel, ConfigDict, Field, field_validator
 
-from oddspan.alarms.notes import Action, Pin, Stamp, decode_note, encode_note
+from oddspan.alarms.notes import Action, Pin, Stamp, as_asked, decode_note, encode_note
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
 from oddspan.web.service import Service
@@ -50,14 +50,17 @@ async def save_once(
     station: Service, note: Action, check: Callable[[], Awaitable[None]] | None = None
 ) -> None:
     """`check` may refuse a note that is not saved yet. The index may refuse one that is."""
+    last_round = station.watch.timed_status().last_saved
     if not (saved := await station.ask(lambda index: index.act(note.nonce))):
         if check:
             await check()
-        stamp = Stamp(await asyncio.to_thread(station.views.time_ms, 0), station.now_ms())
+        site, first_round_ms = station.backend.site, await asyncio.to_thread(station.views.time_ms, 0)
+        step_s = site.round_seconds if site.start is None else site.interval_s
+        stamp = Stamp(first_round_ms, station.now_ms(), 1000 * step_s, last_round)
         saved = await _save(station, structs.replace(note, stamp=stamp))
     body, refusal = saved
     first = decode_note(body)
-    if not isinstance(first, type(note)) or structs.replace(first, stamp=None) != note:
+    if not isinstance(first, type(note)) or as_asked(first) != as_asked(note):
         raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
     if refusal:
         raise HTTPException(422 if isinstance(note, Pin) else 409, f"nothing was changed, because {refusal}")

@@ -64,6 +64,8 @@ async def exposition(station: Service) -> bytes:
         scrape.gauge(
             "excused_sensors", "The last round's unreached sensors that were out of service", excused
         )
+        inexact = await station.ask(lambda index: index.progress.inexact)
+        scrape.counter("inexact_rounds", "The log's incomplete and refused rounds", inexact)
         _add_batteries(scrape, await station.ask(station.views.batteries))
     if webhook := station.webhook:
         scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)

@@ -33,7 +33,7 @@ class Acknowledgement(Signed):
         None,
         ge=0,
         le=2**62,
-        description="That of the list in which they were seen. One raised again since is refused",
+        description="That of the list that you saw, or else the last. One raised again since is refused",
     )
 
 
@@ -150,14 +150,16 @@ async def _act(
     station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None, reset: bool = False
 ) -> Response:
     alarms, signed = tuple(dict.fromkeys(request.alarms)), (request.operator, request.comment)
-    act = Act(nonce_for(key), alarms, *signed, lasts_ms=lasts_ms, seen_round=request.round, reset=reset)
-
-    async def check() -> None:
-        await _require_alarms(station, act.alarms)
-        if isinstance(request, Shelving) and request.notes is not None:
-            await _require_seen_shelves(station, act.alarms, request.notes)
-
-    await save_once(station, act, check)
+    act = Act(
+        nonce_for(key),
+        alarms,
+        *signed,
+        lasts_ms=lasts_ms,
+        seen_round=request.round,
+        reset=reset,
+        seen_notes=request.notes if isinstance(request, Shelving) else None,
+    )
+    await save_once(station, act, lambda: _require_alarms(station, act.alarms))
     return await _list(station, None, 0, LISTED)
 
 
@@ -170,13 +172,6 @@ async def _require_alarms(station: Service, alarms: tuple[str, ...]) -> None:
     await station.catch_up()
     if (unknown := await station.ask(first_unknown)) is not None:
         raise HTTPException(404, f"no alarm has the id {unknown!r}")
-
-
-async def _require_seen_shelves(station: Service, alarms: tuple[str, ...], notes: int) -> None:
-    if newer := await station.ask(
-        lambda index: [each for each in alarms if index.shelved_since(each, notes)]
-    ):
-        raise HTTPException(409, f"nothing was changed, because {newer[0]} was shelved after you saw it")
 
 
 def _last_round(index: AlarmIndex) -> int | None:

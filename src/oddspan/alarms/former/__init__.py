@@ -7,6 +7,7 @@ would move both.
 import math
 from typing import Final
 
+from oddspan.alarms.notes import Stamp
 from oddspan.alarms.severity import Course
 from oddspan.log.decision import Decision, Outlier
 
@@ -26,6 +27,16 @@ def has_former_rules(decision: Decision) -> bool:
 
 def guesses_homes(decision: Decision) -> bool:
     """The rules of this package hold for it, and not those of `alarms/outliers.py`."""
+    return decision.version < 4
+
+
+def has_former_actions(stamp: Stamp | None) -> bool:
+    """Only the alarms that an action named had an event, and works ended only with a round."""
+    return stamp is None or stamp.step_ms is None
+
+
+def names_one_unshelved(decision: Decision) -> bool:
+    """Only the latest alarm on a shelf that ran out had an event."""
     return decision.version < 4
 
 
