@@ -36,3 +36,5 @@ then costs 120 rounds taken again. With 322 MB of made-up rows a load took 1.0 s
 - A file from a log with the same rounds but without its notes passed the check of the last digests.
 
 `tests/alarms/test_damage.py` zeroes every sector in turn, and damages the file in 600 other ways, half of them while the index is open.
+
+The temporary file was [given up later](bugs/alarms-temporary-file-unchecked.md), for the database in memory.
