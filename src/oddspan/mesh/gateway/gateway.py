@@ -338,6 +338,9 @@ class Gateway:
         file = files.best(queries)
         queries, heard = queries[: file.answered(queries)], files.heard(file) - files.outdated
         summaries, blank = files.answer(file, queries)
+        # A battery's charge holds under any revision, for as long as its sensor is in the roster.
+        expected = self._post.edition.expected(files.outdated)
+        charges = self.relay.kinds.charges(files.named)
         return Answer(
             gateway=self._row,
             round=link.round,
@@ -350,7 +353,7 @@ class Gateway:
             branches=len(self.relay.reports),
             pass_slots=self._pass_slots(),
             last=last,
-            charges=[each for each in self.relay.kinds.charges(files.named) if each[0] not in files.outdated],
+            charges=[each for each in charges if each[0] not in files.outdated or expected[each[0]]],
             revision=self._post.edition.revision,
             outdated=len(files.outdated),
             roll=roll_of(heard),
