@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness.scenes import played
-from harness.sites import random_site, write_site
+from harness.sites import edit_site, random_site, with_cells, write_site
 from harness.web.fake import decide
 from oddspan.alarms.outliers import Outliers
 from oddspan.alarms.rules import Tracker
@@ -12,10 +12,11 @@ from oddspan.alarms.severity import Course
 from oddspan.alarms.watched import WORST_ALARMS, wanted
 from oddspan.api.backend import Wanted
 from oddspan.detect.query import Query
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, members
 from oddspan.log.values import Value, encode_values, sensors_with_values, values_of
 from oddspan.mesh.wire import Finish
 from oddspan.sim.local import play
+from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.site.nearest import nearest
 from oddspan.station.conductor import Conductor
@@ -52,6 +53,16 @@ def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_
         assert (saved[CRACKED].distance or 0) > 2000 or decision.round >= MEND_ROUND
 
 
+def test_under_the_classic_baseline_which_watches_nobody_the_verdict_clears_an_alarm(tmp_path):
+    readings = np.random.default_rng(0).integers(1000, 1200, (20, 200))
+    readings[:, 0], readings[2:6, 100] = 5000, -3000
+    readings[:, 2:10:2] = 3000 + np.arange(4)
+    readings[:, 10:18:2] = 3060 + np.arange(4)
+    site, tracker = random_site(tmp_path, sensors=200, readings=readings, channels=CHANNELS), Tracker()
+    steps = [tracker.take(decision, site) for decision in played(site, protocol="classic").decisions]
+    assert [alarm.sensor for step in steps for alarm in step.cleared] == [100]
+
+
 def test_watching_goes_on_through_a_revision(tmp_path):
     readings = np.random.default_rng(0).integers(1000, 1200, (25, SENSORS))
     readings[:, CRACKED] -= 3000
@@ -62,6 +73,26 @@ def test_watching_goes_on_through_a_revision(tmp_path):
     decisions = play(site).decisions[4:]
     assert [decision.revision for decision in (decisions[0], decisions[-5])] == [0, 1]
     assert [d.round for d in decisions if not set(nearest(site, CRACKED)) <= values_of(d).keys()] == []
+
+
+@pytest.mark.parametrize("channel", ["tilt", "force"], ids=["another channel", "a new one"])
+def test_watched_sensors_that_a_revision_moves_lose_no_value(tmp_path, channel, monkeypatch):
+    readings = np.random.default_rng(0).integers(1000, 1200, (16, SENSORS))
+    readings[:, CRACKED] -= 3000
+    site = random_site(tmp_path, sensors=SENSORS, readings=readings, channels=CHANNELS)
+    group = {CRACKED, *nearest(site, CRACKED)}
+    moved = {f"S{sensor}": channel for sensor in {*group, *range(0, SENSORS, 4)}}
+    table = "[channels.force]\nresolution = 1\nk = 3\nthreshold = 40\n" * (channel == "force")
+    edit_site(tmp_path, tmp_path / "revisions/8", sensors=with_cells("channel", **moved))
+    with (tmp_path / "revisions/8/site.toml").open("a") as settings:
+        settings.write(table)
+    site, asked, query_for = load_site(tmp_path), [], Watcher.query_for
+    monkeypatch.setattr(Watcher, "query_for", lambda *given: asked.append(given) or query_for(*given))
+    decisions = play(site).decisions[4:]
+    group &= {CRACKED, *nearest(History.played(site).site, CRACKED)}
+    lacking = {d.round: group - {*values_of(d), *members(d.unreached)} for d in decisions}
+    assert {number: sensors for number, sensors in lacking.items() if sensors} == {}
+    assert len(group) > 1 and group <= values_of(decisions[-1]).keys() and len(asked) <= 1
 
 
 def test_neighbours_are_the_nearest_in_space_of_the_same_channel(tmp_path):
@@ -128,6 +159,21 @@ def test_a_new_leader_keeps_the_list_that_the_mesh_holds(mesh, tmp_path):
     decision, said = paced(mesh)
     assert values_of(decision)[5].value == STEPS[5]
     assert Query.decode(said[-1][2].plan).lanes[0].watched == Query.decode(before).lanes[0].watched
+
+
+@pytest.mark.parametrize("untold_rounds", [0, 1])
+def test_a_new_leader_asks_for_a_pin_that_the_mesh_never_heard_of(mesh, tmp_path, untold_rounds):
+    roster = mesh.channels, mesh.channel_of, mesh.home, 3
+    mesh.conductor = Conductor(*roster, mesh.settings, False, watcher=Watcher(load_site(tmp_path)))
+    mesh.conductor.lead(2, mesh.round)
+    for _ in range(untold_rounds):
+        paced(mesh)
+    mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
+    decisions = [paced(mesh)[0] for _ in range(2)]
+    assert [(5 in values_of(each), len(each.explanation.passes)) for each in decisions] == [
+        (True, 2),
+        (True, 1),
+    ]
 
 
 def test_a_station_that_has_not_been_told_yet_keeps_watching_those_whom_the_mesh_watches(mesh, tmp_path):

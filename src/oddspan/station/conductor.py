@@ -18,6 +18,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any, Final
 
+from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.detect.method import CLASSIC, DETECTOR
@@ -73,6 +74,8 @@ class _Round:
         self.news = False
         """One of those has answered since."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
+        self.fetched = False
+        """It has asked for watched values that the plan lacked."""
 
 
 class Conductor:
@@ -309,6 +312,8 @@ class Conductor:
         elif evaluation:
             unfinished = "the round ended with readings still in doubt"
             decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc)
+            if self._strategy is CLASSIC:  # It watches nobody, so no alarm may wait for a value.
+                decision = structs.replace(decision, values=b"")
             if not self._inherit or self._adopt_plan(evaluation.queries):
                 self._planner.observe(evaluation.scenes, self._slow(evaluation))
                 if self.watcher:
@@ -388,7 +393,7 @@ class Conductor:
         this, able = self._round, audience.able
         evaluation = this.evaluator.evaluate(this.queries, reports)
         if not evaluation or evaluation.decided:
-            return set()
+            return self._fetch_values(evaluation, audience) if evaluation else set()
         if (owing := evaluation.owing & able) and len(owing) * SLOW_PART > len(evaluation.answers):
             return owing
         # No new query can settle what lies near their readings, so it is planned without them.
@@ -400,6 +405,26 @@ class Conductor:
         query = self._strategy.next_query(evaluation.scenes, audience.passes_left).encode()
         this.queries = [*this.queries, query]
         return owing | able & ({g for g in {*evaluation.answers, *owing} if reports[g].owes(query)} or able)
+
+    def _fetch_values(self, evaluation: Evaluation, audience: Audience) -> set[int]:
+        """The gateways that have a watched value which is due, and which no query has asked for.
+
+        A pass can lose readings and so reopen the verdict. There must be time left to settle that.
+        """
+        this, coverage = self._round, evaluation.coverage
+        if not self.watcher or this.fetched or audience.passes_left < 2:
+            return set()
+        absent = [*coverage.unreached, *coverage.no_reading]
+        lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
+        homes = set(self._roster.home[lacking].tolist())
+        holders = {
+            gateway
+            for gateway, answer in evaluation.answers.items()
+            if gateway in homes or any(each in answer.guests for each in lacking)
+        } & audience.able
+        if holders:
+            this.queries, this.fetched = [*this.queries, self.watcher.query_for(lacking).encode()], True
+        return holders
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:
         """The queries that cost least to complete: the longest list that begins with the commonest plan."""

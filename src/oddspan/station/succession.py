@@ -104,7 +104,7 @@ class Succession:
         before = self._conductor.watcher
         self._conductor = conductor_for(self._site, self._settings, self._lockstep)
         if before and self._conductor.watcher:
-            self._conductor.watcher.tracker = before.tracker
+            self._conductor.watcher.succeed(before)
         self._conductor.lead(self._lead, number)
         for gateway in range(self._site.gateways):
             if not (gateway in self._up and self._has(gateway)):

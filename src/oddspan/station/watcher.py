@@ -2,10 +2,12 @@
 
 Sending a plan costs the busiest relay as much as several rounds of watching. So the list changes with the
 plan, for nothing, and by itself only if a pressing sensor is missing or the others have waited long enough.
+A round whose plan lacks a value that is due, as after a revision or a restart, asks for it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from itertools import compress
 from typing import Final
 
 from msgspec import structs
@@ -16,7 +18,7 @@ from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
 from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
-from oddspan.log.decision import Decision, Explanation
+from oddspan.log.decision import Decision, Explanation, Ranges
 from oddspan.site.model import Site
 
 PATIENCE_ROUNDS: Final = 24
@@ -30,7 +32,7 @@ class Watcher:
         self.told: Wanted | None = None
         """From the saved alarms and pins; any thread may set it. Without it, its own decisions say."""
         self.tracker = Tracker()
-        """Of its own decisions. The watcher under the next revision carries on with it."""
+        """Of its own decisions."""
         self._site = site
         self._watches: list[Watch] = [()] * site.lane_count
         self._plan: Query | None = None
@@ -38,12 +40,21 @@ class Watcher:
         self._waited = self._rest = 0
         self._inherited: list[int] = []
         """Those that were watched before this station began. Until it is told, any of them may be pinned."""
+        self._due: frozenset[int] = frozenset()
+        """The pinned, and those that were on the list before it last went out and are on it still."""
+        self._knew_pins = False
+        """When it last went out, or could have."""
+
+    def succeed(self, before: "Watcher") -> None:
+        """Carries on from the watcher under an earlier revision."""
+        self.tracker, self._due = before.tracker, before._due | before._held()
+        self._inherited = before._inherited
 
     def adopt(self, held: Query) -> Query:
         """Takes over the list that the mesh holds, and returns the plan without it."""
         self._watches = [lane.watch for lane in held.lanes]
         if not self.tracker.rounds:
-            self._inherited = [sensor for watch in self._watches for sensor, _ in watch]
+            self._inherited = sorted(self._held() | self._due)
         self._plan = Query(tuple(replace(lane, watch=()) for lane in held.lanes))
         return self._plan
 
@@ -51,6 +62,18 @@ class Watcher:
         return Query(
             tuple(replace(lane, watch=own) for lane, own in zip(plan.lanes, self._watches, strict=True))
         )
+
+    def lacking(self, scenes: Sequence[Scene], absent: Ranges, fresh: bool) -> list[int]:
+        """The sensors whose values are due, and not in these scenes. `fresh` is in a leader's first round."""
+        due = self._due
+        if self.told and (fresh or not self._knew_pins):
+            due = self.told.pinned.union(due.intersection(self.told.sensors))
+        for scene in scenes:
+            due = due.difference(scene.finding.picture.watched, scene.finding.picture.named)
+        return [s for s in self._in_use(due) if not any(start <= s < stop for start, stop in absent)]
+
+    def query_for(self, sensors: list[int]) -> Query:
+        return Query(tuple(Lane(watch=tuple((s, 0) for s in own)) for own in self._by_lane(sensors)))
 
     def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
@@ -62,24 +85,39 @@ class Watcher:
                 structs.replace(decision, channels=channels, explanation=explanation), self._site
             )
         wanted = self.told or watched.wanted(self._site, self.tracker, self._inherited)
-        held = {sensor for watch in self._watches for sensor, _ in watch}
+        before = self._held() | self._due
         if wanted.outdated:
-            kept = [*dict.fromkeys([*sorted(wanted.pinned), *sorted(held), *wanted.sensors])]
+            kept = [*dict.fromkeys([*sorted(wanted.pinned), *sorted(before), *wanted.sensors])]
             del kept[self._site.alarms.watched_sensors :]
             wanted = Wanted(tuple(kept), wanted.pressing.intersection(kept), wanted.pinned)
-        self._waited = 0 if held == set(wanted.sensors) else self._waited + 1
+        sensors = self._in_use(wanted.sensors)  # It may be told early.
+        self._due = wanted.pinned.union(before).intersection(sensors)
+        self._knew_pins = self.told is not None and not wanted.outdated
+        # One that a revision has moved is not heard on the list of its old lane.
+        filed = zip(self._watches, self._by_lane(self._in_use(before)), strict=True)
+        held = {sensor for watch, own in filed for sensor in dict(watch).keys() & own}
+        self._waited = 0 if self._held() == set(sensors) else self._waited + 1
         self._rest -= 1
-        pressed = not wanted.pinned <= held or (self._rest <= 0 and not wanted.pressing <= held)
+        pressing = wanted.pressing.intersection(sensors)
+        pressed = not self._due <= held or (self._rest <= 0 and not pressing <= held)
         if plan == self._plan and not pressed and self._waited < PATIENCE_ROUNDS:
             return
         self._rest = REST_ROUNDS if plan == self._plan else self._rest
-        self._plan, self._waited, sensors = plan, 0, sorted(wanted.sensors)
-        sensors = [sensor for sensor in sensors if sensor < self._site.sensors]  # It may be told early.
-        lanes = self._site.lanes_of(sensors).tolist()
-        self._watches = [
-            _with_guesses([s for s, own in zip(sensors, lanes, strict=True) if own == row], *pair)
-            for row, pair in enumerate(zip(scenes, plan.lanes, strict=True))
-        ]
+        self._plan, self._waited = plan, 0
+        self._watches = [*map(_with_guesses, self._by_lane(sensors), scenes, plan.lanes)]
+
+    def _held(self) -> set[int]:
+        return {sensor for watch in self._watches for sensor, _ in watch}
+
+    def _in_use(self, sensors: Iterable[int]) -> list[int]:
+        known = sorted(sensor for sensor in sensors if sensor < self._site.sensors)
+        return [*compress(known, self._site.in_use(known))] if known else []
+
+    def _by_lane(self, sensors: list[int]) -> list[list[int]]:
+        parted: list[list[int]] = [[] for _ in range(self._site.lane_count)]
+        for sensor, lane in zip(sensors, self._site.lanes_of(sensors).tolist(), strict=True):
+            parted[lane].append(sensor)
+        return parted
 
 
 def _with_guesses(sensors: list[int], scene: Scene, lane: Lane) -> Watch:
