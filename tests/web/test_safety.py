@@ -1,14 +1,16 @@
 import asyncio
 import socket
 import ssl
+from contextlib import suppress
 
 import httpx
 import pytest
 
 from harness.web.fake import FakeBackend, Log, served
-from harness.web.helpers import get, http, self_signed, small_site, stream
+from harness.web.helpers import eventually, get, http, self_signed, small_site, stream
 from oddspan.api.backend import WebOptions
 from oddspan.errors import UserError
+from oddspan.web import server
 from oddspan.web.server import check_options, serve
 
 TOKEN = "a-token-for-these-tests"
@@ -118,6 +120,26 @@ def test_pages_may_load_nothing_from_outside_and_cannot_be_framed(open_cluster):
     assert policy["script-src"] == policy["style-src"] == "'self'"
     assert other in policy["connect-src"].split()
     assert http.get(f"{url}/docs").status_code == 404
+
+
+def test_a_renewed_certificate_is_served_without_a_restart_and_half_of_one_is_not(
+    tmp_path, monkeypatch, caplog
+):
+    monkeypatch.setattr(server, "RENEWAL_S", 0.05)
+    files = self_signed(tmp_path)
+    with served(small_site(tmp_path), tmp_path, **files) as cluster:
+
+        def answers(trust):
+            with suppress(httpx.ConnectError):
+                return httpx.get(f"{cluster.urls[0]}/api/status", verify=trust, trust_env=False).is_success
+
+        old = ssl.create_default_context(cafile=files["certificate"])
+        assert answers(old)
+        files["key"].write_text("")
+        eventually(lambda: "the earlier one is served meanwhile" in caplog.text)
+        assert answers(old)
+        new = ssl.create_default_context(cafile=self_signed(tmp_path)["certificate"])
+        eventually(lambda: answers(new))
 
 
 def test_https_is_served_with_the_given_certificate(tmp_path):

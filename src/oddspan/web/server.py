@@ -6,6 +6,7 @@ import socket
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from pathlib import Path
 from typing import Final
 from urllib.parse import urlsplit
 
@@ -15,7 +16,9 @@ from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
+from oddspan.log.trouble import Trouble
 from oddspan.net.outbound import is_loopback
+from oddspan.net.tasks import background
 from oddspan.web.app import create_app
 from oddspan.web.door import Door
 
@@ -24,6 +27,8 @@ REQUEST_S: Final = 30.0
 """A client has this long to send a whole request."""
 UNREAD_S: Final = 300.0
 """A client that takes nothing of an answer for this long is gone. If it follows a stream, it can resume."""
+RENEWAL_S: Final = 10.0
+"""The certificate is read again this often."""
 _BACKLOG: Final = 4096
 """When a station dies, all its clients arrive at the next one together."""
 
@@ -71,13 +76,28 @@ class _Connection(H11Protocol):
 
 
 class _Server(uvicorn.Server):
-    def __init__(self, config: uvicorn.Config, listener: socket.socket) -> None:
+    def __init__(self, config: uvicorn.Config, listener: socket.socket, options: WebOptions) -> None:
         super().__init__(config)
-        self._listener = listener
+        self._listener, self._options = listener, options
 
     async def main_loop(self) -> None:
         with closing(Door(self._listener, self._admit, self.server_state.connections)):
-            await super().main_loop()
+            renewing = background(self._renew())
+            try:
+                await super().main_loop()
+            finally:
+                renewing.cancel()
+
+    async def _renew(self) -> None:
+        certificate, key = self._options.certificate, self._options.key
+        trouble = Trouble(f"the certificate {certificate} can be used again")
+        while certificate:
+            await asyncio.sleep(RENEWAL_S)
+            try:
+                self.config.ssl = await asyncio.to_thread(_tls, certificate, key)
+                trouble.end()
+            except UserError as error:
+                trouble.report(str(error), "the earlier one is served meanwhile")
 
     async def _admit(self, client: socket.socket) -> None:
         await asyncio.get_running_loop().connect_accepted_socket(
@@ -113,7 +133,7 @@ async def serve(backend: Backend, options: WebOptions, listener: socket.socket |
             server_header=False,
             timeout_graceful_shutdown=1,
         )
-        server = _Server(config, listener)
+        server = _Server(config, listener, options)
         serving = asyncio.create_task(server.serve([]))
         try:
             await asyncio.shield(serving)
@@ -132,16 +152,20 @@ def check_options(options: WebOptions) -> None:
     if options.key and not options.certificate:
         raise UserError(f"the key {options.key} needs its certificate")
     if options.certificate:
-        try:
-            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(options.certificate, options.key, "")
-        except OSError as error:
-            raise UserError(
-                f"cannot use the certificate {options.certificate} and its key: {error}"
-            ) from None
+        _tls(options.certificate, options.key)
     if options.webhook is not None:
         url = urlsplit(options.webhook)
         if url.scheme not in ("http", "https") or not url.netloc:
             raise UserError("the webhook must be an http:// or https:// URL")
+
+
+def _tls(certificate: Path, key: Path | None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    try:
+        context.load_cert_chain(certificate, key, "")
+    except OSError as error:
+        raise UserError(f"cannot use the certificate {certificate} and its key: {error}") from None
+    return context
 
 
 def _listen(options: WebOptions) -> socket.socket:
