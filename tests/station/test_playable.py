@@ -2,7 +2,10 @@
 
 import asyncio
 import os
+import pickle
 import signal
+import subprocess
+import sys
 from unittest.mock import patch
 
 import numpy as np
@@ -149,6 +152,17 @@ def test_a_check_that_is_stopped_is_not_blamed_on_the_files(site):
 
     with patch.object(asyncio, "create_subprocess_exec", stopped), pytest.raises(Unavailable):
         asyncio.run(previews.Previews().changes(History.begin(site), site.files))
+
+
+@pytest.mark.parametrize("sent", [0, 0.5, 1])
+def test_a_check_whose_station_is_killed_ends_without_a_word(site, sent):
+    job = pickle.dumps(tuple(previews._Job(site.files, site.sensors, 2**32, 60)))
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([sys.executable, "-m", previews.__name__], **pipes) as child:
+        child.stdout.close()
+        child.stdin.write(job[: int(sent * len(job))])
+        child.stdin.close()
+        assert child.stderr.read() == b""
 
 
 def test_a_reader_that_fails_is_not_blamed_on_memory(site, monkeypatch):

@@ -120,7 +120,10 @@ def _lower(limit: int, value: int) -> None:
 
 def _main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    job = _Job(*pickle.load(sys.stdin.buffer))
+    try:
+        job = _Job(*pickle.load(sys.stdin.buffer))
+    except (EOFError, pickle.UnpicklingError):  # The station died while it sent the job.
+        os._exit(1)
     _lower(resource.RLIMIT_DATA, job.memory_bytes)
     # These end it quietly if the station has died meanwhile.
     _lower(resource.RLIMIT_CPU, job.time_s + 1)
