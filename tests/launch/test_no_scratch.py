@@ -2,9 +2,13 @@
 
 import shutil
 
+from harness.known import known_issue
 from harness.processes import assert_exact, gone, oddspan, until
 from harness.sites import random_site
+from oddspan.site.formats import cache
+from oddspan.site.load import load_site
 from tests.launch.test_edits import grown, rounds_under
+from tests.log.test_store import no_file_may_grow
 
 
 def test_stations_take_a_revision_without_scratch_files_and_a_host_waits_for_room(
@@ -14,7 +18,10 @@ def test_stations_take_a_revision_without_scratch_files_and_a_host_waits_for_roo
     edited, scratch = grown(site, tmp_path / "edited"), tmp_path / "scratch"
     scratch.mkdir()
     # A process settles on its scratch folder for good at the first use, and a test cannot fill a disk.
-    (tmp_path / "sitecustomize.py").write_text(f"import tempfile\ntempfile.tempdir = {str(scratch)!r}\n")
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import tempfile\ntempfile.tempdir = {str(scratch)!r}\n"
+        "from oddspan.site.formats import cache\ncache.IN_MEMORY_BYTES = 1  # as for large tables\n"
+    )
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
         _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
@@ -35,3 +42,14 @@ def test_stations_take_a_revision_without_scratch_files_and_a_host_waits_for_roo
     rounds = rounds_under(processes, url, 1)
     assert_exact(site, rounds, revision=0)
     assert_exact(edited, rounds, revision=1)
+
+
+@known_issue(
+    "a station copies a large readings file that is not in its cache, only to count its rounds",
+    cache.NoScratchError,
+)
+def test_a_station_starts_with_large_readings_where_neither_cache_nor_scratch_has_room(tmp_path, monkeypatch):
+    folder = random_site(tmp_path / "site", sensors=30, rounds=100).folder
+    monkeypatch.setattr(cache, "IN_MEMORY_BYTES", 1)
+    with no_file_may_grow():
+        assert load_site(folder, need_readings=False, lenient=True).rounds == 100

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import IO, Final
+from typing import IO, Any, Final
 
 from oddspan.errors import UserError
 from oddspan.site.formats.sealed import SealedFile, seal
@@ -24,17 +24,29 @@ KEPT_BYTES: Final = 1_000_000_000
 """Beyond this, the entries used longest ago are deleted."""
 IN_USE_S: Final = 600
 """An entry used this recently is kept in any case, as its cluster may still be starting."""
+IN_MEMORY_BYTES: Final = 16 * 2**20
+"""A scratch file needs no disk until it is larger, so a process with small tables starts on a full one."""
 
 
 class NoScratchError(UserError):
     """It may work later."""
 
 
+class Scratch(tempfile.SpooledTemporaryFile[bytes]):
+    def __init__(self) -> None:
+        super().__init__(IN_MEMORY_BYTES)
+
+    def write(self, data: Any) -> int:
+        if self.tell() > IN_MEMORY_BYTES:  # In memory, the hole before it would be filled.
+            self.rollover()
+        return super().write(data)
+
+
 def cached(
     tables: list[Path],
     settings: object,
     build: Callable[[IO[bytes]], None],
-    scratch: Callable[[], IO[bytes]] = tempfile.TemporaryFile,
+    scratch: Callable[[], IO[bytes]] = Scratch,
 ) -> SealedFile:
     """A file that holds what `build` writes, which must depend only on `tables` and `settings`."""
 

@@ -3,14 +3,14 @@
 The file is sparse: a cell that was never written has nearness 0, and is no reading.
 """
 
-import os
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, pairwise
-from tempfile import TemporaryFile
 from typing import IO, Final
 
 import numpy as np
 from numpy.typing import NDArray
+
+from oddspan.site.formats.cache import Scratch
 
 BLOCK_CELLS: Final = 2**16
 """Cells within one such block are stored with one read and one write."""
@@ -88,7 +88,7 @@ class Cells:
 
     def _read(self, start: int, count: int) -> NDArray[np.void]:
         size = count * self.dtype.itemsize
-        data = os.pread(self._file.fileno(), size, start * self.dtype.itemsize)
+        data = _read_at(self._file, start * self.dtype.itemsize, size)
         return np.frombuffer(data.ljust(size, b"\0"), self.dtype)
 
 
@@ -105,7 +105,7 @@ def by_region(batches: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]
         yield first
     else:
         return
-    with TemporaryFile() as scratch:
+    with Scratch() as scratch:
         runs = []
         for run in _gathered(chain([first], remaining)):
             regions = run["place"] // REGION_CELLS
@@ -114,8 +114,13 @@ def by_region(batches: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]
         scratch.flush()
         for region in range(max(map(len, runs)) - 1):
             spans = (run[region : region + 2] for run in runs if region + 1 < len(run))
-            parts = (os.pread(scratch.fileno(), high - low, low) for low, high in spans if low < high)
+            parts = (_read_at(scratch, low, high - low) for low, high in spans if low < high)
             yield from _gathered(np.frombuffer(part, first.dtype) for part in parts)
+
+
+def _read_at(file: IO[bytes], start: int, size: int) -> bytes:
+    file.seek(start)
+    return file.read(size)
 
 
 def _gathered(parts: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:

@@ -8,7 +8,6 @@ from array import array
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import islice
-from tempfile import TemporaryFile
 from typing import IO, Any, Final
 
 import numpy as np
@@ -16,6 +15,7 @@ from numpy.typing import NDArray
 
 from oddspan.site import limits
 from oddspan.site.formats.autumn import RepeatedHour, near_repeated_hour
+from oddspan.site.formats.cache import Scratch
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.sources import Batch, Source
@@ -56,7 +56,7 @@ class TimedReadings:
 
     def batches(self) -> Iterator[tuple[Batch, NDArray[np.uint32]]]:
         """Each with its rounds, and with its rows' nearness to them."""
-        with TemporaryFile() as scratch, self._naming_rows():
+        with Scratch() as scratch, self._naming_rows():
             for batch in self._source.batches():
                 if self._source.columns.by_rows:
                     places = [str(row - self._source.first_row) for row in batch.rows]
