@@ -4,6 +4,7 @@ from dataclasses import dataclass, field, replace
 from itertools import islice
 from pathlib import Path
 
+from oddspan.log.disks import Disks
 from oddspan.log.record import Tip, chain_of
 from oddspan.log.replica import State
 from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError, initialise
@@ -25,6 +26,7 @@ class Image:
     chains: dict = field(default_factory=lambda: {"round": [], "note": []})
     pending: dict = field(default_factory=dict)
     late: tuple = ()
+    disks: Disks = field(default_factory=Disks)
 
 
 class FakeDisk:
@@ -88,6 +90,7 @@ class FakeStore:
     def __init__(self, disk, complain=lambda span: None):
         self.disk = disk
         self._complain = complain
+        self._peeked = False
 
     def open(self):
         if self.disk.corrupt:
@@ -99,13 +102,22 @@ class FakeStore:
         chains = {
             chain: records[: image.state.saved.length(chain)] for chain, records in image.chains.items()
         }
-        self.disk.cached = replace(image, chains=chains)
+        self.disk.cached, self._peeked = replace(image, chains=chains), False
         return image.identity, image.state
 
     def peek(self):
+        self._peeked = True
         return self.disk.synced.identity, self.disk.synced.state
 
+    def check_in_place(self):
+        if self._peeked:
+            self.open()
+
+    def disks(self):
+        return self.disk.cached.disks
+
     def write(self, write):
+        self.check_in_place()
         disk, image = self.disk, self.disk.cached
         if disk.full:
             raise StoreError("database or disk is full")
@@ -119,9 +131,8 @@ class FakeStore:
         disk.damaged -= {(chain_of(record), record.number) for record in write.mended}
         proposed = write.state.proposal.records if write.state.proposal else ()
         late = (*image.late, *(draft.body for draft in write.late))
-        disk.write(
-            Image(write.identity, write.state, image.chains, pending, late), (*write.records, *proposed)
-        )
+        image = Image(write.identity, write.state, image.chains, pending, late, write.disks or image.disks)
+        disk.write(image, (*write.records, *proposed))
         self.sync()
 
     def sync(self):
@@ -165,11 +176,15 @@ class FakeStore:
         return list(self.disk.cached.late)
 
     def note(self, note_id):
-        found = [note.number for note in self.disk.cached.chains["note"] if note.id == note_id]
+        found = [note.number for note in self._notes() if note.id == note_id]
         return next(self.records("note", found[0], 1), None) if found else None
 
     def has_note(self, note_id):
-        return any(note.id == note_id for note in self.disk.cached.chains["note"])
+        return any(note.id == note_id for note in self._notes())
+
+    def _notes(self):
+        image = self.disk.cached
+        return islice(image.chains["note"], image.state.saved.notes)
 
 
 class RealDisk:

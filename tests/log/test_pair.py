@@ -326,7 +326,7 @@ def test_a_station_that_starts_on_a_full_disk_lets_another_start_and_rejoins_by_
     stations.start("c")
     stations.run(3, rounds)
     assert stations.status("a").reason == "no pair: b is silent; c cannot write to its disk"
-    assert stations.status("c").reason == "its store cannot be used: database or disk is full"
+    assert stations.status("c").reason == "it cannot write to its store: database or disk is full"
     stations.start("b")
     assert saves_again(stations, rounds, 3)
     assert (sorted(stations.status("a").pair), stations.status("c").serving) == (["a", "b"], False)
@@ -334,7 +334,7 @@ def test_a_station_that_starts_on_a_full_disk_lets_another_start_and_rejoins_by_
     assert settles(stations, rounds)
 
 
-def test_a_full_disk_that_alone_holds_the_last_rounds_is_waited_for():
+def test_a_full_disk_that_alone_holds_the_last_rounds_hands_them_over():
     stations, rounds = saving()
     old = stations.machines["a"].disk.synced
     stations.isolate("c")
@@ -346,7 +346,7 @@ def test_a_full_disk_that_alone_holds_the_last_rounds_is_waited_for():
     stations.start("b")
     saved = len(stations.rounds)
     stations.run(10, rounds)
-    assert (len(stations.rounds), stations.status("a").awaiting) == (saved, ("b",))
+    assert len(stations.rounds) > saved and sorted(stations.status("a").pair) == ["a", "c"]
     stations.heal()
     assert settles(stations, rounds)
 

@@ -10,8 +10,10 @@ from tempfile import TemporaryDirectory
 
 import pytest
 
-from oddspan.log.store import FILE, connect
-from tests.log.test_store import fill
+from oddspan.errors import UserError
+from oddspan.log.store import FILE, Reader, connect
+from oddspan.log.tools import verify
+from tests.log.test_store import execute, fill
 
 # No permission binds root, so root becomes nobody once all is imported.
 AS_A_READER = """
@@ -60,3 +62,44 @@ def test_a_sound_store_in_a_read_only_folder_is_sound(tmp_path, folder, left):
 def test_a_store_that_may_not_be_read_is_not_called_damaged(folder):
     fill(folder, 5)
     assert "so it was not checked" in read(folder, mode=0)
+
+
+def test_a_station_that_starts_during_such_a_check_is_not_taken_for_damage(tmp_path, monkeypatch):
+    fill(tmp_path, 300)
+    monkeypatch.setattr(os, "access", lambda path, mode: False)
+    records = Reader.records
+
+    def overtaken(reader, *arguments):
+        for record in records(reader, *arguments):
+            yield record
+            if not Path(f"{reader.path}.done").exists():
+                Path(f"{reader.path}.done").touch()
+                execute(tmp_path, "VACUUM")
+                execute(tmp_path, "UPDATE rounds SET number = -1 - number")
+                execute(tmp_path, "UPDATE rounds SET number = -1 - number")
+
+    monkeypatch.setattr(Reader, "records", overtaken)
+    with pytest.raises(UserError, match="not checked: a station began to write"):
+        verify(tmp_path)
+    assert verify(tmp_path).faults == []
+
+
+AS_A_STATION = """
+import logging, os, sys, pathlib
+from oddspan.log.node import ReplicaNode
+from oddspan.log.store import Store
+logging.basicConfig(stream=sys.stdout)
+if os.getuid() == 0:
+    os.setuid(65534)
+else:
+    os.geteuid = lambda: 65534
+ReplicaNode(Store(pathlib.Path(sys.argv[1])), "a", "abc", site="site", sensors=1, channels=1).step(0)
+"""
+
+
+def test_a_station_says_that_a_restored_folder_belongs_to_someone_else(folder):
+    fill(folder, 5)
+    folder.chmod(0o555)
+    said = subprocess.check_output([sys.executable, "-c", AS_A_STATION, os.fspath(folder)], text=True)
+    assert f"{folder} belongs to user {os.getuid()}, and this station runs as user 65534" in said
+    assert not list(folder.glob("damaged-*"))

@@ -2,6 +2,9 @@
 
 import asyncio
 import shutil
+import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import msgspec
@@ -80,6 +83,25 @@ def test_backup_overwrites_nothing_and_refuses_a_damaged_store(tmp_path):
     with pytest.raises(UserError, match="round 1 is damaged"):
         backup(tmp_path / "a", tmp_path / "copy")
     assert not any((tmp_path / "copy").iterdir())
+
+
+STOPPED_BACKUP = """
+import os, pathlib, sys
+from oddspan.cli.store import backup
+from oddspan.log import tools
+tools.verify = lambda *_: os.kill(os.getpid(), int(sys.argv[1]))
+backup(*map(pathlib.Path, sys.argv[2:]))
+"""
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_backup_that_was_ended_can_be_repeated(tmp_path, how):
+    fill(tmp_path / "a", 5)
+    copy = tmp_path / "copy"
+    assert subprocess.call([sys.executable, "-c", STOPPED_BACKUP, str(how.value), tmp_path / "a", copy])
+    assert any(copy.iterdir()) == (how == signal.SIGKILL)
+    assert backup(tmp_path / "a", copy).rounds == 5
+    assert [path.name for path in copy.iterdir()] == [FILE]
 
 
 def test_a_backup_of_a_running_station_is_one_file_from_which_a_station_catches_up(running, tmp_path):

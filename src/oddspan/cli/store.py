@@ -1,20 +1,18 @@
 """The commands that look after a station's store."""
 
+import signal
+import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from oddspan.errors import UserError
-
 if TYPE_CHECKING:
     from oddspan.log.decision import Decision
-    from oddspan.log.messages import Beat
     from oddspan.log.record import Tip
-    from oddspan.net.config import Cluster
 
 Folder = Annotated[Path, typer.Argument(help="A station's folder, or a backup.", show_default=False)]
 
@@ -40,6 +38,7 @@ def backup(
     """Copy a station's store, also while it runs, and check the copy."""
     from oddspan.log import tools
 
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # It then deletes its half copy.
     with _progress("Copying and checking") as progress:
         saved = tools.backup(folder, target, progress)
     print(f"{target} holds a checked copy: {_contents(saved)}")
@@ -59,6 +58,7 @@ def replace_station(
     """Prepare a new folder for a lost station. Run it on the new machine, while all the others run."""
     import asyncio
 
+    from oddspan.log.survivors import Survivors
     from oddspan.log.tools import prepare_replacement, unproved
     from oddspan.net.config import load_cluster
     from oddspan.net.files import exclusive
@@ -67,9 +67,13 @@ def replace_station(
     config = load_cluster(cluster, site=site, keys=keys)
     folder = data or config.folder(config.station(name).name)
     round_slots = load_site(Path(config.site), need_readings=False).round_slots
-    with exclusive(folder):
-        survivors = asyncio.run(_hear_survivors(config, config.station(name).name, round_slots, wait))
-        accepted = prepare_replacement(folder, config.station_names, survivors, accept_loss)
+    with (
+        exclusive(folder),
+        asyncio.Runner() as runner,
+        closing(Survivors(config, config.station(name).name, round_slots, wait, runner)) as others,
+    ):
+        survivors = others.hear()
+        accepted = prepare_replacement(folder, config.station_names, survivors, accept_loss, others.ask)
     for survivor, beat in sorted(survivors.items()):
         print(f"{survivor} has saved {beat.report.state.saved.rounds:,} rounds.")
     if accepted:
@@ -81,48 +85,6 @@ def replace_station(
     else:
         print("No saved round is lost.")
     print(f"{folder} is ready. Start station {name}, and it will copy the rest from the others.")
-
-
-async def _hear_survivors(
-    cluster: "Cluster", name: str, round_slots: int, wait_s: float
-) -> dict[str, "Beat"]:
-    """Connects as the lost station and only listens, as stations tell their peers everything unasked."""
-    import asyncio
-
-    from oddspan.log.messages import Beat, Message
-    from oddspan.net.transport import Endpoint, Handler
-
-    others = [other for other in cluster.station_names if other != name]
-    beats: dict[str, Beat] = {}
-    heard_all = asyncio.Event()
-
-    def still_hear() -> list[str]:
-        return [peer for peer, beat in beats.items() if beat.hears and not beat.stalled]
-
-    def hear(peer: str, message: Message) -> None:
-        if isinstance(message, Beat):
-            beats[peer] = message
-            if len(beats) == len(others) and not still_hear():
-                heard_all.set()
-
-    endpoint = Endpoint(cluster, name, round_slots, {"station": Handler(Message, hear)})
-    try:
-        for other in others:
-            endpoint.dial(other)
-        await asyncio.wait_for(heard_all.wait(), wait_s)
-    except TimeoutError:
-        if still_hear():
-            raise UserError(
-                f"{name} is still running, as {still_hear()[0]} hears it: stop it first"
-            ) from None
-        silent = " and ".join(other for other in others if other not in beats)
-        raise UserError(
-            f"every other station must answer, and {silent} did not. If another is gone for good too,"
-            " start it with an empty folder first"
-        ) from None
-    finally:
-        await endpoint.close()
-    return beats
 
 
 def _gist(decision: "Decision") -> str:

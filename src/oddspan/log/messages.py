@@ -5,6 +5,7 @@ from typing import Annotated, Final
 from msgspec import Meta, Struct
 
 from oddspan.log.calendar import Sighting
+from oddspan.log.disks import Disks
 from oddspan.log.record import Chain, Count, Identity, LogRecord, Tip
 from oddspan.log.replica import ReplicaReport, Role
 from oddspan.net.port import Milliseconds
@@ -83,6 +84,7 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """The time of its last pending round."""
     third: Standing | None = None
     """That of the station which neither sends nor gets this, passed on in case those two have no link."""
+    disks: Disks = Disks()
 
     @property
     def standing(self) -> Standing | None:

@@ -5,9 +5,9 @@ only then returns the messages to send and updates `status`. It reads no clock a
 
 If a write fails the station *stalls*: it keeps that write, tries it again, and meanwhile acts as if paused,
 except that it tells its peers why, answers those that recover with its last synced state, offers its pending
-rounds, and may stand in as conductor. It tells and answers too while its store cannot be opened, with the
-state that it can read there, if any. A store whose structure is damaged is set aside and the station starts
-again empty, which is just another start.
+rounds, and may stand in as conductor. A store that can only be read at a start stalls it in the same way. One
+whose files were changed under it is opened again, and one whose structure is damaged is set aside first.
+Each of these is just another start.
 """
 
 import logging
@@ -24,16 +24,17 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
+from oddspan.log.disks import Disks
 from oddspan.log.election import BEAT_S, SILENCE_S, Election
 from oddspan.log.intake import Intake, draft_of
 from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Offer, Patch, Standing
 from oddspan.log.poll import Polls
-from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Tip
+from oddspan.log.record import MAX_NOTE_BYTES, Identity, LogRecord, Tip
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
 from oddspan.log.standin import StandIn
 from oddspan.log.status import Status, hindrance
-from oddspan.log.store import BrokenStoreError, Span, Store, StoreError, Write
+from oddspan.log.store import BrokenStoreError, DisplacedStoreError, Span, Store, StoreError, Write
 from oddspan.log.transfer import Transfer
 from oddspan.log.trouble import Trouble, failed_write
 
@@ -44,9 +45,16 @@ TICK_S: Final = 0.05
 RETRY_S: Final = 0.5
 MAX_QUEUED: Final = 1024
 MAX_LAG_S: Final = 10.0
+_MEETING_S: Final = 3.0
+"""Every station that is running has been heard this long after a start."""
 NOBODY_DECIDED: Final = "no station that could be reached had decided this round"
 _STALLING: Final = "this station takes no part, and keeps trying"
 _REPLACING: Final = "it will be set aside, and the log copied from the other stations"
+_REOPENING: Final = "this station starts again from what is in its folder"
+_REPLACED: Final = (
+    "is from before `oddspan replace-station` gave this station another disk, and may hold other rounds."
+    " Leave this station stopped. If it is to take the place of its replacement, give it an empty folder"
+)
 
 
 class ReplicaNode:
@@ -96,6 +104,8 @@ class ReplicaNode:
         self._dating_s = float("inf")
         """Since when decisions have waited for sightings."""
         self._open = False
+        self._identity: Identity | None = None
+        self._disks = Disks()
         self._replica = Replica(self._index, len(self._names), State(), 0)
         """Until the store is first open, it only remembers what to echo."""
         self._sent: dict[int, tuple[Beat, float]] = {}
@@ -151,13 +161,17 @@ class ReplicaNode:
         self._store.close()
 
     def _start(self, now_s: float) -> None:
-        identity, state = self._store.open()
+        identity, state = self._head()
+        self._disks = disks = self._store.disks()
         # A log that has its revision 0, or may yet copy one, needs no folder to say what its site is.
-        site = None if state.lost or self._store.has_note(revision_id(0)) else self._site
+        site = None if state.lost or disks.own or self._store.has_note(revision_id(0)) else self._site
         if identity and (fault := identity.mismatch(site, self._names)):
             raise UserError(f"{self._store.path.parent} {fault}")
+        if identity not in (None, self._identity):
+            self._held = ()
         self._identity = identity
-        self._synced = Write(identity, state)
+        self._synced = Write(identity, state, disks=disks)
+        self._refuse_if_replaced()
         self._stuck, self._stand_in = None, None
         self._replica = Replica(self._index, len(self._names), state, self._new_start())
         self._election = Election(self._replica, now_s, self._polls.renew)
@@ -170,8 +184,23 @@ class ReplicaNode:
         self._strangers: dict[int, str] = {}
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[LogRecord] = []
-        self._backed_s = now_s
+        self._logs: dict[int, Identity | None] = {}
+        self._backed_s = self._started_s = now_s
         self._open = True
+
+    def _head(self) -> tuple[Identity | None, State]:
+        try:
+            return self._store.open()
+        except BrokenStoreError:
+            raise
+        except StoreError:
+            with suppress(StoreError):
+                return self._store.peek()
+            raise
+
+    def _refuse_if_replaced(self) -> None:
+        if not self._synced.state.lost and self._disks.outdates(self.status.name, self._disks):
+            raise UserError(f"{self._store.path.parent} {_REPLACED}")
 
     def _refusal(self, number: int, revision: int) -> bytes:
         """The counts are those of revision 0."""
@@ -196,6 +225,9 @@ class ReplicaNode:
             if isinstance(error, BrokenStoreError):
                 self._damage.report(f"{self._store.path}: {error}", _REPLACING)
                 self._store.set_aside()
+            elif isinstance(error, DisplacedStoreError):
+                self._damage.report(f"{self._store.path.parent}: {error}", _REOPENING)
+                self._store.close()
             else:
                 self._stall.report(failed_write(self._store.path, error), _STALLING)
                 self._synced = Write(*self._store.peek())
@@ -224,8 +256,9 @@ class ReplicaNode:
                 )
             )
 
-        if not self._write(Write(self._identity, replica.state, replica.drain()), now_s):
+        if not self._write(Write(self._identity, replica.state, replica.drain(), disks=self._disks), now_s):
             return []
+        self._refuse_if_replaced()
         self._stand_in, self._held = None, ()
         self._mend()
         self._look_for_damage(now_s)
@@ -291,9 +324,12 @@ class ReplicaNode:
 
     def _hear(self, peer: int, beat: Beat, now_s: float) -> None:
         replica = self._replica
-        if self._identity is None and beat.identity and not beat.identity.mismatch(None, self._names):
-            self._identity = beat.identity
-            replica.state = structs.replace(replica.state, saved=Tip.origin(beat.identity))
+        if self._identity is None:
+            self._choose_log(peer, beat, now_s)
+        if beat.identity and beat.identity == self._identity and not self._is_replaced(peer, beat):
+            self._disks = self._disks.merged([beat.disks])
+            if replica.state.lost:
+                self._disks = self._disks.adopted_by(self.status.name)
         if fault := self._strangeness(peer, beat):
             self._strangers[peer] = fault
             self._election.beats.pop(peer, None)
@@ -307,14 +343,33 @@ class ReplicaNode:
         for note_id, body in beat.notes:
             self._intake.add_note(note_id, body)
 
+    def _choose_log(self, peer: int, beat: Beat, now_s: float) -> None:
+        """A copy of the wrong one of two logs would make that look like the right one."""
+        self._logs[peer] = beat.identity
+        logs = {each for each in self._logs.values() if each and not each.mismatch(None, self._names)}
+        heard = len(self._logs) == len(self._replica.peers) or now_s - self._started_s > _MEETING_S
+        if heard and len(logs) == 1:
+            (self._identity,) = logs
+            self._replica.state = structs.replace(self._replica.state, saved=Tip.origin(self._identity))
+
+    def _is_replaced(self, peer: int, beat: Beat) -> bool:
+        return not beat.report.state.lost and self._disks.outdates(self._names[peer], beat.disks)
+
     def _strangeness(self, peer: int, beat: Beat) -> str | None:
         """Why nothing that this peer says may be believed."""
         if beat.identity is None:
             return "cannot use its store" if beat.stalled else "holds no log"
         if beat.identity != self._identity:
+            held = f"{beat.identity.title}, with {beat.report.state.saved.rounds:,} rounds"
             return beat.identity.mismatch(None, self._names) or (
-                "holds a log that was initialised apart from this one"
+                f"holds a log that was initialised apart from this one: {held}"
+                if self._identity
+                else f"holds {held}"
             )
+        if self._is_replaced(peer, beat):
+            return "runs on a disk that was replaced"
+        if self._disks.outdates(self.status.name, self._disks):
+            return "knows of a later disk of this station"
         mine, theirs = self._replica.state.saved, beat.report.state.saved
         if mine.size == theirs.size and mine != theirs:
             self._forked.add((peer, beat.report.start))
@@ -335,32 +390,34 @@ class ReplicaNode:
 
     def _write(self, write: Write, now_s: float) -> bool:
         write = self._intake.with_drafts(write)
-        unchanged = (write.identity, write.state) == (self._synced.identity, self._synced.state)
-        if unchanged and not (write.records or write.drafts or write.late or write.stale):
-            self._stuck = None
-            return True
+        head = Write(write.identity, write.state, disks=write.disks)
         try:
+            if head == self._synced and not (write.records or write.drafts or write.late or write.stale):
+                self._store.check_in_place()
+                self._stuck = None
+                return True
             self._store.write(write)
-        except BrokenStoreError:
+        except (BrokenStoreError, DisplacedStoreError):
             raise
         except StoreError as error:
             self._stall.report(failed_write(self._store.path, error), _STALLING)
             self._stuck, self._retry_s = write, now_s + RETRY_S
             if self._stand_in is None:
                 self._stand_in, self._held, was = StandIn(self._index, now_s), write.drafts, self.status
+                state = self._synced.state
                 self.status = Status(
                     was.name,
-                    was.identity,
-                    was.term,
-                    rounds=was.rounds,
-                    notes=was.notes,
+                    self._synced.identity,
+                    state.term,
+                    rounds=state.saved.rounds,
+                    notes=state.saved.notes,
                     reason=f"it cannot write to its store: {error}",
                     stalled=True,
-                    revision=was.revision,
+                    revision=was.revision if write.records else self._intake.revision,
                     late=was.late,
                 )
             return False
-        self._synced, self._stuck, self._wrote_s = Write(write.identity, write.state), None, now_s
+        self._synced, self._stuck, self._wrote_s = head, None, now_s
         self._intake.stored()
         if late := [draft.round for draft in write.late]:
             self._late += len(late)
@@ -392,7 +449,7 @@ class ReplicaNode:
             peer, message = self._messages.popleft()
             if isinstance(message, Beat):
                 replica.echoes[peer] = message.report.stamp
-                if self._stand_in:
+                if self._stand_in and not self._strangeness(peer, message):
                     self._stand_in.hear(peer, message, now_s)
             elif (
                 self._open
@@ -408,6 +465,7 @@ class ReplicaNode:
                 self._synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer)
             )
             stalled = Beat(self._synced.identity, report, True, reach=reach, frontier=frontier, stalled=True)
+            stalled = structs.replace(stalled, disks=self._synced.disks or self._disks)
             if self._stand_in is None:
                 return stalled
             beats = self._stand_in.beats(now_s)
@@ -484,6 +542,7 @@ class ReplicaNode:
             poll_echo=(theirs.report.start, theirs.poll) if theirs else None,
             frontier_ms=self._intake.pending_ms,
             third=self._third(peer),
+            disks=self._disks,
         )
 
     def _offer(self, theirs: Beat | None, beats: dict[int, Beat]) -> Offer | None:

@@ -3,6 +3,9 @@
 Each record holds the digest before it, so one record can be checked alone, and a `Tip` stands for everything
 up to it. A round's digest does not depend on the notes. A note holds the number of rounds saved before it,
 which puts both chains in one order that is the same on every station.
+
+A *placeholder* stands for a record of which every copy was damaged. It keeps that record's digest, so the
+chain stays whole, and its body ends with a seal by which it is checked instead.
 """
 
 import hashlib
@@ -12,9 +15,11 @@ from datetime import UTC, datetime
 from typing import Annotated, Final, Literal, Self
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 MAX_NOTE_BYTES: Final = 1 << 20
+_SEAL: Final = b"placeholder"
+_SEAL_BYTES: Final = len(_SEAL) + 32
 ANOTHER_SITE: Final = (
     "holds the log of another site: the roster, the queries or the length of a round differ. A log of an"
     " earlier release must first be started with the site that it was made for, and can then be revised"
@@ -46,6 +51,10 @@ class Identity(Struct, frozen=True, array_like=True):
     def start_time(self) -> datetime:
         return datetime.fromtimestamp(self.start_s, UTC)
 
+    @property
+    def title(self) -> str:
+        return f"the log {self.log} of {self.start_time:%F %H:%M} UTC"
+
     def mismatch(self, site: str | None, stations: Sequence[str]) -> str | None:
         """Why this log does not belong to that cluster, and to that site if one is given."""
         if site not in (None, self.site):
@@ -70,7 +79,7 @@ class Entry(Struct, frozen=True, array_like=True, tag=0):
 
     @property
     def intact(self) -> bool:
-        return self.digest == digest_of("round", self.round, self.previous, self.body)
+        return self.digest == digest_of("round", self.round, self.previous, self.body) or is_placeholder(self)
 
 
 class Note(Struct, frozen=True, array_like=True, tag=1):
@@ -87,10 +96,23 @@ class Note(Struct, frozen=True, array_like=True, tag=1):
     @property
     def intact(self) -> bool:
         fields = (self.number, self.previous, self.body, self.id, self.rounds_before)
-        return self.digest == digest_of("note", *fields)
+        return self.digest == digest_of("note", *fields) or is_placeholder(self)
 
 
 LogRecord = Entry | Note
+
+
+def placeholder(record: LogRecord, digest: bytes) -> LogRecord:
+    """`record`, under the digest of the one that it stands for."""
+    record = structs.replace(record, digest=digest)
+    return structs.replace(record, body=record.body + _SEAL + digest_of("placeholder", record))
+
+
+def is_placeholder(record: LogRecord) -> bool:
+    # A damaged row may hold anything.
+    if not (isinstance(record.body, bytes) and record.body[-_SEAL_BYTES:].startswith(_SEAL)):
+        return False
+    return record == placeholder(structs.replace(record, body=record.body[:-_SEAL_BYTES]), record.digest)
 
 
 def chain_of(record: LogRecord) -> Chain:
@@ -129,8 +151,14 @@ class Tip(Struct, frozen=True, array_like=True):
     def precedes(self, record: LogRecord) -> bool:
         """Whether `record` is sound and continues the log exactly here."""
         if isinstance(record, Entry):
-            return record == self.next_round(record.body)
-        return record == self.next_note(record.id, record.body)
+            fits = (record.round, record.previous) == (self.rounds, self.round_digest)
+        else:
+            # The place of a lost note among the rounds is not known, so its placeholder has the earliest.
+            due = record.rounds_before == self.rounds or (
+                record.rounds_before < self.rounds and is_placeholder(record)
+            )
+            fits = due and (record.number, record.previous) == (self.notes, self.note_digest)
+        return fits and record.intact
 
     def after(self, records: Iterable[LogRecord]) -> "Tip":
         tip = self

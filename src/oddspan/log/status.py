@@ -84,6 +84,12 @@ def hindrance(
     ]
     goal = max(state.saved.rounds for state in replica.answers.values())
     progress = f"catching up, at {saved.rounds:,} of {max(goal, saved.rounds):,} rounds"
+    sources = [election.beats[peer] for peer in ahead if peer in election.beats]
+    if sources and not any(beat.sound for beat in sources):
+        return ahead, (
+            f"{progress}: the log of {listed(ahead)} is damaged. If this goes no further, stop this station"
+            " and see `oddspan replace-station`"
+        )
     if not ahead or any(peer in election.linked for peer in ahead):
         return [], progress
     return ahead, f"{progress}: {explained(ahead)}"

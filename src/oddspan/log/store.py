@@ -8,18 +8,32 @@ checked each time it is read: that keeps start-up independent of the store's siz
 import logging
 import os
 import sqlite3
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, closing, contextmanager
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
 from typing import Final, NamedTuple, TypeVar, cast
 
 import msgspec
+from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.log.disks import Disks
+from oddspan.log.footprint import WAL, Footprint, stamp
 from oddspan.log.messages import Draft
-from oddspan.log.record import Chain, Entry, Identity, LogRecord, Note, Tip, chain_of, digest_of
+from oddspan.log.record import (
+    Chain,
+    Entry,
+    Identity,
+    LogRecord,
+    Note,
+    Tip,
+    chain_of,
+    digest_of,
+    is_placeholder,
+)
 from oddspan.log.replica import State
 
 log = logging.getLogger(__name__)
@@ -61,6 +75,10 @@ class BrokenStoreError(StoreError):
     """The file's own structure, or the station's state in it, is damaged."""
 
 
+class DisplacedStoreError(StoreError):
+    """The files in the folder are not as the writer left them, so it must open them again."""
+
+
 class DamagedRecordError(StoreError):
     def __init__(self, chain: Chain, number: int) -> None:
         super().__init__(f"{chain} {number} is damaged or missing")
@@ -82,6 +100,8 @@ class Write:
     """The rounds whose earlier drafts are no longer pending."""
     late: Sequence[Draft] = ()
     """Drafts that will never be saved, and are kept apart."""
+    disks: Disks | None = None
+    """If they have changed."""
 
 
 class Span(NamedTuple):
@@ -105,6 +125,11 @@ class Reader:
     def head(self) -> tuple[Identity | None, State]:
         with self._connection() as db:
             return read_head(db)
+
+    def disks(self) -> Disks:
+        with self._connection() as db:
+            known = db.execute("SELECT 1 FROM meta WHERE key = 'disks'").fetchall()
+            return _meta(db, "disks", Disks) if known else Disks()
 
     def rounds(self, first: int, limit: int) -> list[Entry]:
         """Up to `limit` consecutive saved rounds."""
@@ -166,29 +191,60 @@ class Reader:
         with self._connection() as db:
             return bool(db.execute("SELECT 1 FROM notes WHERE id = ?", (note_id,)).fetchall())
 
-    @contextmanager
-    def _snapshot(self) -> Iterator[sqlite3.Connection]:
-        with translated():
-            if not self.path.exists():
-                raise BrokenStoreError("the file is gone")
-            with closing(connect(self.path, "ro")) as db:
-                db.execute("BEGIN")
-                _check_format(db, self.path)
-                yield db
+    def _snapshot(self) -> AbstractContextManager[sqlite3.Connection]:
+        return _snapshot(self.path)
 
     def _connection(self) -> AbstractContextManager[sqlite3.Connection]:
         return self._snapshot()
 
 
+class _WritersReader(Reader):
+    """It reads no other file than the one that the writer has open."""
+
+    def __init__(self, writer: "Store", complain: Complain) -> None:
+        super().__init__(writer.path.parent, complain)
+        self._writer = writer
+
+    @contextmanager
+    def _snapshot(self) -> Iterator[sqlite3.Connection]:
+        writer = self._writer
+        if writer._peeked:
+            with writer._turn, writer._snapshot() as db:
+                yield db
+        else:
+            with super()._snapshot() as db:
+                if writer._left and not writer._left.holds(self.path):
+                    raise DisplacedStoreError("the file was replaced")
+                yield db
+
+
 class Store(Reader):
     """The writer. Only one may have a folder open, and one thread at a time may use it."""
 
+    exchanged = False
+    """It was opened again, and held another log than before, or less of it."""
+    emptied_records = False
+    """It has stored placeholders."""
     _db: sqlite3.Connection | None = None
+    _left: Footprint | None = None
+    """Its files after it last used them."""
+    _confirmed: Write = Write(None, State())
+    _suspect = False
+    """Something else has written to its files."""
+    _peeked: tuple[Identity | None, State] | None = None
+    """What it holds, while it is open only for reading. Its readers then share its connection."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self._turn = threading.RLock()
 
     def open(self) -> tuple[Identity | None, State]:
-        """An empty folder gets a store without an identity, which is marked as having lost data."""
-        self.close()
-        with translated():
+        """An empty folder gets a store without an identity.
+
+        That is marked as having lost data, and so is one that holds less than this writer has confirmed.
+        """
+        with self._turn, translated():
+            self.close()
             self.path.parent.mkdir(parents=True, exist_ok=True)
             self._db = db = connect(self.path, "rwc")
             db.execute(f"PRAGMA page_size = {_PAGE_BYTES}")
@@ -204,26 +260,89 @@ class Store(Reader):
                     set_head(db, None, State(lost=True))
                 sync(self.path.parent)
                 sync(self.path.parent.parent)
-            head = self._durable_head(db)
+            found = self._durable_head(db)
+            if self._suspect and db.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
+                raise BrokenStoreError("something else has written to it")
             self._check_writable()
-            return head
+            identity, state = self._compared(*found)
+            if (identity, state) != found:
+                with self._transaction():
+                    set_head(db, identity, state)
+            self._peeked = None
+            self._left, self._confirmed, self._suspect = Footprint(self.path), Write(identity, state), False
+            return identity, state
 
     def peek(self) -> tuple[Identity | None, State]:
-        """What `open` would return, on a disk too full for that. It leaves the store closed."""
-        self.close()
-        with translated(), closing(connect(self.path, "rw")) as db:
+        """What `open` would return, on a disk too full for that. It can then be read; a write opens it."""
+        with self._turn, translated():
+            self.close()
+            self._peeked = None, State()
+            self._db = db = connect(self.path, "rw")
             # This keeps the index of the write-ahead log in memory, where it needs no file.
             db.execute("PRAGMA locking_mode = EXCLUSIVE")
-            return self._durable_head(db)
+            self._peeked = self._compared(*self._durable_head(db))
+            return self._peeked
 
     def write(self, write: Write) -> None:
-        """Returns once it is synced. After an error the same write may be tried again."""
+        """Returns once it is synced, in the folder. After an error the same write may be tried again."""
+        self.check_in_place()
+        try:
+            self._commit(write)
+        finally:
+            self.check_in_place(written=True)
+        self._confirmed = Write(write.identity, write.state)
+        self.emptied_records |= any(map(is_placeholder, (*write.records, *write.mended)))
+
+    def check_in_place(self, written: bool = False) -> None:
+        """Raises DisplacedStoreError if its files were deleted, replaced, overwritten or cut short."""
+        if self._peeked:
+            self._open_after_peeking(self._peeked)
+        assert self._db is not None and self._left is not None
+        with translated():
+            now = Footprint(self.path)
+            if not (changes := now.changes(self._left, written)):
+                self._left = now
+                return
+            self._suspect = any(change.in_place for change in changes)
+            # A deleted write-ahead log lasts while it is open, so it stays open until the main file has all.
+            rescuing = not self._suspect and changes[0].name != FILE
+            if rescuing and self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+                raise StoreError(f"{changes[0]}, and a reader is in the way")
+        raise DisplacedStoreError(f"{changes[0]} while it was in use")
+
+    def _open_after_peeking(self, peeked: tuple[Identity | None, State]) -> None:
+        with self._turn:
+            try:
+                same = self.open() == peeked
+            except BrokenStoreError:
+                raise
+            except StoreError:
+                same = False
+                with suppress(StoreError):
+                    same = self.peek() == peeked
+                if same:
+                    raise
+        if not same:
+            raise DisplacedStoreError(f"{FILE} was changed while it could not be written")
+
+    def _compared(self, identity: Identity | None, state: State) -> tuple[Identity | None, State]:
+        """Holds what was found against what it held before."""
+        was = self._confirmed
+        self.exchanged |= bool(was.identity) and (identity, state.saved) != (was.identity, was.state.saved)
+        if identity == was.identity and _progress(state) < _progress(was.state):
+            return identity, structs.replace(state, lost=True)
+        self._confirmed = Write(identity, state)
+        return identity, state
+
+    def _commit(self, write: Write) -> None:
         with translated(), self._transaction() as db:
             stored = _meta(db, "saved", Tip)
             # A write whose sync failed may yet have got through.
             if stored != write.state.saved:
                 _insert(db, write.records)
             set_head(db, write.identity, write.state)
+            if write.disks is not None:
+                _set_meta(db, "disks", write.disks)
             for draft in write.late:
                 row = (_LATE, draft.round, b"", digest_of(_LATE, draft.body), draft.body)
                 db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", row)
@@ -244,7 +363,7 @@ class Store(Reader):
                     raise BrokenStoreError(f"the table {table!r} is damaged")
 
     def reader(self, complain: Complain) -> Reader:
-        return Reader(self.path.parent, complain)
+        return _WritersReader(self, complain)
 
     def set_aside(self) -> None:
         """Moves the files into a new subfolder, where they stay until an operator deletes them."""
@@ -260,16 +379,17 @@ class Store(Reader):
         log.error("the damaged store was moved to %s", aside)
 
     def close(self) -> None:
-        if self._db is not None:
-            self._db.close()
-            self._db = None
+        with self._turn:
+            if self._db is not None:
+                self._db.close()
+                self._db = None
 
     def _durable_head(self, db: sqlite3.Connection) -> tuple[Identity | None, State]:
         _check_format(db, self.path)
         head = read_head(db)
         # A process that was killed while syncing leaves a commit that can be read but is not durable.
         for path in self._files():
-            if path.name.endswith("-wal"):
+            if path.name.endswith(WAL):
                 sync(path)
         return head
 
@@ -298,9 +418,13 @@ class Store(Reader):
 
     @contextmanager
     def _connection(self) -> Iterator[sqlite3.Connection]:
-        assert self._db is not None
+        if self._db is None:
+            raise StoreError("it is not open")
         with translated():
             yield self._db
+
+    def _snapshot(self) -> AbstractContextManager[sqlite3.Connection]:
+        return self._connection() if self._peeked else super()._snapshot()
 
 
 def initialise(folder: Path, identity: Identity) -> None:
@@ -314,12 +438,36 @@ def initialise(folder: Path, identity: Identity) -> None:
         raise UserError(f"{folder / FILE}: {error}") from None
 
 
-def connect(path: Path, mode: str) -> sqlite3.Connection:
-    uri = f"{path.absolute().as_uri()}?mode={mode}"
+@contextmanager
+def _snapshot(path: Path) -> Iterator[sqlite3.Connection]:
+    with translated():
+        if not path.exists():
+            raise BrokenStoreError("the file is gone")
+        with reading(path) as db:
+            db.execute("BEGIN")
+            _check_format(db, path)
+            yield db
+
+
+@contextmanager
+def reading(path: Path) -> Iterator[sqlite3.Connection]:
     # SQLite shares its write-ahead log through an index file, which it cannot make in a read-only folder.
     # A station that ran there would have made one, so this reader is alone, and needs none.
-    if alone := mode == "ro" and not (os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists()):
-        uri += "&vfs=unix-none" if Path(f"{path}-wal").exists() else "&immutable=1"
+    alone = not (os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists())
+    before = stamp(path) if alone else None
+    try:
+        with closing(connect(path, "ro", alone)) as db:
+            yield db
+    finally:
+        # It held no lock, so what it read may be part old and part new, and look like damage.
+        if alone and stamp(path) != before:
+            raise StoreError("a station began to write to it meanwhile; try again")
+
+
+def connect(path: Path, mode: str, alone: bool = False) -> sqlite3.Connection:
+    uri = f"{path.absolute().as_uri()}?mode={mode}"
+    if alone:
+        uri += "&vfs=unix-none" if Path(f"{path}{WAL}").exists() else "&immutable=1"
     db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
     if alone:
         db.execute("PRAGMA locking_mode = EXCLUSIVE")
@@ -347,6 +495,11 @@ def translated() -> Iterator[None]:
     except sqlite3.DatabaseError as error:
         broken = getattr(error, "sqlite_errorcode", 0) & 0xFF in _BROKEN
         raise (BrokenStoreError if broken else StoreError)(str(error)) from error
+
+
+def _progress(state: State) -> tuple[int, int, int]:
+    """It only rises, as a store is written."""
+    return state.term, state.saved.size, state.proposal.term if state.proposal else -1
 
 
 def _meta(db: sqlite3.Connection, key: str, kind: type[T]) -> T:

@@ -1,5 +1,6 @@
 """An operator's work on a store: checking it, copying it, and preparing one to replace a lost station."""
 
+import shutil
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
@@ -11,10 +12,12 @@ from typing import Final, get_args
 from msgspec import structs
 
 from oddspan.errors import UserError
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, revision_of
 from oddspan.log.messages import Beat
 from oddspan.log.record import Chain, Identity, Note, Tip
 from oddspan.log.replica import Role, State
+from oddspan.log.revisions import read_revisions, revision_id
+from oddspan.log.salvage import Ask, Salvage
 from oddspan.log.store import (
     FILE,
     BrokenStoreError,
@@ -25,12 +28,15 @@ from oddspan.log.store import (
     Write,
     connect,
     read_head,
+    reading,
     set_head,
     sync,
     translated,
 )
+from oddspan.net.files import exclusive
 
 MAX_FAULTS: Final = 20
+_PARTIAL: Final = ".partial-"
 _PAGE_RECORDS: Final = 4096
 """Read in one transaction. A longer one would keep a running station from trimming its write-ahead log."""
 
@@ -62,10 +68,9 @@ def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findi
                 faults.append(fault)
                 if len(faults) == MAX_FAULTS:
                     return Findings(saved, [*faults, f"the check stopped at {MAX_FAULTS} faults"])
-        with translated(), closing(connect(reader.path, "ro")) as db:
-            faults += (
-                line for (line,) in db.execute(f"PRAGMA integrity_check({MAX_FAULTS})") if line != "ok"
-            )
+        with translated(), reading(reader.path) as db:
+            lines = db.execute(f"PRAGMA integrity_check({MAX_FAULTS})").fetchall()
+        faults += (line for (line,) in lines if line != "ok")
         late = [Decision.decode(body, explained=False) for body in reader.late()]
     except BrokenStoreError as error:
         faults.append(str(error))
@@ -101,13 +106,13 @@ def backup(folder: Path, target: Path, progress: Progress = lambda done, total: 
     """Copies a store, running or not, as it is at one moment. The copy appears once checked and synced."""
     if not (folder / FILE).is_file():
         raise UserError(f"{folder} is not a station's folder: it has no {FILE}")
-    if target.exists() and (not target.is_dir() or any(target.iterdir())):
+    if target.exists() and (not target.is_dir() or {*target.iterdir()} - {*target.glob(f"{_PARTIAL}*")}):
         raise UserError(f"{target} exists, and is not an empty folder")
-    target.mkdir(parents=True, exist_ok=True)
-    with TemporaryDirectory(dir=target, prefix=".partial-") as partial, _refusing(f"cannot back up {folder}"):
+    with exclusive(target), _afresh(target) as partial, _refusing(f"cannot back up {folder}"):
         copy = Path(partial, FILE)
-        with closing(connect(folder / FILE, "ro")) as source, closing(connect(copy, "rwc")) as db:
-            source.backup(db)
+        with closing(connect(copy, "rwc")) as db:
+            with reading(folder / FILE) as source:
+                source.backup(db)
             _seal(db, folder / FILE)
         findings = verify(copy.parent, progress)
         if findings.faults:
@@ -117,6 +122,13 @@ def backup(folder: Path, target: Path, progress: Progress = lambda done, total: 
         sync(target)
         sync(target.parent)
     return findings.saved
+
+
+def _afresh(target: Path) -> TemporaryDirectory[str]:
+    """Deletes what a backup that was killed has left."""
+    for left in target.glob(f"{_PARTIAL}*"):
+        shutil.rmtree(left)
+    return TemporaryDirectory(dir=target, prefix=_PARTIAL)
 
 
 def _seal(db: sqlite3.Connection, source: Path) -> None:
@@ -137,9 +149,16 @@ def unproved(survivors: Mapping[str, Beat]) -> list[str]:
 
 
 def prepare_replacement(
-    folder: Path, stations: Sequence[str], survivors: Mapping[str, Beat], accept_loss: bool
+    folder: Path,
+    stations: Sequence[str],
+    survivors: Mapping[str, Beat],
+    accept_loss: bool,
+    ask: Ask | None = None,
 ) -> list[str]:
-    """Readies `folder` to take a lost station's place. Returns the doubts that the operator has accepted."""
+    """Readies `folder` to take a lost station's place. Returns the doubts that the operator has accepted.
+
+    Given `ask`, it copies the log, unless two survivors hold it and know of no damage.
+    """
     with _refusing(f"cannot prepare {folder}"), closing(Store(folder)) as store:
         own, state = store.open()
         if not state.lost:
@@ -149,29 +168,71 @@ def prepare_replacement(
                 raise UserError(
                     f"{name} cannot use its store, which may hold saved rounds: see to its disk first"
                 )
-        identity = _agreed({own, *(beat.identity for beat in survivors.values())}, stations)
-        found = [f"{name} has lost data too" for name, beat in survivors.items() if beat.report.state.lost]
+        logs = {str(folder): own} | {name: beat.identity for name, beat in survivors.items()}
+        identity = _agreed(logs, stations)
+        disks = store.disks().merged(beat.disks for beat in survivors.values())
+        lost = [name for name, beat in survivors.items() if beat.report.state.lost]
+        found = [f"{name} has lost data too" for name in lost]
         if found and not accept_loss:
             most = max(state.saved.rounds, *(beat.report.state.saved.rounds for beat in survivors.values()))
             raise UserError(
                 f"a loss of saved rounds cannot be ruled out: {'; '.join(found)}. The first {most:,} rounds"
                 " are at hand. To go on from there, repeat this with --accept-loss"
             )
-        state = state if own else State(saved=Tip.origin(identity))
-        store.write(Write(identity, structs.replace(state, lost=not found)))
+        state = state if own else State(saved=Tip.origin(identity), lost=True)
+        tips = {name: beat.report.state.saved for name, beat in survivors.items() if beat.identity}
+        if ask and tips and sum(beat.sound for beat in survivors.values() if not beat.report.state.lost) < 2:
+            salvage = Salvage(store, identity, state, tips, ask)
+            found += _salvaged(salvage, store, accept_loss)
+            state = salvage.state
+        (name,) = set(stations).difference(survivors)
+        disks = disks.replacing([name, *lost]).adopted_by(name)
+        store.write(Write(identity, structs.replace(state, lost=not lost), disks=disks))
         return found
 
 
-def _agreed(identities: set[Identity | None], stations: Sequence[str]) -> Identity:
-    known = [identity for identity in identities if identity is not None]
+def _salvaged(salvage: Salvage, store: Store, accept_loss: bool) -> list[str]:
+    while chain := salvage.copy():
+        if not accept_loss:
+            raise UserError(
+                f"no station has a sound copy of {chain} {salvage.state.saved.length(chain)}. Put a backup"
+                " that holds it in this folder, and repeat this. Or go on without what is damaged, with"
+                " --accept-loss"
+            )
+        salvage.bridge(chain)
+    if any(chain == "note" for chain, _ in salvage.gaps) and not _has_its_revisions(
+        store, salvage.state.saved
+    ):
+        store.set_aside()
+        raise UserError(
+            "no station has a sound copy of one of the site's revisions, without which the rounds cannot be"
+            " read. Put any backup that was made since that revision in this folder, and repeat this"
+        )
+    return [
+        f"every copy of {chain}{f's {span[0]} to' * (len(span) > 1)} {span[-1]} is damaged"
+        for chain, span in salvage.gaps
+    ]
+
+
+def _has_its_revisions(store: Store, saved: Tip) -> bool:
+    try:
+        revisions = sum(1 for _ in read_revisions(store))
+    except StoreError:
+        return False
+    needed = [revision_of(entry.body) + 1 for entry in store.rounds(saved.rounds - 1, 1)]
+    # The rounds of an earlier release need no revision 0.
+    return max(revisions, 1) >= max(needed, default=0) and not store.has_note(revision_id(revisions + 1))
+
+
+def _agreed(logs: Mapping[str, Identity | None], stations: Sequence[str]) -> Identity:
+    known = list({identity for identity in logs.values() if identity is not None})
     if not known:
         raise UserError(
             "no station holds a log: put a backup in this folder, or begin anew with `oddspan init`"
         )
     if len(known) > 1:
-        raise UserError(
-            "the stations hold logs that were initialised apart: empty the folder of the wrong one"
-        )
+        held = "; ".join(f"{name} holds {identity.title}" for name, identity in logs.items() if identity)
+        raise UserError(f"these logs were initialised apart: {held}. Empty the folder of the wrong one")
     if fault := known[0].mismatch(None, stations):
         raise UserError(f"the cluster {fault}")
     return known[0]

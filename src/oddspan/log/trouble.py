@@ -1,6 +1,7 @@
 """What a station's log says of a trouble that lasts: one line when it begins, and one when it is over."""
 
 import logging
+import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -41,4 +42,13 @@ def lacks_room(path: Path) -> bool:
 def failed_write(path: Path, error: Exception) -> str:
     """SQLite often calls a full disk an I/O error."""
     said = error.strerror if isinstance(error, OSError) else error
-    return f"cannot write {path}: {said}" + (" (its disk has little or no room)" if lacks_room(path) else "")
+    return f"cannot write {path}: {said}{hint(path)}"
+
+
+def hint(path: Path) -> str:
+    """What SQLite does not say about a file that it cannot write."""
+    for each in path.parent, *sorted(path.parent.glob(f"{path.name}*")):
+        with suppress(OSError):
+            if (owner := each.stat().st_uid) != os.geteuid() and not os.access(each, os.R_OK | os.W_OK):
+                return f" ({each} belongs to user {owner}, and this station runs as user {os.geteuid()})"
+    return " (its disk has little or no room)" if lacks_room(path) else ""

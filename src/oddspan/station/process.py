@@ -8,7 +8,9 @@ So a slow disk delays no query, a hard round delays no heartbeat, and neither de
 share only queues and frozen snapshots.
 """
 
+import asyncio
 import gc
+import logging
 import sys
 from collections.abc import Callable, Coroutine
 from contextlib import closing
@@ -20,7 +22,10 @@ from oddspan.net.files import exclusive
 from oddspan.net.process import run_process, together
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
-from oddspan.station.replica_thread import ReplicaThread
+from oddspan.site.model import Site
+from oddspan.station.replica_thread import LogExchanged, ReplicaThread
+
+log = logging.getLogger(__name__)
 
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
@@ -31,15 +36,29 @@ At Python's own 5 ms, a station with 1,000 hosts stops answering for as long as 
 
 def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
     sys.setswitchinterval(SWITCH_S)
-    with exclusive(folder):
-        run_process(name, lambda: _serve(cluster, name, folder, listen))
+    run_process(name, lambda: _live(cluster, name, folder, listen))
 
 
-async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
-    site, names = (
-        load_site(cluster.site, need_readings=False, live=bool(cluster.gateways), lenient=True),
-        cluster.station_names,
-    )
+async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
+    site, task = None, asyncio.current_task()
+    assert task is not None
+    # Each life has a task of its own, as a failure inside one counts there as a cancellation.
+    while not task.cancelling():
+        with exclusive(folder):
+            site = site or load_site(
+                cluster.site, need_readings=False, live=bool(cluster.gateways), lenient=True
+            )
+            try:
+                return await asyncio.create_task(_serve(cluster, name, folder, listen, site))
+            except LogExchanged as exchange:
+                log.warning("%s no longer holds all that this station has served; starting afresh", folder)
+                if exchange.same_digests:
+                    (folder / "derived.sqlite").unlink(missing_ok=True)
+        gc.unfreeze()
+
+
+async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None, site: Site) -> None:
+    names = cluster.station_names
     pair = ReplicaThread(cluster, name, folder, site)
     handlers: dict[Role, Handler] = {"station": pair.handler}
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]

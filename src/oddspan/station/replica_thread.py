@@ -19,11 +19,20 @@ from oddspan.station.worker import Worker
 log = logging.getLogger(__name__)
 
 
+class LogExchanged(Exception):
+    """Every other part of a station counts on a log that only grows, so all of them must start afresh."""
+
+    def __init__(self, same_digests: bool) -> None:
+        self.same_digests = same_digests
+        """Records have changed under their digests, so nothing that was worked out from them can tell."""
+
+
 class ReplicaThread(Worker):
     def __init__(self, cluster: Cluster, name: str, folder: Path, site: Site) -> None:
         super().__init__("replica_node", TICK_S)
+        self._store = Store(folder)
         self.replica_node = ReplicaNode(
-            Store(folder),
+            self._store,
             name,
             cluster.station_names,
             site=site.fingerprint,
@@ -44,7 +53,11 @@ class ReplicaThread(Worker):
     def _step(self) -> Callable[[Endpoint], None] | None:
         before = self.replica_node.status
         sends = self.replica_node.step(time.monotonic())
-        changed = self.replica_node.status != before
+        status, store = self.replica_node.status, self._store
+        emptied = store.emptied_records and status.serving and not status.damage
+        if emptied or (store.exchanged and not status.stalled):
+            raise LogExchanged(store.emptied_records)
+        changed = status != before
         return partial(self._announce, sends, changed) if sends or changed else None
 
     def _announce(self, sends: list[tuple[str, Message]], changed: bool, endpoint: Endpoint) -> None:

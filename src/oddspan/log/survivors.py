@@ -1,0 +1,78 @@
+"""The other stations, as `replace-station` meets them.
+
+It connects as the lost station, but sends no beat, so it counts for nothing. Stations tell their peers
+their state unasked.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from oddspan.errors import UserError
+from oddspan.log.messages import Beat, Chunk, Fetch, Mend, Message, Patch
+from oddspan.log.record import LogRecord
+from oddspan.net.config import Cluster
+from oddspan.net.transport import Endpoint, Handler
+
+
+class Survivors:
+    """The `runner`'s loop runs only while this waits for them."""
+
+    def __init__(
+        self, cluster: Cluster, name: str, round_slots: int, wait_s: float, runner: asyncio.Runner
+    ) -> None:
+        self._name, self._wait_s, self._runner = name, wait_s, runner
+        self._others = [other for other in cluster.station_names if other != name]
+        self._beats: dict[str, Beat] = {}
+        self._answers: dict[str, Chunk | Patch] = {}
+        self._news = asyncio.Event()
+
+        async def dial() -> Endpoint:
+            endpoint = Endpoint(cluster, name, round_slots, {"station": Handler(Message, self._take)})
+            for other in self._others:
+                endpoint.dial(other)
+            return endpoint
+
+        self._endpoint = runner.run(dial())
+
+    def hear(self) -> dict[str, Beat]:
+        def still_hear() -> list[str]:
+            return [peer for peer, beat in self._beats.items() if beat.hears and not beat.stalled]
+
+        if self._waited(lambda: len(self._beats) == len(self._others) and not still_hear()):
+            return dict(self._beats)
+        if still_hear():
+            raise UserError(f"{self._name} is still running, as {still_hear()[0]} hears it: stop it first")
+        silent = " and ".join(other for other in self._others if other not in self._beats)
+        raise UserError(
+            f"every other station must answer, and {silent} did not. If another is gone for good too,"
+            " start it with an empty folder first"
+        )
+
+    def ask(self, peer: str, request: Fetch | Mend) -> tuple[LogRecord, ...]:
+        """Each request is sent once, so an answer cannot be that of an earlier one."""
+        self._runner.get_loop().call_soon(self._endpoint.send, peer, request)
+        if not self._waited(lambda: peer in self._answers):
+            raise UserError(f"{peer} stopped answering: repeat this, and it goes on with its copy")
+        return self._answers.pop(peer).records
+
+    def close(self) -> None:
+        self._runner.run(self._endpoint.close())
+
+    def _take(self, peer: str, message: Message) -> None:
+        if isinstance(message, Beat):
+            self._beats[peer] = message
+        elif isinstance(message, Chunk | Patch):
+            self._answers[peer] = message
+        self._news.set()
+
+    def _waited(self, done: Callable[[], bool]) -> bool:
+        async def wait() -> None:
+            while not done():
+                await self._news.wait()
+                self._news.clear()
+
+        try:
+            self._runner.run(asyncio.wait_for(wait(), self._wait_s))
+        except TimeoutError:
+            return False
+        return True

@@ -1,0 +1,207 @@
+"""`replace-station` beside damaged survivors, and the disks that it has replaced."""
+
+import shutil
+
+import pytest
+
+from harness.log.disk import RealDisk
+from harness.log.stations import Stations
+from harness.log.workload import Rounds
+from oddspan.errors import UserError
+from oddspan.log.decision import Decision
+from oddspan.log.node import ReplicaNode
+from oddspan.log.record import Tip, is_placeholder, placeholder
+from oddspan.log.salvage import LOST
+from oddspan.log.store import Reader, Store
+from oddspan.log.tools import backup, prepare_replacement, verify
+from tests.log.test_store import IDENTITY, all_sound, execute
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Makes stations whose log has a note after every few rounds."""
+    made = []
+
+    def make(names, notes=tuple(f"id{number}" for number in range(6))):
+        disks = {name: RealDisk(tmp_path / name) for name in names}
+        made.append(stations := Stations(names=names, disks=disks))
+        disks["a"].initialise(stations.identity)
+        rounds = Rounds(stations, 0.1)
+        stations.run(2, rounds)
+        for note_id in notes:
+            stations.submit("a", note_id)
+            stations.run(0.4, rounds)
+        return stations, rounds
+
+    yield make
+    for stations in made:
+        stations.kill(*stations.names)
+
+
+def lose(stations, tmp_path, *names):
+    stations.kill(*names)
+    for name in names:
+        (tmp_path / name).rename(tmp_path / f"old-{name}")
+
+
+def replace(stations, tmp_path, name, accept_loss=False):
+    index = stations.names.index(name)
+    nodes = {other: stations.machines[other].replica_node for other in stations.running()}
+    beats = {other: node._beat(index) for other, node in nodes.items()}
+
+    def ask(other, request):
+        return nodes[other]._take(index, request, 0).records
+
+    return prepare_replacement(tmp_path / name, stations.names, beats, accept_loss, ask)
+
+
+def goes_on(stations, rounds):
+    goal = len(stations.rounds) + 20
+    stations.heal()
+    stations.run(6, rounds)
+    return len(stations.rounds) > goal and all(stations.status(name).serving for name in stations.names)
+
+
+@pytest.mark.parametrize("names", ["ab", "abc"])
+@pytest.mark.parametrize(
+    "damage",
+    [
+        {"rounds": "number = 5"},
+        {"rounds": "number = 0"},
+        {"rounds": "number >= 30"},
+        {"rounds": "number BETWEEN 18 AND 29 OR number = 33"},
+        {"notes": "number = 0"},
+        {"notes": "number >= 4"},
+        {"notes": "number IN (1, 2)", "rounds": "number BETWEEN 18 AND 29"},
+    ],
+    ids=str,
+)
+def test_only_what_no_survivor_can_read_is_lost_and_only_once_that_is_accepted(
+    cluster, tmp_path, names, damage
+):
+    stations, rounds = cluster(names)
+    lose(stations, tmp_path, *names[1:])
+    stations.run(0.1)
+    reader, lost = Reader(tmp_path / "a"), {}
+    before = {"rounds": reader.rounds(0, 999), "notes": reader.notes(0, 999)}
+    for table, rows in damage.items():
+        lost[table] = {row[0] for row in execute(tmp_path / "a", f"SELECT number FROM {table} WHERE {rows}")}
+        execute(tmp_path / "a", f"UPDATE {table} SET body = x'00', digest = x'01' WHERE {rows}")
+    for name in names[2:]:
+        stations.start(name)
+        stations.run(5)
+    with pytest.raises(UserError, match="--accept-loss"):
+        replace(stations, tmp_path, "b")
+    assert any("is damaged" in doubt for doubt in replace(stations, tmp_path, "b", accept_loss=True))
+
+    # The check of every step knows no loss, so it begins again with the log as it is now.
+    stations.rounds, stations.notes = (
+        Reader(tmp_path / "b").rounds(0, 999),
+        Reader(tmp_path / "b").notes(0, 999),
+    )
+    assert goes_on(stations, rounds)
+    for name in names:
+        assert verify(tmp_path / name).faults == []
+        for table, records in before.items():
+            now = getattr(Reader(tmp_path / name), table)(0, len(records))
+            changed = [new for new, old in zip(now, records, strict=True) if new != old]
+            assert {each.number for each in changed} == lost.get(table, set())
+            assert all(map(is_placeholder, changed))
+            assert table == "notes" or {Decision.decode(each.body).reason for each in changed} <= {LOST}
+
+
+def test_a_backup_in_the_new_folder_supplies_what_the_survivor_cannot_read(cluster, tmp_path):
+    stations, rounds = cluster("ab")
+    backup(tmp_path / "a", tmp_path / "copy")
+    stations.run(1, rounds)
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "DELETE FROM rounds WHERE number = 5")
+    (tmp_path / "copy").rename(tmp_path / "b")
+    assert replace(stations, tmp_path, "b") == []
+    assert goes_on(stations, rounds)
+    assert Reader(tmp_path / "a").rounds(5, 1) == stations.rounds[5:6]
+
+
+def test_a_station_that_cannot_copy_past_damage_says_so(cluster, tmp_path):
+    stations, _ = cluster("ab")
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "DELETE FROM rounds WHERE number = 5")
+    stations.start("b")
+    stations.run(3)
+    assert "the log of a is damaged" in stations.status("b").reason
+
+
+def test_a_placeholder_is_checked_like_any_record():
+    tip = Tip.origin(IDENTITY)
+    record = placeholder(tip.next_round(b"body"), b"digest")
+    assert tip.precedes(record) and tip.after([record]).round_digest == b"digest"
+    flipped = (bytes((*record.body[:at], record.body[at] ^ 1, *record.body[at + 1 :])) for at in range(47))
+    assert not any(type(record)(0, record.previous, b"digest", body).intact for body in flipped)
+    assert not type(record)(0, record.previous, b"other", record.body).intact
+
+
+@pytest.mark.parametrize("old", "bc")
+def test_an_old_disk_with_rounds_whose_loss_was_accepted_is_refused_and_kept(cluster, tmp_path, old):
+    stations, rounds = cluster("abc")
+    stations.isolate("a")
+    stations.run(4, rounds)
+    held = stations.status("a").rounds
+    assert len(stations.rounds) > held + 5
+    lose(stations, tmp_path, "b", "c")
+    del stations.rounds[held:]
+    stations.cuts = set()
+    stations.start("b")
+    stations.run(5)
+    assert replace(stations, tmp_path, "c", accept_loss=True)
+    stations.start("c")
+    assert stations.run_until(lambda: all(stations.status(name).serving for name in "abc"), 5) is not None
+
+    stations.kill(old)
+    shutil.rmtree(tmp_path / old)
+    saved = verify((tmp_path / f"old-{old}").rename(tmp_path / old)).saved
+    stations.start(old)
+    with pytest.raises(UserError, match="replace-station"):
+        stations.run(1)
+    stations.kill(old)
+    stations.isolate(old)
+    stations.start(old)
+    with pytest.raises(UserError, match="replace-station"):
+        stations.step()
+    stations.kill(old)
+    assert verify(tmp_path / old).saved == saved
+
+    shutil.rmtree(tmp_path / old)
+    assert goes_on(stations, rounds) and all_sound(stations, rounds, tmp_path)
+
+
+def test_a_station_that_was_only_paused_is_not_heard_beside_its_replacement(cluster, tmp_path):
+    stations, rounds = cluster("abc")
+    machine = stations.machines["a"]
+    twin, machine.replica_node = machine.replica_node, None
+    stations.run(3, rounds)
+    machine.disk = RealDisk(tmp_path / "new" / "a")
+    assert replace(stations, tmp_path / "new", "a") == []
+    assert goes_on(stations, rounds)
+
+    stations.kill("a", "c")
+    stations.run(2)
+    stations.machines["b"].replica_node.receive("a", twin._beat(1))
+    stations.step()
+    assert "a runs on a disk that was replaced" in stations.status("b").reason
+    twin.receive("b", stations.machines["b"].replica_node._beat(0))
+    with pytest.raises(UserError, match="replace-station"):
+        twin.step(1e7)
+    twin.close()
+
+
+def test_a_replacement_starts_whatever_its_site_folder_has_become(cluster, tmp_path):
+    stations, _ = cluster("abc")
+    lose(stations, tmp_path, "b", "c")
+    stations.start("b")
+    stations.run(5)
+    beats = {name: stations.machines[name].replica_node._beat(2) for name in "ab"}
+    assert prepare_replacement(tmp_path / "c", "abc", beats, True)
+    node = ReplicaNode(Store(tmp_path / "c"), "c", "abc", site="revised", sensors=10, channels=1)
+    node.step(0)
+    assert node.status.identity == stations.identity
+    node.close()
