@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from harness.log.stations import BrokenPromise
 from harness.scenes import event, power, unreached
-from harness.sites import edit_site, random_readings, write_site
+from harness.sites import edit_site, random_mesh, random_readings, write_site
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.collect import values
@@ -21,6 +21,8 @@ from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.post import parcels
 from oddspan.mesh.post.letters import Calibration, Letter
 from oddspan.sim.local import play
+from oddspan.sim.share import Share, Staging
+from oddspan.site.history import History
 from oddspan.site.load import load_site
 from tests.mesh.patches import rewritten, watched
 
@@ -171,6 +173,17 @@ def test_a_mesh_that_becomes_much_deeper_is_installed_afresh(tmp_path):
     result = play(load_site(site.folder))
     assert "every node is installed afresh" in result.history.revisions[1].changes[-1]
     assert {each.status for each in result.decisions[2 + PROMISED_ROUNDS :]} == {"complete"}
+
+
+def test_flash_is_laid_out_for_the_timing_of_its_own_revision(tmp_path):
+    """A host that has run since revision 0 must write what one writes that has just started."""
+    links = random_mesh("strip", 300, degree=12)[1]
+    write_site(tmp_path, random_readings(300, 4), [*links, *{(s, 300) for s in range(0, 300, 9)} - {*links}])
+    edit_site(tmp_path, tmp_path / "revisions/2", links=lambda rows: rows[: len(links)])
+    first, deeper = History.played(load_site(tmp_path)).sites
+    assert deeper.timed is deeper
+    running = Share(deeper, Staging("detector"), Share(first, Staging("detector")))
+    assert running.installer.commission() == Share(deeper, Staging("detector")).installer.commission()
 
 
 readings = st.none() | st.integers(-(2**31), 2**31 - 1)

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Set
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Final
 
 import numpy as np
@@ -13,6 +13,8 @@ from oddspan.mesh.planned.install import Kit as PlannedKit
 from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS
 from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
+from oddspan.mesh.routing.commission import Graph
+from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.settings import Settings
 from oddspan.net.health import hops_and_parents
 from oddspan.net.life import MOST_HOPS
@@ -20,6 +22,10 @@ from oddspan.site.model import Site
 
 FLASH_VERSION: Final = 3
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
+
+
+def _lay_out(settings: Settings, site: Site, graph: Graph) -> dict[int, Flash]:
+    return Kit(settings, site.timed.extent).lay_out(graph)
 
 
 class Installer:
@@ -36,7 +42,7 @@ class Installer:
         self._firmware = (
             PlannedKit(settings, site.timed.extent) if settings.protocol == "planned" else self.kit
         )
-        self._editions: Editions = before._editions if before else Editions(site, self.kit.lay_out)
+        self._editions: Editions = before._editions if before else Editions(site, partial(_lay_out, settings))
         self._edition = self._editions.of(site) if before else self._editions.current
         self._addresses = site.addresses(nodes).tolist()
         gateways, sensors = nodes[nodes >= site.sensors], nodes[nodes < first.sensors]

@@ -26,7 +26,7 @@ from oddspan.mesh.routing.offers import Neighbourhood
 from oddspan.site.model import Site
 from oddspan.site.survey import Survey
 
-Commission = Callable[[Graph], dict[int, Flash]]
+Commission = Callable[[Site, Graph], dict[int, Flash]]
 Ports = dict[int, int]
 """Of one node, by its neighbours' addresses."""
 Ints = NDArray[np.int64]
@@ -66,7 +66,9 @@ class Layout:
         return self._graphs.get(row) or self._graphs.setdefault(row, self._graph(row))
 
     def flash(self, row: int) -> dict[int, Flash]:
-        return self._flash.get(row) or self._flash.setdefault(row, self._layouts.commission(self.graph(row)))
+        return self._flash.get(row) or self._flash.setdefault(
+            row, self._layouts.commission(self.site, self.graph(row))
+        )
 
     def around(self, sensor: int) -> Neighbourhood | None:
         """None for a sensor that is not there, or has no path."""
