@@ -42,6 +42,8 @@ def with_hosts(cluster, count, **changes):
 class Desk:
     def __init__(self, cluster, site, name="a", term=2):
         self.desk, self.decisions, self.answers = gateway_desk(cluster, site), [], []
+        self.health = {}
+        """As the desk last had it, since it forgets a host that has left."""
         self.desk.lead(term, 0)
         handler = Handler(
             HostToStation, self.receive, down=lambda peer: self.desk.peer_down(host_index(peer))
@@ -51,6 +53,7 @@ class Desk:
     def receive(self, peer, report):
         self.answers += report.told
         self.desk.receive(host_index(peer), report, time.monotonic())
+        self.health |= self.desk.health
         replies, decisions = self.desk.drain(time.monotonic())
         self.decisions += decisions
         for host, reply in replies:
@@ -102,7 +105,7 @@ def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_proces
     assert desk.decisions == alone.decisions
     assert (whole.airtime, whole.total_uc.tolist()) == (alone.meters.airtime, alone.meters.total_uc.tolist())
     assert all(whole.trace(round).tolist() == alone.meters.trace(round).tolist() for round in range(7))
-    assert sum(health.sensors for health in desk.desk.health.values()) == 120
+    assert sum(health.sensors for health in desk.health.values()) == 120
 
 
 def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, cluster):
@@ -115,7 +118,7 @@ def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, clust
     async def main():
         async with desk_of(cluster, site) as desk, asyncio.timeout(120):
             await serve(cluster, site, 0)
-            return desk.desk.health[0]
+            return desk.health[0]
 
     health, meters = asyncio.run(main()), Part.load(cluster.folder(host_name(0)))
     *others_uc, rebooted_uc = sorted(meters.total_uc / meters.rounds)
