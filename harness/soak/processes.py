@@ -131,7 +131,7 @@ class SimulatedDesk(desk_thread.DeskThread):
         self._front = SimpleNamespace(status=replica_node.status, gateways=0, decide=decide)
         self.revisions = Revisions(replica_node, site)
         pair = SimpleNamespace(
-            replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None
+            replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None, busy_s=0
         )
         super().__init__(cluster, site, pair)
         self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})

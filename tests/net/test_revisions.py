@@ -1,10 +1,14 @@
 """Peers come to the log's revisions, from wherever they are."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 from msgspec import structs
 
 from harness.sites import edit_site, random_site, with_cells
+from oddspan.log.election import Duty
+from oddspan.log.status import Status
 from oddspan.mesh.wire import Answer
 from oddspan.net import revisions
 from oddspan.net.config import Cluster, Station
@@ -12,6 +16,7 @@ from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.revisions import AHEAD_S, Dispatch, Follower
 from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
+from oddspan.station import desk_thread
 from oddspan.station.pacing import gateway_desk
 
 
@@ -60,6 +65,22 @@ def test_a_station_that_may_only_be_behind_takes_nothing_away(site, whole, secon
     follower = following(history_of(site, 1, 2))
     converse(Dispatch(history_of(site, 1)), follower, seconds, whole)
     assert follower.history.site.revision == 2
+
+
+@pytest.mark.parametrize(("busy_s", "kept"), [(0, {None, 1}), (1.2, {None})])
+def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s, kept):
+    """Its status still says that it leads, while the other two go on and save a revision."""
+    log, peer, replies = History.begin(site), history_of(site, 1), []
+    node = SimpleNamespace(status=Status("a", pair=("a", "b"), duty=Duty(3, 0)))
+    known = SimpleNamespace(tend=lambda *_: log)
+    pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=busy_s)
+    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
+    thread = desk_thread.DeskThread(cluster, site, pair)
+    for now_s in range(6):
+        monkeypatch.setattr(desk_thread, "time", SimpleNamespace(monotonic=lambda now_s=now_s: now_s))
+        thread.handler.message(cluster.peer_names[0], report_of(peer, 100 * now_s))
+        thread._step()(SimpleNamespace(send=lambda _, reply: replies.append(reply)))
+    assert {reply.kept for reply in replies} == kept
 
 
 def test_the_leader_sends_again_what_another_station_took_away(site):

@@ -24,6 +24,8 @@ from oddspan.station.worker import Worker
 TICK_S: Final = 0.25
 BATCH_S: Final = 0.1
 """With hundreds of peers, reports are taken this often. Waking the thread for each was most of its work."""
+FRESH_S: Final = 1.0
+"""A replica node that hangs for longer, as on its disk, may have lost its pair without knowing."""
 
 
 class DeskThread(Worker):
@@ -85,7 +87,7 @@ class DeskThread(Worker):
             desk.follow_log(status.rounds, duty.next_round, status.absent)
         if identity := status.identity:
             desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s)
-        desk.saving, faults = bool(status.pair), []
+        desk.saving, faults = bool(status.pair) and self._pair.busy_s < FRESH_S, []
         for _ in range(len(self._reports)):
             peer, report, arrived_s, arrived_wall_s = self._reports.popleft()
             try:
