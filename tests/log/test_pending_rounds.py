@@ -122,6 +122,31 @@ def test_a_holder_that_stays_away_costs_a_stated_time_and_its_verdicts_are_kept(
     assert "came too late to be saved" in caplog.text
 
 
+@pytest.mark.parametrize("every_s", [15, 40])
+def test_the_wait_for_a_dead_station_does_not_begin_anew_with_each_leader(every_s):
+    stations, gateway = outage(14)
+    stations.kill("a")
+    saved, began_s = len(stations.rounds), stations.now_s
+    while stations.run_until(lambda: len(stations.rounds) > saved, every_s, gateway) is None:
+        assert stations.now_s - began_s < 2 * LEAST_WAIT_S
+        (leader,) = [stations.machines[name] for name in "bc" if stations.status(name).leader == name]
+        leader.paused = True
+        stations.run(2.5, gateway)
+        leader.paused = False
+    assert stations.now_s - began_s >= LEAST_WAIT_S - 1
+
+
+def test_time_without_a_pair_is_no_part_of_the_wait():
+    stations, gateway = outage(14)
+    stations.run(10, gateway)
+    stations.isolate("b")
+    stations.run(2 * LEAST_WAIT_S, gateway)
+    stations.cuts -= {("b", "c"), ("c", "b")}
+    stations.run(20, gateway)
+    stations.heal()
+    assert all_saved(stations, gateway)
+
+
 @pytest.mark.parametrize("stored", [False, True])
 def test_a_station_whose_disk_stays_full_hands_over_its_verdicts(stored):
     stations, gateway = judging()

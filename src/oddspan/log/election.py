@@ -89,8 +89,9 @@ class Election:
         # Just after a station fell silent, this one has overheard all that the other had not yet decided.
         recent = absent and self._now_s - self._whole_s < SILENCE_S
         heard_from = max(self._frontiers.get(peer, 0) for peer in absent) if recent else None
-        leading = replica.role is Role.LEADER
-        self.patience.tick(self._now_s, replica.state.saved.rounds, leading, bool(absent), heard_from)
+        leading, saved = replica.role is Role.LEADER, replica.state.saved.rounds
+        backlog = bool(self.pair) and self.horizon > saved
+        self.patience.tick(self._now_s, saved, leading, bool(absent), heard_from, backlog)
         echoes = (beat.poll_echo or (None, 0) for beat in self.beats.values() if beat.standing)
         self.patience.answered(
             min((poll * (start == replica.start) for start, poll in echoes), default=math.inf)

@@ -25,6 +25,8 @@ class Patience:
         self._now_s = self._saved_s = self._until_s = now_s
         self._doubted_s = -math.inf
         self._since_s: float | None = None
+        self._waited_s = 0.0
+        """For how long a pair has held rounds back since the last was saved, under whichever leader."""
         self._saved = self._given_up = self._doubtful = self._vouched = 0
         self._asked: tuple[int, int] | None = None
         """An open poll, and the horizon when it began."""
@@ -33,10 +35,17 @@ class Patience:
         self.long = False
         """A backlog is being held up."""
 
-    def tick(self, now_s: float, saved: int, leading: bool, absent: bool, heard_from: int | None) -> None:
-        """From the round `heard_from` on, no absent station can have heard more than this one."""
+    def tick(
+        self, now_s: float, saved: int, leading: bool, absent: bool, heard_from: int | None, backlog: bool
+    ) -> None:
+        """From the round `heard_from` on, no absent station can have heard more than this one.
+
+        With a `backlog`, this station is in a pair that has rounds to save.
+        """
+        if backlog and absent:
+            self._waited_s += min(now_s - self._now_s, GRACE_S)  # Time in which it was paused is no wait.
         if saved != self._saved:
-            self._saved_s = now_s
+            self._saved_s, self._waited_s = now_s, 0.0
         if saved != self._saved or not leading:
             self._since_s = None
         self._now_s, self._saved, self._absent, self._heard_from = now_s, saved, absent, heard_from
@@ -69,10 +78,11 @@ class Patience:
         if self._since_s is None:
             if self._heard_from is not None and doubtful[0] >= self._heard_from and not doubting:
                 return False
-            self._since_s, self._until_s, self._doubtful = now_s, now_s + GRACE_S, 0
+            self._since_s, self._until_s, self._doubtful = now_s - self._waited_s, now_s + GRACE_S, 0
         # Rounds that are refused as they pass come one by one.
         if len(doubtful) > self._doubtful + 1:
-            self._until_s = self._since_s + min(max(LEAST_WAIT_S, self._since_s - self._saved_s), MOST_WAIT_S)
+            wait_s = min(max(LEAST_WAIT_S, self._since_s - self._saved_s), MOST_WAIT_S)
+            self._until_s = max(self._until_s, self._since_s + wait_s)
         self._doubtful = len(doubtful)
         if not self._absent:
             return False
