@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from harness.sites import random_site
 from oddspan.errors import DecodeError
@@ -275,3 +276,11 @@ def test_a_host_that_is_gone_no_longer_counts_as_reporting(desk):
         tell(desk, host, 0, 0, health=Gauge(host, sensors, sensors).report(0, 1, 10, charge_uc, charge_uc))
     desk.peer_down(0)
     assert list(desk.health) == [1]
+
+
+def test_hosts_report_at_the_last_call_of_a_round_that_still_waits(cut):
+    desk, home, _ = cut
+    tell(desk, home, 3, 300, told=[structs.replace(answer(0, 0), mending=True)])
+    call = tell(desk, home, 28, 2800)[0][home].call
+    assert 2800 < call < ROUND - 50
+    assert [len(tell(desk, home, 29, slot)[1]) for slot in (call - 1, call)] == [0, 1]

@@ -35,7 +35,7 @@ class StationToHost(StationToGateway):
     grant: Slot = 0
     pace: Slot = 0
     call: Slot = 0
-    """A host should report as soon as it reaches this slot, as the round is then refused."""
+    """A host should report as soon as it reaches this slot, as the station then stops waiting."""
 
 
 class Heard(Struct, array_like=True, tag="heard"):

@@ -246,7 +246,7 @@ class Conductor:
         return self._due - round((1 - REFUSAL_CALL) * self._round_slots)
 
     @property
-    def _last_call(self) -> int:
+    def last_call(self) -> int:
         """The slot after which a paced round waits only for a first Answer from a gateway that is up."""
         return self._due - round((1 - LAST_CALL) * self._round_slots)
 
@@ -261,7 +261,7 @@ class Conductor:
             return not awaited
         if awaited <= this.held:
             return self._now >= max(map(self._held_until, awaited))
-        if self._now < self._last_call and not all(map(self._overdue, awaited)):
+        if self._now < self.last_call and not all(map(self._overdue, awaited)):
             return False
         this.late |= awaited
         return True
@@ -283,7 +283,7 @@ class Conductor:
         return before.get(gateway, self._round_slots) if before else 0
 
     def _held_until(self, gateway: int) -> int:
-        return self.refusal_call if gateway in self._round.late else self._last_call
+        return self.refusal_call if gateway in self._round.late else self.last_call
 
     def _sound(self) -> dict[int, ParsedAnswer]:
         return {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}

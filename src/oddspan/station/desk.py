@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Final, Generic, NamedTuple, TypeVar
 
+import numpy as np
 from msgspec import structs
 
 from oddspan.api.backend import Wanted
@@ -74,14 +75,18 @@ class Desk(ABC, Generic[Report, Reply]):
         self._peers = len(cluster.peer_names)
         self._assign_gateways()
         self._connected: set[int] = set()
+        """The gateways whose Answers it could judge."""
         self._due: set[int] = set()
         """Peers that are owed a reply."""
 
     def _assign_gateways(self) -> None:
-        self._peer_of = peer_of(self._cluster, self._history.site)
+        site = self._history.site
+        self._peer_of = peer_of(self._cluster, site)
         self._gateways_of: dict[int, list[int]] = defaultdict(list)
         for gateway, peer in enumerate(self._peer_of):
             self._gateways_of[peer].append(gateway)
+        self._used = set(np.flatnonzero(site.in_use(site.sensors + np.arange(site.gateways))).tolist())
+        """The gateways that are not retired."""
 
     def follow(self, history: History, judged: int) -> None:
         """As `Succession.follow`. Its revision 0 must be the site that the desk was made for."""
@@ -91,7 +96,7 @@ class Desk(ABC, Generic[Report, Reply]):
 
     @property
     def gateways_up(self) -> int:
-        return len(self._connected)
+        return len(self._connected & self._used)
 
     @property
     def standstill(self) -> str | None:
@@ -131,7 +136,10 @@ class Desk(ABC, Generic[Report, Reply]):
         ):
             raise DecodeError("an answer outside the rounds")
         report.slot = min(report.slot, self._rounds * self._round_slots)
-        self._connected.update(self._gateways_of[peer])
+        if self._history.has(report.revision, report.digest):
+            self._connected.update(self._gateways_of[peer])
+        else:
+            self._connected.difference_update(self._gateways_of[peer])
         if report.health:
             self.health[peer] = report.health
         self._receive(peer, report, now_s)
@@ -174,7 +182,8 @@ class _Gathering:
 class ClockDesk(Desk[Report, Reply]):
     """The cluster's clock is that of the gateway furthest on. One that is two rounds behind is down.
 
-    With no gateway left, peers that have none keep the clock, so that rounds are still refused on time.
+    With no gateway left, peers that have none keep the clock, so that rounds are still refused on time. But
+    no round is refused while a gateway is out of reach and so is a station, which may be judging it.
     """
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
@@ -206,6 +215,8 @@ class ClockDesk(Desk[Report, Reply]):
             return "the readings have ended"
         if not self._running:
             return f"no running {self._role} reaches this station; without any, time stands still"
+        if self._term is not None and self._in_the_dark():
+            return "no gateway reaches this station; a station that is away may be judging the rounds"
         return None
 
     def follow(self, history: History, judged: int) -> None:
@@ -219,6 +230,11 @@ class ClockDesk(Desk[Report, Reply]):
         replies = super()._replies(words, common)
         for peer, reply in replies:
             self._dispatch.fill(peer, reply)
+            # Without a pair it cannot get a revision that it lacks, and another stand-in may have that.
+            if not reply.leads(len(self._cluster.stations)) and peer in self._running:
+                reply.term = (
+                    reply.term if self._running[peer].revision <= self._history.site.revision else None
+                )
         return replies
 
     def lead(self, term: int | None, next_round: int) -> None:
@@ -277,10 +293,10 @@ class ClockDesk(Desk[Report, Reply]):
                 gathering.round = max(gathering.round, report.slot // self._round_slots)
         else:
             self._hear(report.told)
-        gateways = self._gateways_of[peer]
-        if set(gateways).difference(report.dark) or not self._any_running_gateway():
+        gateways = self._used.intersection(self._gateways_of[peer])
+        if gateways.difference(report.dark) or not self._any_running_gateway():
             self._latest = max(self._latest, report.slot)
-            if report.slot > self._clock and (gateways or self._gateways_lost()):
+            if report.slot > self._clock and (gateways or self._gateways_lost()) and not self._in_the_dark():
                 turned = self._ticked and report.slot // self._round_slots > self._clock // self._round_slots
                 self._clock, self._ticked = report.slot, True
                 for other in list(self._gateways_of) if turned else ():
@@ -312,7 +328,7 @@ class ClockDesk(Desk[Report, Reply]):
 
     def _gateways_lost(self) -> bool:
         """Until then other peers keep no clock: nothing need hold them back while a gateway's peer lags."""
-        return not (self._gathering or any(map(self._timely, self._peer_of)))
+        return not (self._gathering or any(self._timely(self._peer_of[each]) for each in self._used))
 
     def _review(self, peer: int) -> None:
         timely = self._timely(peer)
@@ -324,7 +340,12 @@ class ClockDesk(Desk[Report, Reply]):
                 self._conductor.gateway_down(gateway, self._clock)
 
     def _any_running_gateway(self) -> bool:
-        return any(self._peer_of[gateway] in self._running for gateway in self._up)
+        return any(self._peer_of[gateway] in self._running for gateway in self._up & self._used)
+
+    def _in_the_dark(self) -> bool:
+        if not self._unsure or self._any_running_gateway():
+            return False
+        return any(self._peer_of[gateway] not in self._running for gateway in self._used)
 
     def _expect(self, gateway: int) -> None:
         self._up.add(gateway)

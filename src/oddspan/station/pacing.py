@@ -13,6 +13,7 @@ from oddspan.net.config import MAX_SPEED, Cluster
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import REPORT_S, Words
 from oddspan.site.model import Site
+from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.desk import ClockDesk, Desk, PortDesk
 from oddspan.station.turns import Turns
 
@@ -113,5 +114,12 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         if self._running:
             reply.grant = 0 if self._term is None else self._grant[0]
             reply.pace = max(self._latest, self._pace_at(now_s))
-            reply.call = 0 if self._up else self._conductor.refusal_call
+            reply.call = self._call()
         return reply
+
+    def _call(self) -> int:
+        """A host's next report might come only after the round has ended."""
+        if self._up.isdisjoint(self._used):
+            return self._conductor.refusal_call
+        call = self._conductor.last_call
+        return call if call - self._clock <= 3 * REPORT_S * SLOTS_PER_SECOND else 0

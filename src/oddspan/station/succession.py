@@ -69,6 +69,10 @@ class Succession:
     def refusal_call(self) -> int:
         return self._conductor.refusal_call
 
+    @property
+    def last_call(self) -> int:
+        return self._conductor.last_call
+
     def drain(self) -> tuple[list[Word], list[Decision]]:
         words, decisions = list[Word](), list[Decision]()
         while True:
