@@ -6,6 +6,7 @@
 
 **Cause.** The note holds round 0's time, which is a guess until then, and repeats were compared with it.
 
-**Fix.** Only what the request itself holds is compared. It costs nothing.
+**Fix.** Only what the request itself holds is compared. It costs nothing. Their event, which was not listed until round 0,
+now is.
 
-**Test.** `test_works_that_were_planned_before_the_first_round_can_be_sent_again_after_it`. No attempt failed.
+**Test.** `test_works_that_were_planned_before_the_first_round_are_shown_and_can_be_sent_again_after_it`. No attempt failed.

@@ -271,10 +271,11 @@ def test_actions_of_the_last_release_keep_their_events(cluster):
     assert [each["change"] for each in events] == ["shelved", "works_planned", "works_ended"]
 
 
-def test_works_that_were_planned_before_the_first_round_can_be_sent_again_after_it(tmp_path):
+def test_works_that_were_planned_before_the_first_round_are_shown_and_can_be_sent_again_after_it(tmp_path):
     request = {"json": {"sensors": ["S5"], "seconds": 3600}, "headers": {"Idempotency-Key": "once"}}
     with served(small_site(tmp_path), tmp_path) as cluster:
         http.post(f"{cluster.urls[0]}/api/works", **request).raise_for_status()
+        assert [each["change"] for each in get(f"{cluster.urls[0]}/api/events")] == ["works_planned"]
         save_at(cluster, START.timestamp() + 7)
         assert http.post(f"{cluster.urls[0]}/api/works", **request).json()["id"] == 1
 

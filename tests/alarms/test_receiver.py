@@ -123,3 +123,11 @@ def test_an_exempt_host_gets_no_proxy(monkeypatch, exempt):
     monkeypatch.setenv("http_proxy", "http://127.0.0.1:1")
     monkeypatch.setenv("no_proxy", exempt)
     assert route_to(httpx.URL("http://pager.invalid:8080/hook"))["proxy"] is None
+
+
+@pytest.mark.parametrize("retry_after", ["-5", "Wed, 21 Oct 2015 07:28:00 GMT"])
+def test_a_retry_after_that_has_passed_asks_for_no_pause(hook, retry_after):
+    hook.status, hook.headers = 503, {"Retry-After": retry_after}
+    with pytest.raises(Undelivered) as refusal:
+        post(hook.url)
+    assert refusal.value.wait_s == 0

@@ -308,7 +308,7 @@ class Episodes:
         alarm: str | None = None,
     ) -> list[Happening | WorksHappening]:
         """The first `limit` that match or, with `before`, the last. Either way they are in order."""
-        stop = self._first_event(self.rounds)
+        stop = self._first_event(self.rounds + 1)  # Actions before round 0 have that round.
         bindings: dict[str, Any] = {"alarm": alarm, "limit": limit, "after": after}
         bindings["before"] = stop if before is None else min(before, stop)
         clauses = "number > :after AND number < :before"

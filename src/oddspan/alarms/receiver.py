@@ -74,5 +74,6 @@ def _seconds(retry_after: str) -> float:
     """It is a number of seconds or a date. Anything else asks for nothing."""
     with suppress(ValueError, OverflowError):
         date = parsedate_tz(retry_after)
-        return min(mktime_tz(date) - time.time() if date else int(retry_after), LONGEST_WAIT_S)
+        asked_s = mktime_tz(date) - time.time() if date else int(retry_after)
+        return max(0, min(asked_s, LONGEST_WAIT_S))
     return 0
