@@ -1,6 +1,7 @@
 """Real stations that cannot save still tell the webhook, and lose it no saved alarm."""
 
 import resource
+import time
 
 import numpy as np
 import pytest
@@ -86,3 +87,23 @@ def test_a_crack_is_told_while_all_disks_are_full(tmp_path, processes):
         until(lambda: alarm in (each[1] for each in told("raised")))
         assert_exact(site, processes.rounds(cluster["a"]["url"]))
     assert alarm.startswith("outlier-2-")
+
+
+def test_rounds_that_waited_for_a_start_are_numbered_above_all_deliveries_before_it(tmp_path, processes):
+    """No station can tell whether its log has gone back to a backup, and lacks the last numbers."""
+    site = opening_crack(tmp_path)
+
+    def told(change):
+        return [each for each in list(hook.accepted) for c in each["changes"] if c["change"] == change]
+
+    with receiving() as hook:
+        _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--webhook", hook.url, "--no-spare")
+        until(lambda: told("raised"))
+        kill(cluster["b"])
+        waited = until(lambda: told("unsaved_raised"))[0]["changes"][-1]["round"]
+        started_us = time.time_ns() // 1000
+        processes.spawn(cluster["b"]["argv"])
+        (saved, *_) = until(
+            lambda: [each for each in told("raised") if each["changes"][0]["round"] >= waited]
+        )
+    assert saved["sequence"] > started_us

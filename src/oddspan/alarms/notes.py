@@ -56,7 +56,7 @@ class Delivered(Struct, frozen=True, array_like=True, tag=2):
 
 
 class Numbering(Struct, frozen=True, array_like=True, tag=3):
-    """Later deliveries are numbered above this: a leader's clock, in microseconds since 1970.
+    """Later deliveries are numbered above this: a station's clock, in microseconds since 1970.
 
     So their numbers go on rising in a new log, and in one that was restored from a backup.
     """

@@ -15,7 +15,7 @@ of a note until it is saved.
 
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
-from itertools import islice, takewhile
+from itertools import takewhile
 from typing import Final, TypeVar
 
 from msgspec import structs
@@ -29,6 +29,8 @@ from oddspan.log.store import Reader, Write
 
 MAX_WAITING_NOTES: Final = 256
 NOTES_IN_A_BEAT: Final = 16
+OPENING: Final = "opening-"
+"""A note whose id begins so is saved before any round that is still pending."""
 MAX_UNSTORED: Final = 20_000
 """So many drafts wait in memory for a disk that is full: a week of usual rounds. Older ones are dropped."""
 
@@ -195,7 +197,8 @@ class Intake:
 
     @property
     def notes(self) -> tuple[tuple[str, bytes], ...]:
-        return tuple(islice(self._notes.items(), NOTES_IN_A_BEAT))
+        openings_first = sorted(self._notes.items(), key=lambda note: not note[0].startswith(OPENING))
+        return tuple(openings_first[:NOTES_IN_A_BEAT])
 
     def offer(self, first: int) -> Offer:
         drafts = tuple(bounded(self._drafts(first, first + BATCH_ROUNDS)))
@@ -207,6 +210,10 @@ class Intake:
     ) -> tuple[LogRecord, ...]:
         """The records to propose after `tip`. Rounds wait until every station present has made its offer."""
         records: list[LogRecord] = []
+        for note_id, body in self.notes:
+            if note_id.startswith(OPENING):
+                records.append(tip.next_note(note_id, body))
+                tip = tip.after(records[-1:])
         before, holders = self._calendar.saved, [each for each in present if each.frontier > tip.rounds]
         horizon = max([self.pending_end, *(each.frontier for each in holders)])
         drafts = list(self._best_drafts(tip.rounds, horizon, holders))
@@ -221,8 +228,9 @@ class Intake:
             records.append(tip.next_round(body))
             tip = tip.after(records[-1:])
         for note_id, body in self.notes:
-            records.append(tip.next_note(note_id, body))
-            tip = tip.after(records[-1:])
+            if not note_id.startswith(OPENING):
+                records.append(tip.next_note(note_id, body))
+                tip = tip.after(records[-1:])
         return tuple(records)
 
     def _next_dated(self, number: int, chosen: list[Draft]) -> Sighting | None:

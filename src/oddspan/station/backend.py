@@ -2,15 +2,18 @@
 
 import asyncio
 import hashlib
+import time
 from collections.abc import Callable, Sequence
 from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import Final
 
+from oddspan.alarms.notes import Numbering, encode_note
 from oddspan.api.backend import Unavailable, Wanted, WebOptions
 from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
+from oddspan.log.intake import OPENING
 from oddspan.log.record import Entry, Note
 from oddspan.net.config import Address, Cluster
 from oddspan.net.health import HostHealth
@@ -42,6 +45,16 @@ def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
         cluster.webhook,
         cluster.speed == 1 and not cluster.lockstep,
     )
+
+
+def lift_deliveries(pair: ReplicaThread) -> None:
+    """Call this before the replica's first step, so that whoever hears from it also hears this.
+
+    A log that goes back, as to a backup, does so only as stations start. What is saved next is then numbered
+    above all that the webhook has had.
+    """
+    floor = time.time_ns() // 1000
+    pair.replica_node.submit(f"{OPENING}{floor}", encode_note(Numbering(floor)))
 
 
 class StationBackend:

@@ -64,13 +64,15 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]
     # In lockstep the other stations only keep the log, and the rest would be most of their cost.
     if name == names[0] or not cluster.lockstep:
-        from oddspan.station.backend import StationBackend, web_options
+        from oddspan.station.backend import StationBackend, lift_deliveries, web_options
         from oddspan.station.desk_thread import DeskThread
         from oddspan.web.server import serve
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
         handlers[cluster.peer_role] = desk.handler
         parts += [desk.run, lambda _: serve(StationBackend(pair, desk), options)]
+        if cluster.webhook:
+            lift_deliveries(pair)
 
     gc.freeze()
     endpoint = Endpoint(cluster, name, site.round_slots, handlers)
