@@ -5,6 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.sites import with_cells
 from harness.web.fake import decide
 from harness.web.helpers import get, http
 from oddspan.log.values import Value
@@ -108,6 +109,17 @@ def test_an_uncertain_outlier_is_marked_in_the_list_and_the_log_until_it_is_conf
     cluster.save(outliers=MILD, times=ALARM_ROUNDS)
     expect(log_column(log, "words")).to_contain_text(["Confirmed", "Uncertain"])
     expect(alarms(page, "new")).not_to_contain_text("Uncertain")
+
+
+def test_a_hidden_alarms_latest_value_has_the_unit_in_which_it_was_read(cluster, visit):
+    cluster.save(outliers={4: (4000, 100)}, times=ALARM_ROUNDS)
+    table = '[channels.force]\nunit = "kN"\nresolution = 0.01\nk = 3\nthreshold = 0.4\n[channels'
+    moved = with_cells("channel", **{f"S{sensor}": "force" for sensor in range(20)})
+    cluster.edit(toml={"[channels": table}, sensors=moved)
+    cluster.save(outliers={4: (7000, 100)})
+    cluster.save(values=[Value(4, 7000, 1), Value(5, 7001, 1)], times=CLEAR_ROUNDS)
+    listed = alarms(visit(cluster.urls[0]), "new").filter(has_text="S4 strain")
+    expect(listed).to_contain_text("Latest 70.00 kN")
 
 
 def test_an_alarm_that_stands_though_it_is_no_outlier_says_why(cluster, visit):

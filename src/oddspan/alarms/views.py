@@ -43,6 +43,7 @@ class _Outcome(TypedDict):
     ended_by_revision: int | None
     reason: str | None
     value: float | None
+    value_settings: models.ChannelInfo | None
     uncertain: bool
     hidden_by: list[str]
 
@@ -127,12 +128,13 @@ class AlarmViews(Views):
         return self.places(list(islice(members(sensors), NAMED)))
 
     def _outcome(self, rise: Rise, ending: Ending | None, remarks: Remarks | None) -> _Outcome:
-        value, reason, names = None, str(ending) if ending else None, []
+        value, settings, reason, names = None, None, str(ending) if ending else None, []
         if rise.severity == UNFOUNDED:
             reason = _NOT_RAISED
         if remarks:
             then = self.under(remarks.revision)
-            value = then._units(int(then._site.channel_of[rise.alarm.sensor]), remarks.value)
+            index = int(then._site.channel_of[rise.alarm.sensor])
+            value, settings = then._units(index, remarks.value), then.channels[index]
             names = [self.under()._site.names[sensor] for sensor in remarks.hiders]
             if remarks.hiding:
                 some = ", ".join(names[:_NAMED_HIDERS]) + " and others" * (len(names) > _NAMED_HIDERS)
@@ -141,6 +143,7 @@ class AlarmViews(Views):
             ended_by_revision=ending.revision if ending else None,
             reason=reason,
             value=value,
+            value_settings=settings,
             uncertain=remarks is not None and remarks.uncertain,
             hidden_by=names,
         )

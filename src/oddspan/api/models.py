@@ -330,9 +330,9 @@ class Alarm:
     `settings` are the channel's when the reading was taken. An alarm that was `ended_by_revision` has the
     `reason` in words.
 
-    `value` is an outlier's latest. It is `uncertain` until a round has proved that no unreached sensor could
-    make it ordinary. One that stands though it is no longer an outlier says why in `reason`, and names the
-    sensors that it is `hidden_by`.
+    `value` is an outlier's latest, and was read under `value_settings`. The alarm is `uncertain` until a round
+    has proved that no unreached sensor could make it ordinary. One that stands though it is no longer an
+    outlier says why in `reason`, and names the sensors that it is `hidden_by`.
     """
 
     id: str
@@ -358,6 +358,7 @@ class Alarm:
     uncertain: bool = False
     hidden_by: list[str] = field(default_factory=list)
     raised_for: int = 1
+    value_settings: ChannelInfo | None = None
 
 
 @dataclass(frozen=True)
@@ -417,6 +418,7 @@ class Change:
     settings: ChannelInfo | None = field(default=None, kw_only=True)
     ended_by_revision: int | None = field(default=None, kw_only=True)
     value: float | None = field(default=None, kw_only=True)
+    value_settings: ChannelInfo | None = field(default=None, kw_only=True)
     uncertain: bool = field(default=False, kw_only=True)
     hidden_by: list[str] = field(default_factory=list, kw_only=True)
     place: Place | None = field(default=None, kw_only=True)

@@ -22,7 +22,7 @@ Row = tuple[str | int | float | None, ...]
 _ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
 _SUBJECT: Final[dict[str, type]] = {"kind": str, "severity": int, "sensors": int, "sensor": str}
 _SUBJECT.update(channel=str, value=float, distance=float, unit=str, threshold=float, reason=str)
-_LATEST: Final[dict[str, type]] = {"latest_value": float, "uncertain": bool}
+_LATEST: Final[dict[str, type]] = {"latest_value": float, "uncertain": bool, "latest_unit": str}
 COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "flags": _ROUND
     | {"channel": str, "query": str, "rank": int, "sensor": str}
@@ -83,12 +83,12 @@ def value_rows(rounds: Iterable[RoundValues]) -> Iterator[Row]:
 def event_row(event: Event) -> Row:
     head = event.number, event.round, event.time, event.change, event.alarm
     action = event.escalated, event.shelved, event.operator, event.comment
-    return *head, *_subject(event), *action, event.value, event.uncertain
+    return *head, *_subject(event), *action, *_latest(event)
 
 
 def alarm_row(alarm: Alarm) -> Row:
     head = alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round
-    return *head, *_subject(alarm), alarm.value, alarm.uncertain
+    return *head, *_subject(alarm), *_latest(alarm)
 
 
 def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
@@ -96,6 +96,10 @@ def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
         head = each.revision, each.round, each.time, "; ".join(each.changes), each.comment
         ended = None if each.ended_alarms is None else " ".join(each.ended_alarms)
         yield from ((*head, *astuple(channel), each.operator, ended) for channel in each.channels)
+
+
+def _latest(of: Alarm | Change) -> Row:
+    return of.value, of.uncertain, of.value_settings.unit if of.value_settings else None
 
 
 def _subject(of: Alarm | Change) -> Row:

@@ -39,11 +39,10 @@ function latest({ place }, newest) {
 
 function aboutOutlier(alarm, { newest }) {
   const { id, escalated } = alarm;
-  const channel = newest?.channels[alarm.channel]?.settings ?? alarm.settings;
   const now = alarm.cleared === null && latest(alarm, newest);
   return [
     sensorTitle(alarm, alarm.place),
-    now ? `Latest ${outlierWords(now)}` : isHidden(alarm) && alarm.value !== null && `Latest ${measure(alarm.value, channel)}`,
+    now ? `Latest ${outlierWords(now)}` : isHidden(alarm) && alarm.value !== null && `Latest ${measure(alarm.value, alarm.value_settings)}`,
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
     escalated && [
       h("strong", null, "Raised again"),
