@@ -8,7 +8,7 @@ from msgspec import structs
 
 from harness.damaged_sites import DamagedSite
 from harness.sites import with_cells, write_site
-from harness.web.fake import Log, as_watched, decide_exactly, served
+from harness.web.fake import Log, as_watched, decide, decide_exactly, served
 from harness.web.helpers import answered, http, small_site
 from oddspan.alarms.outliers import STARVED_ROUNDS
 from oddspan.alarms.rehearsal import alarmed_sensors
@@ -21,7 +21,7 @@ HANGERS, DECK, SLACK = 30, 20, 8
 FIVE = [2, 5, 11, 14, 17]
 
 
-@pytest.mark.parametrize("seed", [*range(30), 1122])
+@pytest.mark.parametrize("seed", [*range(30), 1122, 2010, 2376, 2847, 3670])
 def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is_made_up(tmp_path, seed):
     assert list(DamagedSite(tmp_path, seed).play()) == []
 
@@ -139,6 +139,47 @@ def test_five_hangers_that_lose_little_do_not_clear_when_a_sixth_joins_them(tmp_
     rows[:, [*FIVE, SLACK]] = 5990
     rows[5:, FIVE], rows[20:, SLACK] = 5700, 5700
     assert Played(tmp_path, rows, named=FIVE).cleared == {}
+
+
+def test_a_hanger_that_leaves_the_only_crowd_to_hide_others_alarms_though_their_distance_was_short(tmp_path):
+    rows = bridge(60, deck=0)
+    rows[5:, FIVE], rows[10:, 20], rows[30:, SLACK] = 4000, 4300, 4000
+    assert Played(tmp_path, rows, named=[SLACK]).active[SLACK] == "hides"
+
+
+def test_lone_spikes_do_not_raise_a_hidden_alarm_again(tmp_path):
+    rows = hidden_in_the_deck(80)
+    rows[40::10, SLACK] = 1900
+    assert Played(tmp_path, rows, named=[SLACK]).rises[-1] == (17, SLACK)
+
+
+def mass_revision(rows):
+    """Every sensor gets a new zero in round 10. Three have their letters at once, and the rest take turns."""
+    sensors = rows.shape[1]
+    zeros = with_cells("zero", **{f"S{sensor}": "5" for sensor in range(sensors)})
+    gone = {10 + turn: [(3, sensors - 2 * turn)] for turn in range(6)}
+    return {"edits": {10: {"sensors": zeros}}, "gone": gone}
+
+
+def test_the_few_that_have_their_letters_raise_no_alarm_for_looking_sparse(tmp_path):
+    rows = bridge(30)
+    assert Played(tmp_path / "letters", rows, **mass_revision(rows)).rises == []
+    assert len(Played(tmp_path / "outage", rows, gone=mass_revision(rows)["gone"]).rises) >= 3
+
+
+def test_damage_during_a_large_revision_alarms_once_the_letters_are_through_or_have_stopped(tmp_path):
+    rows = bridge(30)
+    rows[10:, 0] = 9000
+    assert Played(tmp_path / "through", rows, **mass_revision(rows)).rises == [(16, 0)]
+    stopped = mass_revision(rows) | {"gone": during(10, 30, (10, HANGERS + DECK))}
+    assert Played(tmp_path / "stopped", rows, **stopped).rises == [(13, 0)]
+
+
+def test_an_incomplete_round_that_heard_a_sensor_ends_its_absence(tmp_path):
+    site, tracker = small_site(tmp_path), Tracker()
+    tracker.take(decide(site, 0, unreached=[(4, 5)]), site)
+    (run,) = tracker.take(decide(site, 1, status="incomplete"), site).ended
+    assert run == ("unreached", 4, 5, 0, 0)
 
 
 RENAMED = {

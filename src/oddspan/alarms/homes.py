@@ -71,6 +71,8 @@ class Home(Struct, omit_defaults=True):
     """If it became an outlier without moving, the sensors that read like it before."""
     warmth: Warmth = field(default_factory=Warmth)
     proved: bool = False
+    sudden: bool = False
+    """Nobody went missing as it became an outlier, so no return explains that."""
     relieved: bool = False
     """Its listings ended in the round in which missing sensors returned."""
     cause: Cause | None = None
@@ -160,7 +162,7 @@ class Home(Struct, omit_defaults=True):
         if self.span or not self.is_near(self.first.place, threshold):
             return False
         reunited = sum(each.sensor in self.company for each in near) >= k
-        return reunited or (self.relieved and not self.proved and not joined)
+        return reunited or (self.relieved and not (self.proved or self.sudden or joined))
 
     def has_come(self, other: Value, threshold: int) -> bool:
         """Whether that sensor has moved here: it was heard in `last`, when only outliers could lie here."""

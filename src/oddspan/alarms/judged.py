@@ -83,7 +83,7 @@ class Judged:
 
     @cached_property
     def missing_by_channel(self) -> list[int]:
-        return _by_channel(self.site, self.missing)
+        return count_by_channel(self.site, self.missing)
 
     def channel(self, sensor: int) -> int:
         return int(self.site.channel_of[sensor])
@@ -138,7 +138,7 @@ class Judged:
         return {Span(low, high): count for low, high, count in groups if count > settings.k}
 
 
-def _by_channel(site: Site, sensors: Ranges) -> list[int]:
+def count_by_channel(site: Site, sensors: Ranges) -> list[int]:
     channels = np.concatenate([site.channel_of[:0], *(site.channel_of[a:b] for a, b in sensors)])
     counts: list[int] = np.bincount(channels, minlength=len(site.channels)).tolist()
     return counts
@@ -146,4 +146,4 @@ def _by_channel(site: Site, sensors: Ranges) -> list[int]:
 
 @lru_cache(4)
 def _sizes(site: Site) -> list[int]:
-    return _by_channel(site, site.roster)
+    return count_by_channel(site, site.roster)

@@ -7,7 +7,8 @@ from msgspec import Struct, field
 
 from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.revised import Terms
-from oddspan.log.decision import Ranges
+from oddspan.alarms.warmth import LEAP
+from oddspan.log.decision import Outlier, Ranges
 from oddspan.log.values import Value
 
 MEMORY_ROUNDS: Final = 120
@@ -25,7 +26,7 @@ class Origins(Struct, omit_defaults=True):
     counts: dict[str, list[tuple[Span, int]]] = field(default_factory=dict)
     """For the others, while relays count them in full, each crowd of the last round and its readings."""
     missing: Ranges = field(default_factory=list)
-    """From that round."""
+    """From the last round that had a verdict."""
 
     def remember(self, round: Judged, suspect: Container[int]) -> None:
         number = round.decision.round
@@ -39,11 +40,11 @@ class Origins(Struct, omit_defaults=True):
                 self.recent[sensor] = number, before
         if round.decision.status not in ("complete", "partial"):
             return
-        counted, self.counts = self.counts, {}
+        counted, self.counts, self.missing = self.counts, {}, round.missing
         for index, channel in enumerate(round.site.channels):
             due = channel.name in counted or not number % _RECOUNT_ROUNDS
             if due and self.plain.get(channel.name) is False and (counts := _full_counts(round, index)):
-                self.counts[channel.name], self.missing = [*counts.items()], round.missing
+                self.counts[channel.name] = [*counts.items()]
 
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
@@ -58,6 +59,10 @@ class Origins(Struct, omit_defaults=True):
             losers += heirs * (now[heirs[0]] < count)
         return _narrow(losers[0], round, channel) if len(losers) == 1 else None
 
+    def is_sudden(self, first: Outlier, round: Judged) -> bool:
+        """Whether it has come to lie far from the others with no change in who is missing."""
+        return self.missing == round.missing and first.distance >= LEAP * round.threshold(first.sensor)
+
     def before(self, sensor: int, round: Judged) -> float | None:
         seen, value = self.recent.get(sensor, (0, None))
         return value if seen >= round.decision.round - MEMORY_ROUNDS else None
@@ -70,10 +75,11 @@ class Origins(Struct, omit_defaults=True):
         )
         return [each for each in near if round.channel(each) == round.channel(sensor)]
 
-    def survey(self, round: Judged, suspect: Collection[int]) -> None:
+    def survey(self, round: Judged, suspect: Collection[int], odd: Container[int]) -> None:
         """A channel's first whole view decides. Later, damage could pass for a crowd, or break one up.
 
-        So only a channel without any suspect sensor gets another chance.
+        So only a channel without any suspect sensor gets another chance. `odd` are the suspects that
+        make no crowd. The others may have been listed only because one of theirs was missing.
         """
         if round.decision.status not in ("complete", "partial"):
             return
@@ -87,7 +93,7 @@ class Origins(Struct, omit_defaults=True):
                 continue
             listed = round.decision.channels[index].threshold
             if round.bands(index) and (spare == channel.k or all(len(round.near(o)) < spare for o in listed)):
-                self.plain[channel.name] = len(round.crowds(index, suspect)) == 1
+                self.plain[channel.name] = len(round.crowds(index, odd)) == 1
 
     def lone_crowd(self, round: Judged, channel: int, crowds: list[Span]) -> Span | None:
         """The one in which all sound sensors of the channel belong, if the round shows such a crowd."""

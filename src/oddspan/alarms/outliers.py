@@ -11,6 +11,7 @@ from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.origins import Origins
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
+from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, ranges
 from oddspan.log.values import Value
 from oddspan.site.nearest import nearest
@@ -86,7 +87,7 @@ class Outliers(Episodic, tag=4):
         self.valued |= bool(round.decision.values)
         self.homes = {sensor: home for sensor, home in self.homes.items() if sensor in timed}
         suspect = {*timed, *round.listed}
-        self.origins.survey(round, suspect)
+        self.origins.survey(round, suspect, {*round.listed, *(s for s, h in self.homes.items() if h.proved)})
 
         @cache
         def crowds(channel: int) -> tuple[list[Span], Span | None]:
@@ -106,6 +107,7 @@ class Outliers(Episodic, tag=4):
             if sensor not in judged or not (sensor in self.courses or home.hider):
                 continue
             home.see_unlisted(round.missing)
+            self.returns.pop(sensor, None)
             if known := round.values.get(sensor):
                 around = crowds(round.channel(sensor))
                 for hider in self._see_value(known, round, *around):
@@ -166,6 +168,10 @@ class Outliers(Episodic, tag=4):
             or (home.starved and not home.away and (home.unlisted >= delay or not self.valued))
         ]
 
+    def has_leapt(self, outlier: Outlier, round: Judged) -> bool:
+        before = self.origins.before(outlier.sensor, round)
+        return before is not None and abs(outlier.value - before) >= LEAP * round.threshold(outlier.sensor)
+
     def reset(self, sensor: int) -> None:
         home = self.homes[sensor]
         home.vouched, home.away, home.starved = home.place, False, 0
@@ -218,6 +224,7 @@ class Outliers(Episodic, tag=4):
         )
         left = self.origins.left(round, round.channel(sensor)) if before is None else None
         home.find(before, crowds, lone if proved else None, left if proved else None)
+        home.sudden = self.origins.is_sudden(first, round)
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
@@ -231,9 +238,15 @@ class Outliers(Episodic, tag=4):
         if not stayed:  # Its last listing shows nothing about another place, even if it should return.
             home.last = home.last._replace(missing=[(0, round.site.sensors)])
             home.cause = home.cause if home.cause in OWN_CAUSES else None
+        hides = self._hides_damage(known, near, crowds, threshold)
+        if hides and home.cause == "threshold":
+            home.cause = None
         come = list(self._come(home, known, near, round)) if stayed else []
+        # All that were never listed once lay in the only crowd, so those that lie here have left it.
+        if (outside := lone is not None and lone.gap(known.value) > (1 + LEAP) * threshold) and home.proved:
+            come = near
         joined = any(each.sensor not in self.homes or self.homes[each.sensor].hider for each in come)
-        if home.is_excused(near, joined, round.site.channels[channel].k, threshold):
+        if not outside and home.is_excused(near, joined or hides, round.site.channels[channel].k, threshold):
             home.vouched = home.first.place
         home.away = not (self._is_let_off(sensor, round) or home.holds(known.value, crowds, lone, threshold))
         home.hiding = "hides" if home.hider else "joined" if come else home.why_hidden(lone, threshold)
@@ -242,6 +255,13 @@ class Outliers(Episodic, tag=4):
         if sensor in self.remarks:
             self.note_value(known, round)
         return come if home.away else []
+
+    def _hides_damage(self, known: Value, near: list[Value], crowds: list[Span], threshold: int) -> bool:
+        """Whether it reads like proved damage and no sound crowd, which no return or threshold excuses."""
+        alarmed = (each.sensor for each in near if each.sensor in self.courses)
+        return all(crowd.gap(known.value) > threshold for crowd in crowds) and any(
+            self.homes[each].proved and self.courses[each].size >= threshold for each in alarmed
+        )
 
     def _come(self, home: Home, known: Value, near: list[Value], round: Judged) -> Iterator[Value]:
         """If nothing is left where its nearest readings were, a load has moved their whole crowd."""

@@ -19,6 +19,8 @@ from oddspan.site.model import Channel, Site, ranges_of
 
 SETTLING_ROUNDS: Final = 10
 """A revision has reached the sensors by then, so an outlier need no longer be `certain` to be confirmed."""
+LETTER_ROUNDS: Final = 3
+"""Sensors are taken to await their letters until none has had one for so many rounds."""
 
 Cause = Literal[
     "retired", "some_retired", "channel", "zero", "threshold", "k", "resolution", "peers", "capacity"

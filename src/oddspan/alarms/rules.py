@@ -23,9 +23,9 @@ from msgspec import Struct, field
 
 from oddspan.alarms.former import guesses_homes, has_first_rules, has_former_rules
 from oddspan.alarms.former.outliers import FormerOutliers, FormerTerms
-from oddspan.alarms.judged import Judged, Return
+from oddspan.alarms.judged import Judged, Return, count_by_channel
 from oddspan.alarms.outliers import Outliers, Reading, Remarks
-from oddspan.alarms.revised import SETTLING_ROUNDS, Ending, Terms
+from oddspan.alarms.revised import LETTER_ROUNDS, SETTLING_ROUNDS, Ending, Terms
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.works import Schedule
 from oddspan.log.decision import Decision, Explanation, members, ranges
@@ -123,6 +123,10 @@ class Tracker(Struct, omit_defaults=True):
     endings: dict[str, Ending] = field(default_factory=dict)
     """By id, for the active alarms that a revision has put in doubt."""
     schedule: Schedule = field(default_factory=Schedule)
+    waiting: list[Range] = field(default_factory=list)
+    """The sensors that a revision has changed, and that have not been heard since."""
+    waited: int = 0
+    """The rounds since one of them was."""
 
     def take(self, decision: Decision, site: Site, explain: Callable[[], Explanation] | None = None) -> Step:
         """`site` is under the decision's revision. Rounds that are skipped count as unknown.
@@ -229,6 +233,8 @@ class Tracker(Struct, omit_defaults=True):
         self.revision = site.revision
         self.schedule.revise(site)
         self.outliers.carry_over(terms)
+        if isinstance(self.outliers, Outliers):
+            self.waiting, self.waited = ranges((), [*self.waiting, *terms.moved.ranges]), 0
         roster = [(start, stop, True) for start, stop in site.roster]
         for kind, timers in self.timers.items():
             self.timers[kind] = _joined(
@@ -307,11 +313,34 @@ class Tracker(Struct, omit_defaults=True):
                 sensor not in self.outliers.courses or counts[sensor] + 1 >= round.site.alarms.off_rounds
             ):
                 further.append((sensor, sensor + 1, Condition.UNKNOWN))
+        last_step = (round.site.alarms.on_rounds - 1) * ABSENCES_TO_FORGET
+        held = {sensor for sensor in self._sparse(round) if counts.get(sensor, 0) >= last_step}
+        if held:
+            listed = [(a, b, Condition.UNKNOWN if a in held else said) for a, b, said in listed]
         return (
             [(a, b, said or more or unlisted) for a, b, said, more in overlay(listed, further)]
             if further
             else listed
         )
+
+    def _sparse(self, round: Judged) -> list[int]:
+        """Those without an alarm that may be listed only because others still await a revision's letters."""
+        outliers, decision = self.outliers, round.decision
+        if not self.waiting or decision.status == "refused" or not isinstance(outliers, Outliers):
+            return []
+        cut = overlay(_said(self.waiting, []), _said(decision.unreached, []))
+        still = ranges((), [(a, b) for a, b, waiting, unreached in cut if waiting and unreached])
+        self.waited = self.waited + 1 if still == self.waiting else 0
+        self.waiting = still if self.waited < LETTER_ROUNDS else []
+        waiting, channels = count_by_channel(round.site, self.waiting), round.site.channels
+        return [
+            sensor
+            for sensor, outlier in round.listed.items()
+            if not (round.proves(outlier) or sensor in outliers.courses or outliers.has_leapt(outlier, round))
+            and 0
+            < waiting[channel := round.channel(sensor)]
+            >= channels[channel].k - len(round.near(outlier))
+        ]
 
     def _follow_outlier(self, alarm: AlarmId, round: Judged, step: Step) -> None:
         sensor, number, site = alarm.sensor, round.decision.round, round.site

@@ -330,9 +330,9 @@ class Alarm:
     `settings` are the channel's when the reading was taken. An alarm that was `ended_by_revision` has the
     `reason` in words.
 
-    `value` is an outlier's latest, and was read under `value_settings`. The alarm is `uncertain` until a round
-    has proved that no unreached sensor could make it ordinary. One that stands though it is no longer an
-    outlier says why in `reason`, and names the sensors that it is `hidden_by`.
+    `value` is an outlier's latest, and was read under `value_settings`. The alarm is `uncertain` until a
+    round has proved that no unreached sensor could make it ordinary. One that stands though it is no longer
+    an outlier says why in `reason`, and names the sensors that it is `hidden_by`.
     """
 
     id: str
