@@ -93,7 +93,7 @@ def test_each_revision_reads_by_its_own_settings(folder, tmp_path):
     ("line", "complaint"),
     [
         ("interval_seconds = 600", "interval_seconds cannot become 600"),
-        ('time_format = "%Y-%d-%mT%H:%M:%SZ"', "outside the log's rounds"),
+        ("first_row = 14", "6 rounds of 3600 s in place of 7"),
     ],
 )
 def test_settings_that_need_other_rounds_are_refused(folder, tmp_path, line, complaint):
@@ -101,3 +101,49 @@ def test_settings_that_need_other_rounds_are_refused(folder, tmp_path, line, com
         History.begin(load_site(folder, lenient=True)).draft(
             files_of(stating(folder, tmp_path / "new", line))
         )
+
+
+def revised_by(history, folder):
+    return history.then(history.draft(files_of(folder)))
+
+
+@pytest.mark.parametrize("zone", [2, -2])
+@pytest.mark.parametrize("in_the_folder", [False, True])
+def test_a_revised_time_zone_dates_the_same_records_anew(folder, tmp_path, zone, in_the_folder):
+    (folder / "readings.csv").write_text((folder / "readings.csv").read_text().replace("Z", ""))
+    first = History.begin(load_site(folder, lenient=True)).revisions[0]
+    new = stating(folder, folder if in_the_folder else tmp_path / "new", f'time_zone = "{zone:+03}:00"')
+    site = revised_by(History.begin(load_site(folder, lenient=True), first), new).site
+    assert [site.readings([0])(hour)[0] for hour in HOURS] == [60 * hour for hour in HOURS]
+    assert [site.time_of(hour).hour for hour in HOURS] == [(hour - zone) % 24 for hour in HOURS]
+
+
+def test_the_folder_says_how_to_read_its_file_until_a_revision_does(folder, tmp_path):
+    """Up to version 0.2.0 only the folder did, so a log may lack what is needed."""
+    first = History.begin(load_site(folder, lenient=True)).revisions[0]
+    other = stating(folder, tmp_path / "new", "missing = [60]")
+    history = History.begin(load_site(stating(folder, folder, "missing = [120]"), lenient=True), first)
+    values = [[site.readings([0])(hour)[0] for hour in (1, 2)] for site in revised_by(history, other).sites]
+    assert_array_equal(values, [[60, np.nan], [np.nan, 120]])
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_a_gauge_that_cannot_be_read_costs_the_others_nothing_under_revised_settings(
+    folder, tmp_path, running
+):
+    (folder / "readings.csv").write_text("round,S0,S1,S2,S3,N\n1,1,1,1,1,1\n2,120,2,2,2,ERR\n")
+    new = stating(folder, tmp_path / "new", "missing = [1]")
+    history = History.begin(load_site(folder, lenient=True)).then(Revision(1, files_of(new)))
+    if running:
+        history.site.readings([0])
+    site = history.then(Revision(2, files_of(added(new, new)))).site
+    assert_array_equal([site.readings([0, NUMBER])(each) for each in (1, 2)], [[np.nan] * 2, [120, np.nan]])
+
+
+def test_records_that_came_too_late_for_the_rounds_are_noted(folder, tmp_path):
+    history = History.begin(load_site(folder, lenient=True))
+    history.site.readings([0])
+    with (folder / "readings.csv").open("a") as file:
+        file.write("2027-03-03T00:00:00Z,N,1\n")
+    history = revised_by(history, added(folder, tmp_path / "new"))
+    assert "outside the log's rounds: 1" in "".join(history.check_readings())

@@ -92,6 +92,18 @@ def test_a_real_gateway_keeps_its_row_and_a_renamed_one_takes_over_its_own(site)
     assert peer_of(cluster, load_site(site.folder.parent / "edit", need_readings=False)) == [0]
 
 
+@pytest.mark.parametrize("retired", [True, False])
+def test_a_renamed_gateway_keeps_its_row_though_a_lower_one_is_free(site, retired):
+    history = History.begin(site)
+    if retired:
+        files = files_of(site, gateways=lambda rows: rows[1:], links=renaming(G0="G1"))
+        history = history.then(history.draft(files))
+    rename = renaming(G0="E" if retired else "W", G1="E")
+    files = files_of(site, gateways=lambda rows: rename(rows[retired:])[::-1], links=rename)
+    revised = history.then(history.draft(files)).site
+    assert revised.names[revised.sensors + revised.gateway_in(1)] == "E"
+
+
 def test_a_gateway_that_has_no_process_is_a_warning(site):
     assert "G1 cannot connect" in tended(site, Cluster("", STATIONS, gateways=1)).warning
     assert tended(site, Cluster("", STATIONS, gateways=3)).warning is None
@@ -140,6 +152,21 @@ def test_an_edit_of_the_folder_does_not_undo_its_played_revisions(site):
     revision = history.draft(history.folder_files())
     assert revision.changes == ("channel strain, threshold: from 40 to 50",)
     assert history.then(revision).has_folder()
+
+
+def test_an_edit_of_a_played_revision_counts_and_one_of_the_file_that_it_replaces_is_named(site):
+    (played := site.folder / "revisions/1/sensors.csv").parent.mkdir(parents=True)
+
+    def zero(value, path):
+        edit_site(site.folder, site.folder.parent / "edit", sensors=with_cells("zero", S0=value))
+        (site.folder.parent / "edit/sensors.csv").replace(path)
+        return load_site(site.folder)
+
+    first, second = History.played(zero(5, played)).revisions
+    history = History.begin(zero(6, played), first).then(second)
+    assert not history.has_folder() and not history.overruled()
+    history = History.begin(zero(7, site.folder / "sensors.csv"), first).then(second)
+    assert history.overruled() == ["sensors.csv"]
 
 
 def test_a_check_that_is_stopped_is_not_blamed_on_the_files(site):

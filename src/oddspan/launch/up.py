@@ -80,8 +80,11 @@ def _edits(site: Site, folder: Path, tell: Callable[[str], None]) -> Revision | 
         elif marker.read_bytes().strip() != site.fingerprint.encode():
             raise UserError(f"{folder} {ANOTHER_SITE}")
         return None
-    for note in _skipped(longest.site, folder):
+    redated = site.settings.readings != longest.site.settings.readings
+    for note in () if redated else _skipped(longest.site, folder):
         tell(note)
+    for name in longest.overruled():
+        tell(f"Note: the edit of {name} is not in force, as a played revisions/ROUND/ replaces it; edit that")
     if longest.has_folder():
         if not longest.has_folder(latest := longest.site.revision):
             cure = "to go back, use `oddspan revise`"

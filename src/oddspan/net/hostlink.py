@@ -26,6 +26,8 @@ class HostToStation(GatewayToStation):
     """It would like to hear of every new grant."""
     pace: Slot = 0
     """The slot that its wall clock says it should have reached."""
+    dated: str = ""
+    """How its readings date the rounds under that revision, if they do."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)

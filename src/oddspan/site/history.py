@@ -68,7 +68,7 @@ class History:
 
     def check_readings(self) -> list[str]:
         """As `Site.check`, for what the later revisions read."""
-        revised = [site for before, site in pairwise(self.sites) if _reads_anew(site, before)]
+        revised = [(before, site) for before, site in pairwise(self.sites) if _reads_anew(site, before)]
         return self.site.recording.check(revised) if self.site.recording else []
 
     @property
@@ -133,7 +133,22 @@ class History:
 
     def has_folder(self, since: int = 0) -> bool:
         """Whether the folder has no edit that the log's revisions from `since` on lack."""
-        return self.matches(self.local.files, since) or self.matches(self.folder_files(), since)
+        whole, saved = (
+            self.folder_files(),
+            {data for each in self.revisions for data in each.files.packed.values()},
+        )
+        # A played revision lies on top of whatever was in force, so the whole may never have been.
+        unedited = saved.issuperset(set(whole.packed.values()).difference(self.local.files.packed.values()))
+        return (unedited and self.matches(self.local.files, since)) or self.matches(whole, since)
+
+    def overruled(self) -> list[str]:
+        """The folder's own files that have been edited in vain, as a played revision replaces them."""
+        whole = self.folder_files().packed
+        return [
+            name
+            for name, data in self.local.files.packed.items()
+            if data != whole.get(name) and all(data != each.files.packed.get(name) for each in self.revisions)
+        ]
 
     def matches(self, files: SiteFiles, since: int = 0) -> bool:
         """Whether these files mean the same as those of some revision from `since` on."""
@@ -177,7 +192,7 @@ def _require_readings(site: Site, before: Site) -> None:
     """A full disk stops no revision."""
     if site.recording and _reads_anew(site, before):
         with suppress(NoScratchError):
-            site.recording.check([site])
+            site.recording.check([(before, site)])
 
 
 def _require_sound_k(site: Site, before: Site | None = None) -> None:

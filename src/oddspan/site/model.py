@@ -22,7 +22,7 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.files import SiteFiles, read_script
 from oddspan.site.held import HeldFile
-from oddspan.site.settings import SLOTS_PER_SECOND, Channel, SiteSettings
+from oddspan.site.settings import SLOTS_PER_SECOND, Channel, ReadingsSettings, SiteSettings
 from oddspan.site.survey import Extent, Survey
 
 if TYPE_CHECKING:
@@ -228,6 +228,11 @@ class Site(ABC):
         """The revision whose depth the mesh's timing was made for. Another means that all is reinstalled."""
         return self
 
+    @property
+    def reads_by(self) -> ReadingsSettings:
+        """How this machine's readings file is read."""
+        return self.settings.readings
+
     def installed_after(self, revision: int) -> frozenset[int]:
         return frozenset[int]().union(*(site.installed for site in self.lineage()[revision + 1 :]))
 
@@ -254,6 +259,11 @@ class Site(ABC):
     def interval_s(self) -> float:
         """The readings' time that one round stands for: `round_seconds`, but 3,600 for hourly records."""
         return self.round_seconds
+
+    @property
+    def dating(self) -> str:
+        """Empty if the readings have no dates."""
+        return f"from {self.start.isoformat()}, every {self.interval_s} s" if self.start else ""
 
     def time_of(self, number: int) -> datetime | None:
         """When a round's readings were taken, if they say. Stamp rounds with this, not by `round_seconds`."""

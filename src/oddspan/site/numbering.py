@@ -10,6 +10,7 @@ A Numbering holds only what is new since the one before, so a long history takes
 
 from functools import cached_property
 from itertools import count, filterfalse
+from math import dist
 from typing import Self
 
 import numpy as np
@@ -68,7 +69,7 @@ class Numbering:
             draft.turnover.newcomers,
             edges_of(used).tolist(),
             {address: (x, y, z) for address, (x, y, z) in places},
-            draft._rows(previous, used[draft.sensors :]),
+            draft._rows(previous, listed, numbers),
             draft._anchors(listed, draft.addresses(numbers)),
         )
         return cls(first, before, turnover)
@@ -87,13 +88,19 @@ class Numbering:
         gateways = np.searchsorted(self._gateways, addresses)
         return np.where(np.isin(addresses, self._gateways), self.sensors + gateways, addresses)
 
-    def _rows(self, previous: Site, used: NDArray[np.bool_]) -> list[int]:
-        """A new gateway takes the first row that no other in use has."""
+    def _rows(self, previous: Site, listed: Site, numbers: Ints) -> list[int]:
+        """A new gateway takes the row of the nearest that leaves, or else the first that is free."""
         rows = [*previous.rows, *range(previous.gateways, self.gateways)]
-        was = previous.in_use(previous.sensors + np.arange(previous.gateways))
-        stayed = np.flatnonzero(was & used[: len(was)]).tolist()
-        vacant = filterfalse({rows[gateway] for gateway in stayed}.__contains__, count())
-        for gateway in np.setdiff1d(np.flatnonzero(used), stayed).tolist():
+        was = np.flatnonzero(previous.in_use(previous.sensors + np.arange(previous.gateways))).tolist()
+        own = np.arange(listed.sensors, len(numbers))
+        places = dict(zip((numbers[own] - self.sensors).tolist(), listed.positions(own), strict=True))
+        coming, leaving = places.keys() - was, set(was) - places.keys()
+        left = {gateway: previous.positions([previous.sensors + gateway])[0] for gateway in leaving}
+        for _, new, old in sorted((dist(places[new], left[old]), new, old) for new in coming for old in left):
+            if new in coming and old in leaving:
+                rows[new], coming, leaving = rows[old], coming - {new}, leaving - {old}
+        vacant = filterfalse({rows[gateway] for gateway in places.keys() - coming}.__contains__, count())
+        for gateway in sorted(coming):
             rows[gateway] = next(vacant)
         return rows
 

@@ -1,14 +1,13 @@
 """A folder's readings file, as each revision reads it.
 
-A revision says which sensors are read, and by which `[readings]`. The rounds are always revision 0's, so that
-a round's number stands for one time for as long as the log lasts.
+A revision says which sensors are read, and by which `[readings]`. The rounds are always those of revision 0's
+sensors, so that a round's number stands for one record for as long as the log lasts.
 """
 
 import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import cached_property
 from pathlib import Path
 from typing import IO, Final, NamedTuple
 
@@ -19,9 +18,9 @@ from oddspan.errors import UserError
 from oddspan.site.formats.cache import NoScratchError, cached
 from oddspan.site.formats.roster import Index, Roster
 from oddspan.site.formats.sources import CsvSource, Source
-from oddspan.site.formats.spool import Contents, Spool, SpoolWriter
+from oddspan.site.formats.spool import ANEW, Contents, Spool, SpoolWriter
 from oddspan.site.model import Readings, Site
-from oddspan.site.settings import Channel, SiteSettings
+from oddspan.site.settings import Channel, ReadingsSettings, SiteSettings
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +41,9 @@ class Gauges(NamedTuple):
     @property
     def manner(self) -> str:
         return ascii(self.settings.readings)
+
+    def read_by(self, stated: ReadingsSettings) -> "Gauges":
+        return Gauges(replace(self.settings, readings=stated), self.roster)
 
 
 class Copy:
@@ -88,27 +90,33 @@ class Recording:
     ) -> None:
         self._path, self._own, self._own_copy, self._first = path, own, own_copy, first or own
         self._copies: dict[str, Copy] = {}
+        self._contents: dict[str, Contents] = {}
 
     def begun_with(self, first: Gauges) -> "Recording":
         return Recording(self._path, self._own, self._own_copy, first)
 
-    @cached_property
-    def contents(self) -> Contents:
-        """Revision 0's rounds. A file that has nothing for that revision has the folder's own."""
-        own, (settings, roster) = self._own, self._first
-        if (own.manner, own.names) != (self._first.manner, self._first.names):
-            # Which cells mark no value is for each revision to say.
-            stated = structs.replace(settings.readings, missing=own.settings.readings.missing or [])
-            try:
-                contents = Copy(self._path, Gauges(replace(settings, readings=stated), roster)).spool.contents
-                if contents.heard:
-                    return contents
-            except NoScratchError:
-                raise
-            except UserError as error:
-                log.warning("revision 0 cannot read the readings, so the folder sets the rounds: %s", error)
-        self._copies[own.manner] = copy = self._own_copy()
-        return copy.spool.contents
+    def contents(self, stated: ReadingsSettings) -> Contents:
+        """The rounds of revision 0's sensors. A file that has nothing for them has the folder's own."""
+        # Which cells mark no value has no bearing on the rounds.
+        own, missing = self._own, self._own.settings.readings.missing
+        first = self._first.read_by(structs.replace(stated, missing=missing))
+        if first.manner not in self._contents:
+            contents = None
+            if (own.manner, own.names) != (first.manner, first.names):
+                try:
+                    lenient = first.read_by(structs.replace(stated, missing=missing or []))
+                    contents = Copy(self._path, lenient).spool.contents
+                except NoScratchError:
+                    raise
+                except UserError as error:
+                    log.warning("the log cannot read the file, so the folder sets the rounds: %s", error)
+            if not (contents and contents.heard):
+                copy = self._own_copy()
+                contents = copy.spool.contents
+                if own.manner == first.manner:
+                    self._copies[own.manner] = copy
+            self._contents[first.manner] = contents
+        return self._contents[first.manner]
 
     def values(self, gauges: Gauges, names: Sequence[str]) -> Readings:
         """A saved revision must be played. So what it cannot read is no reading, and the log says why."""
@@ -117,37 +125,47 @@ class Recording:
         except NoScratchError:
             raise
         except UserError as error:
-            log.error("%s; until that is mended, sensors go without readings", error)
-        if gauges.manner == self._first.manner:
-            with suppress(UserError):
-                return (self._copies.get(gauges.manner) or self._copy(self._first)).values(names)
+            log.error("%s; sensors lack readings until that is mended and this host is restarted", error)
+        with suppress(UserError):
+            first = self._first.read_by(gauges.settings.readings)
+            return (self._copies.get(gauges.manner) or self._copy(first)).values(names)
         return lambda number: np.full(len(names), np.nan)
 
-    def check(self, revisions: Collection[Site]) -> list[str]:
-        """Raises UserError if any cannot read its sensors. Returns what the user should be told."""
+    def check(self, revisions: Collection[tuple[Site, Site]]) -> list[str]:
+        """Each after the one before. Raises UserError if any is unfit, or returns notes for the user."""
+        for before, site in revisions:
+            self._require_same_rounds(before, site)
         notices = []
-        for manner in dict.fromkeys(ascii(site.settings.readings) for site in revisions):
-            sites = (site for site in revisions if ascii(site.settings.readings) == manner)
-            alike = _together(site.gauges for site in sites if site.gauges)
-            stated_s = alike.settings.readings.interval_seconds
-            if stated_s not in (
-                None,
-                self._first.settings.readings.interval_seconds,
-                self.contents.interval_s,
-            ):
-                raise UserError(
-                    f"[readings] interval_seconds cannot become {stated_s:g}: a log's rounds all stand for"
-                    " equal times, so that needs a new data folder"
-                )
-            notices += [f"{self._path}: {notice}" for notice in self._copy(alike).spool.contents.notices]
+        for stated in {ascii(site.reads_by): site.reads_by for _, site in revisions}.values():
+            alike = _together(site.gauges for _, site in revisions if site.gauges and site.reads_by == stated)
+            contents = self._copy(alike.read_by(stated)).spool.contents
+            notices += [f"{self._path}: {notice}" for notice in contents.notices]
         return notices
 
+    def _require_same_rounds(self, before: Site, site: Site) -> None:
+        """They may be dated anew."""
+        was, stated_s = before.settings.readings, site.settings.readings.interval_seconds
+        if stated_s not in (None, was.interval_seconds) and stated_s != self.contents(was).interval_s:
+            raise UserError(
+                f"[readings] interval_seconds cannot become {stated_s:g}: a log's rounds all stand for"
+                f" equal times, so {ANEW}"
+            )
+        old, new = self.contents(before.reads_by), self.contents(site.reads_by)
+        if (old.rounds, old.interval_s) != (new.rounds, new.interval_s):
+            raise UserError(
+                f"{self._path}: these [readings] give {_rounds(new)} in place of {_rounds(old)}; {ANEW}"
+            )
+
     def _copy(self, gauges: Gauges) -> Copy:
-        contents, copy = self.contents, self._copies.get(gauges.manner)
+        contents, copy = self.contents(gauges.settings.readings), self._copies.get(gauges.manner)
         if not (copy and copy.numbers.keys() >= set(gauges.names)):
             copy = Copy(self._path, gauges, within=contents)
             self._copies = dict(list(self._copies.items())[1 - KEPT_COPIES :]) | {gauges.manner: copy}
         return copy
+
+
+def _rounds(contents: Contents) -> str:
+    return f"{contents.rounds:,} rounds" + (f" of {contents.interval_s:g} s" if contents.interval_s else "")
 
 
 def _together(revisions: Iterable[Gauges]) -> Gauges:

@@ -15,7 +15,7 @@ from itertools import count
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Struct, msgpack, structs
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
@@ -25,6 +25,7 @@ from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import SPARE_HOPS, Event, Links, Readings, Site, edges_of, within
 from oddspan.site.numbering import Numbering, Turnover
 from oddspan.site.recording import Gauges
+from oddspan.site.settings import ReadingsSettings
 
 log = logging.getLogger(__name__)
 
@@ -103,7 +104,11 @@ class RevisedSite(Site):
         self._regauged: Ints | None = None
         self._effect: _Effect | None = None
         self.recording = (previous or local).recording
+        self._restated: frozenset[str] = earlier._restated if earlier else frozenset()
+        """The settings of `[readings]` that any revision up to this one has changed."""
         if previous:
+            was, now = (structs.asdict(site.settings.readings) for site in (previous, self))
+            self._restated |= {name for name in now if now[name] != was[name]}
             self.lanes = _lanes(previous, [channel.name for channel in self.channels])
             self.lane_count = max(previous.lane_count, max(self.lanes) + 1)
             self._follow(previous, earlier._twin if earlier else previous, effect)
@@ -293,17 +298,23 @@ class RevisedSite(Site):
         fresh = self.in_use(nodes) & (~stays | ((2 * keeps < had) & (has > keeps)) | stranded)
         return frozenset(self.addresses(nodes[fresh]).tolist())
 
+    @cached_property
+    def reads_by(self) -> ReadingsSettings:
+        """The folder describes its own file, in whatever no revision has changed."""
+        restated = {name: getattr(self.settings.readings, name) for name in self._restated}
+        return structs.replace(self._local.settings.readings, **restated)
+
     @property
     def rounds(self) -> int:
-        return self.recording.contents.rounds if self.recording else self._local.rounds
+        return self.recording.contents(self.reads_by).rounds if self.recording else self._local.rounds
 
     @property
     def start(self) -> datetime | None:
-        return self.recording.contents.start if self.recording else self._local.start
+        return self.recording.contents(self.reads_by).start if self.recording else self._local.start
 
     @property
     def interval_s(self) -> float:
-        return (self.recording and self.recording.contents.interval_s) or self.round_seconds
+        return (self.recording and self.recording.contents(self.reads_by).interval_s) or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
@@ -396,7 +407,7 @@ class RevisedSite(Site):
         wanted = self.in_use(nodes) & (nodes < self.sensors)
         names = [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
         if self.recording and self.gauges:
-            return self.recording.values(self.gauges, names)
+            return self.recording.values(self.gauges.read_by(self.reads_by), names)
         return (self._listed if self.settings.bridge else self._local).values_by_name(names)
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:

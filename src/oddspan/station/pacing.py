@@ -85,6 +85,12 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
 
     def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
         """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
+        if report.dated and self._history.has(report.revision, report.digest):
+            own = self._history.sites[report.revision].dating
+            if own not in ("", report.dated):
+                raise DecodeError(
+                    f"its readings run {report.dated}, and this station's {own}; restart both on one file"
+                )
         speed = self._cluster.speed if report.running else MAX_SPEED
         if not self._possible(max(self._furthest(report), report.pace), speed):
             raise DecodeError("a clock that is further on than the log is old")

@@ -270,7 +270,7 @@ class PacedHost(Host):
 
     def _stamped(self, report: HostToStation) -> HostToStation:
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
-        report.log = self._log
+        report.log, report.dated = self._log, self._history.site.dating
         return report
 
     async def _change(self, within_s: float) -> None:

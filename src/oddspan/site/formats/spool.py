@@ -29,7 +29,7 @@ from oddspan.site.formats.times import SECOND_US, as_datetime
 from oddspan.site.model import Readings, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_set
 
-_ANEW: Final = "that needs a new data folder"
+ANEW: Final = "that needs a new data folder"
 _RECORD: Final = np.dtype(
     [("place", "i8"), ("value", "f8"), ("nearness", "u4"), ("row", "u4"), ("stamp", "u4")]
 )
@@ -76,7 +76,7 @@ class SpoolWriter:
     def __init__(
         self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes], within: Contents | None
     ) -> None:
-        self._within, self._beyond = within, False
+        self._within, self._beyond = within, 0
         self._source, self._roster, self._channels, self._file = source, roster, settings.channels, file
         self._sensors = len(roster.zero)
         self._resolution = np.array([channel.resolution for channel in self._channels])[roster.channel_of]
@@ -86,7 +86,7 @@ class SpoolWriter:
             grid = within.timeline if within else None
             self._timed = TimedReadings(source, self._sensors, settings.readings, round_seconds, grid)
         if within and (within.timeline is None) != (self._timed is None):
-            raise UserError(f"{source.path}: rounds cannot begin or cease to go by its times; {_ANEW}")
+            raise UserError(f"{source.path}: rounds cannot begin or cease to go by its times; {ANEW}")
         self._cells = Cells(file, self._timed is not None)
         self._markers = Markers(settings.readings.missing, len(self._channels))
         self._rounds = 0
@@ -101,7 +101,7 @@ class SpoolWriter:
             if self._within:
                 rounds = batch.rounds.clip(0, self._within.rounds - 1)
                 values = np.where((rounds == batch.rounds)[:, None], batch.values, np.nan)
-                self._beyond |= bool((rounds != batch.rounds).any())
+                self._beyond += int(np.count_nonzero(~np.isnan(batch.values[rounds != batch.rounds])))
                 batch = batch._replace(rounds=rounds, values=values)
             self._count_rounds(batch)
             yield self._checked(batch, nearness)
@@ -113,7 +113,7 @@ class SpoolWriter:
             raise UserError(f"{self._source.path} has no readings")
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
         if self._beyond and not contents.heard:
-            raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {_ANEW}")
+            raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")
         if timed := self._timed:
             contents.timeline = timed.timeline
             contents.interval_s = timed.timeline.interval_us / SECOND_US
@@ -134,6 +134,8 @@ class SpoolWriter:
             (self._channels[channel_of[sensor]].name, names[sensor], unit)
             for sensor, unit in self._source.columns.units.items()
         )
+        if self._beyond:
+            notices.append(f"values passed over for lying outside the log's rounds: {self._beyond:,}")
         if self._cells.passed_over:
             notices.append(f"values passed over for one nearer to the round: {self._cells.passed_over:,}")
         if silent := self._rounds - np.count_nonzero(self._round_heard[: self._rounds]):
