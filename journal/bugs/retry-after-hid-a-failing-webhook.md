@@ -13,3 +13,5 @@ makes it 5 s longer. A restart still cuts a pause short: saving it in the log wo
 been replaced.
 
 **Test.** `test_a_long_pause_is_a_stall_that_no_other_leader_cuts_short`, and a case in `deploy/alerts.test.yml`.
+Also `test_a_failing_leader_gives_way_between_the_end_of_a_pause_and_its_next_try`. On real stations with
+`Retry-After: 20`, ten tries under three leaders came 20 to 25 s apart.

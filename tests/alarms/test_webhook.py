@@ -323,3 +323,16 @@ def test_a_first_alarm_waits_for_a_receiver_that_is_down_for_over_a_day(tmp_path
         cluster.start(0)
         eventually(lambda: "outlier-6-2885" in told(hook, "raised"))
     assert told(hook, "raised") == [ALARM, "outlier-6-2885"]
+
+
+def test_a_failing_leader_gives_way_between_the_end_of_a_pause_and_its_next_try(
+    tmp_path, hook, impatient, monkeypatch
+):
+    monkeypatch.setattr(stalls, "FAILING_S", 0.1)
+    monkeypatch.setattr(webhook, "HANDOVER_S", 3600)
+    hook.status, hook.headers = 503, {"Retry-After": "1"}
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: len(hook.refused) == 2)
+        eventually(lambda: not cluster.backends[0].fit)
+        assert len(hook.refused) == 2
