@@ -40,9 +40,7 @@ async def _station(cluster, name, pipe, silence_s, batch, backlog):
     logging.disable()
     election.SILENCE_S = silence_s
     intake.BATCH_ROUNDS = batch
-    replica_node = ReplicaNode(
-        Store(cluster.folder(name)), name, NAMES, site="site", sensors=6000, channels=2
-    )
+    replica_node = ReplicaNode(Store(cluster.folder(name)), name, NAMES, site="site")
     for number in range(backlog):
         replica_node.decide(refused(number, "x" * 1500))
     decided_s = 0.0

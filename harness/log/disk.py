@@ -105,6 +105,11 @@ class FakeStore:
         self.disk.cached, self._peeked = replace(image, chains=chains), False
         return image.identity, image.state
 
+    def head(self):
+        if self.disk.corrupt:
+            raise BrokenStoreError("file is not a database")
+        return self.disk.cached.identity, self.disk.cached.state
+
     def peek(self):
         self._peeked = True
         return self.disk.synced.identity, self.disk.synced.state

@@ -58,8 +58,6 @@ class Stations:
         names="abc",
         *,
         site="site",
-        sensors=10,
-        channels=1,
         replica_node=ReplicaNode,
         disks=None,
         tick_s=TICK_S,
@@ -78,7 +76,7 @@ class Stations:
         self.rounds = []
         self.notes = []
         self.sent_bytes = 0
-        self._site = {"site": site, "sensors": sensors, "channels": channels}
+        self._site = site
         self._replica_node = replica_node
         self._decided = set()
         self._in_flight = []
@@ -162,7 +160,7 @@ class Stations:
             machine.paused, machine.busy_until_s, machine.checked = False, 0.0, {"round": 0, "note": 0}
             machine.clock_offset_s = self.random.uniform(0, 1e6)
             machine.replica_node = self._replica_node(
-                machine.disk.store(), name, self.names, **self._site, new_start=self._new_start
+                machine.disk.store(), name, self.names, site=self._site, new_start=self._new_start
             )
 
     def kill(self, *names):

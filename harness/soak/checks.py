@@ -26,8 +26,8 @@ def _check_round(scenario, decision):
     require(plan.round <= decision.round, f"revision {decision.revision} came early")
     unreached, blank = (_mask(plan, listed) for listed in (decision.unreached, decision.no_reading))
     roster = np.isin(np.arange(plan.sensors), [plan.numbers[sensor] for sensor in plan.roster])
-    if decision.reason == NOBODY_DECIDED and decision.revision:
-        unreached = roster  # The log knows no roster but the first.
+    if decision.reason == NOBODY_DECIDED:
+        unreached = roster  # The leader makes it without knowing the site.
     covered = roster & ~(unreached | blank)
     require(not (unreached & blank).any(), "a sensor is both unreached and without a reading")
     require(not (~roster & (unreached | blank)).any(), "a sensor is listed that is not in the roster")

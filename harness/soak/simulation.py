@@ -59,14 +59,7 @@ class Result:
 class World:
     def __init__(self, scenario, site, tell):
         self.scenario, self.site = scenario, site
-        self.stations = Stations(
-            scenario.seed,
-            scenario.stations,
-            site=site.fingerprint,
-            sensors=site.sensors,
-            channels=len(site.channels),
-            tick_s=TICK_S,
-        )
+        self.stations = Stations(scenario.seed, scenario.stations, site=site.fingerprint, tick_s=TICK_S)
         self.network = Network(self.now_s, self.stations.random)
         self.round_s = scenario.round_seconds / scenario.speed
         self.shelves = {host_name(index): Shelf() for index in range(scenario.hosts)}

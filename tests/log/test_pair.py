@@ -255,7 +255,7 @@ def test_the_best_record_of_each_round_wins_and_gaps_are_refused():
     stations.kill(*"abc")
     stations.heal()
     assert settles(stations)
-    gap = refused(3, NOBODY_DECIDED, SENSORS, 1)
+    gap = refused(3, NOBODY_DECIDED)
     assert stations.decisions() == [incomplete, exact(1, 9), exact(2, 1), gap, exact(4)]
 
 

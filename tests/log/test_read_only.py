@@ -93,7 +93,7 @@ if os.getuid() == 0:
     os.setuid(65534)
 else:
     os.geteuid = lambda: 65534
-ReplicaNode(Store(pathlib.Path(sys.argv[1])), "a", "abc", site="site", sensors=1, channels=1).step(0)
+ReplicaNode(Store(pathlib.Path(sys.argv[1])), "a", "abc", site="site").step(0)
 """
 
 

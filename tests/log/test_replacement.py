@@ -201,7 +201,7 @@ def test_a_replacement_starts_whatever_its_site_folder_has_become(cluster, tmp_p
     stations.run(5)
     beats = {name: stations.machines[name].replica_node._beat(2) for name in "ab"}
     assert prepare_replacement(tmp_path / "c", "abc", beats, True)
-    node = ReplicaNode(Store(tmp_path / "c"), "c", "abc", site="revised", sensors=10, channels=1)
+    node = ReplicaNode(Store(tmp_path / "c"), "c", "abc", site="revised")
     node.step(0)
     assert node.status.identity == stations.identity
     node.close()

@@ -2,16 +2,19 @@
 
 import random
 import shutil
-from contextlib import suppress
+import sqlite3
+from contextlib import closing, suppress
 
 import pytest
 
+from harness.known import known_issue
 from harness.log.disk import RealDisk
 from harness.log.stations import Stations
 from harness.log.workload import exact
 from oddspan.log import tools, transfer
 from oddspan.log.decision import refused
-from oddspan.log.store import FILE, Store, StoreError
+from oddspan.log.node import NOBODY_DECIDED
+from oddspan.log.store import FILE, Reader, Store, StoreError
 
 SECTOR = 4096
 SAVED, NOTES, PENDING = 100, 250, 45
@@ -104,6 +107,37 @@ def test_whichever_sector_of_the_log_is_spoilt_the_station_serves_all_of_it_agai
         # Noise in a page's free space may stay, as nothing reads it.
         assert fill is not bytes or tools.verify(folder / "a").faults == [], sector
         shutil.rmtree(folder)
+
+
+def pending_kept(stopped, folder, sector):
+    shutil.copytree(stopped.closed, folder)
+    spoil(folder / "a" / FILE, sector)
+    stations = stopped.start(folder)
+    assert stations.run_until(lambda: serves_all(stations), 20) is not None
+    stations.kill(*"abc")
+    assert (folder / "a/damaged-1").exists()
+    return sum(each.reason != NOBODY_DECIDED for each in stations.decisions()[SAVED:])
+
+
+def root_of(stopped, name):
+    with closing(sqlite3.connect(f"{(stopped.closed / 'a' / FILE).as_uri()}?immutable=1", uri=True)) as db:
+        ((page, size),) = db.execute(
+            "SELECT rootpage, page_size FROM sqlite_master, pragma_page_size WHERE name = ?", (name,)
+        )
+    return (page - 1) * size // SECTOR
+
+
+def test_a_file_that_is_set_aside_hands_over_the_pending_rounds_that_can_be_read(stopped, tmp_path):
+    assert pending_kept(stopped, tmp_path / "index", root_of(stopped, "notes_by_id")) == PENDING
+    (first,) = Reader(shutil.copytree(stopped.closed / "a", tmp_path / "copy")).drafts(SAVED, 1)
+    page = sector_of(stopped.closed / "a" / FILE, first) // 4
+    assert 0 < pending_kept(stopped, tmp_path / "pending", 4 * page) < PENDING
+
+
+@known_issue("pending rounds are on one disk only, and cannot be found or trusted without these pages")
+@pytest.mark.parametrize("table", ["meta", "pending"])
+def test_pending_rounds_outlast_damage_to_the_pages_that_lead_to_them(stopped, tmp_path, table):
+    assert pending_kept(stopped, tmp_path / "trial", root_of(stopped, table)) == PENDING
 
 
 def test_a_spoilt_write_ahead_log_is_no_worse_than_an_old_disk(stopped, tmp_path):

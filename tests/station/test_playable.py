@@ -48,7 +48,7 @@ def renaming(**names):
 
 
 def tended(site, cluster):
-    stations = Stations(site=site.fingerprint, sensors=site.sensors)
+    stations = Stations(site=site.fingerprint)
     revisions = Revisions(stations.machines["a"].replica_node, site, cluster)
     assert stations.run_until(lambda: revisions.tend(0), 30)
     return revisions

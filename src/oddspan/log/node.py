@@ -35,7 +35,7 @@ from oddspan.log.revisions import revision_id
 from oddspan.log.standin import StandIn
 from oddspan.log.status import Status, hindrance
 from oddspan.log.store import BrokenStoreError, DisplacedStoreError, Span, Store, StoreError, Write
-from oddspan.log.transfer import Transfer
+from oddspan.log.transfer import Transfer, salvage
 from oddspan.log.trouble import Trouble, failed_write
 
 log = logging.getLogger(__name__)
@@ -57,8 +57,13 @@ _REPLACED: Final = (
 )
 
 
+def _refusal(number: int, revision: int) -> bytes:
+    """It lists no sensors or channels, as the station's folder need not be the log's site."""
+    return structs.replace(refused(number, NOBODY_DECIDED), revision=revision).encode()
+
+
 class ReplicaNode:
-    """`sensors` and `channels` are the site's counts, for refusals. `site` is its fingerprint."""
+    """`site` is the fingerprint of the station's folder, which counts only for a log without revision 0."""
 
     def __init__(
         self,
@@ -67,8 +72,6 @@ class ReplicaNode:
         stations: Sequence[str],
         *,
         site: str,
-        sensors: int,
-        channels: int,
         calendar: Calendar | None = None,
         new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
@@ -87,7 +90,6 @@ class ReplicaNode:
         self._index = self._names.index(name)
         self._site = site
         self._calendar = calendar or Calendar()
-        self._counts = sensors, channels
         self._new_start = new_start
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
         self._decisions: deque[Decision] = deque()
@@ -100,6 +102,8 @@ class ReplicaNode:
         self._stand_in: StandIn | None = None
         self._held: Sequence[Draft] = ()
         """The drafts that its disk has not taken."""
+        self._salvaged: dict[Identity, list[Draft]] = {}
+        """The pending rounds of a file that was set aside, until it is known which log the next one holds."""
         self._late = 0
         self._dating_s = float("inf")
         """Since when decisions have waited for sightings."""
@@ -175,7 +179,7 @@ class ReplicaNode:
         self._stuck, self._stand_in = None, None
         self._replica = Replica(self._index, len(self._names), state, self._new_start())
         self._election = Election(self._replica, now_s, self._polls.renew)
-        self._intake = Intake(self._store, self._refusal, self._calendar)
+        self._intake = Intake(self._store, _refusal, self._calendar)
         self._transfer = Transfer(self._store)
         self._calendar.saved = None
         self._intake.saved(self._last_round(state.saved.rounds))
@@ -202,11 +206,6 @@ class ReplicaNode:
         if not self._synced.state.lost and self._disks.outdates(self.status.name, self._disks):
             raise UserError(f"{self._store.path.parent} {_REPLACED}")
 
-    def _refusal(self, number: int, revision: int) -> bytes:
-        """The counts are those of revision 0."""
-        decision = refused(number, NOBODY_DECIDED, *(() if revision else self._counts))
-        return structs.replace(decision, revision=revision).encode()
-
     def _last_round(self, rounds: int) -> list[LogRecord]:
         """The last saved round or, if that is damaged, a sound one not far before."""
         for power in range(rounds.bit_length()):
@@ -217,6 +216,8 @@ class ReplicaNode:
     def _give_up(self, error: StoreError, now_s: float) -> None:
         reason = f"its store cannot be used: {error}"
         self.status = Status(self.status.name, self.status.identity, reason=reason, stalled=True)
+        if isinstance(error, BrokenStoreError):
+            self._salvage()
         if self._open:
             self._held = self._intake.keep()
         self._open, self._retry_s = False, now_s + RETRY_S
@@ -234,6 +235,12 @@ class ReplicaNode:
         except StoreError as further:
             self._stall.report(failed_write(self._store.path, further), _STALLING)
 
+    def _salvage(self) -> None:
+        with suppress(StoreError):
+            identity, state = (self._identity, self._synced.state) if self._open else self._store.head()
+            if identity:
+                self._salvaged.setdefault(identity, []).extend(salvage(self._store, state.saved.rounds))
+
     def _work(self, now_s: float) -> list[tuple[int, Message]]:
         replica, election, intake = self._replica, self._election, self._intake
         sends: list[tuple[int, Message]] = []
@@ -242,6 +249,8 @@ class ReplicaNode:
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
         self._follow_notes()
+        for draft in self._salvaged.pop(self._identity, ()) if self._identity else ():
+            self._add_draft(draft)
         self._take_decisions(now_s)
         intake.saved(replica.unstored)
 

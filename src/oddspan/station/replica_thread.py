@@ -36,8 +36,6 @@ class ReplicaThread(Worker):
             name,
             cluster.station_names,
             site=site.fingerprint,
-            sensors=site.sensors,
-            channels=len(site.channels),
             calendar=Calendar.of(site, lambda: self.revisions.known.site),
         )
         self.revisions = Revisions(self.replica_node, site, cluster)
@@ -55,7 +53,7 @@ class ReplicaThread(Worker):
         sends = self.replica_node.step(time.monotonic())
         status, store = self.replica_node.status, self._store
         emptied = store.emptied_records and status.serving and not status.damage
-        if emptied or (store.exchanged and not status.stalled):
+        if emptied or (store.exchanged and status.identity and not status.stalled):
             raise LogExchanged(store.emptied_records)
         changed = status != before
         return partial(self._announce, sends, changed) if sends or changed else None
