@@ -1,4 +1,4 @@
-# `tune` crashed under alarm rules that were never released
+# `tune` crashed under the new alarm rules
 
 **Found by** CI.
 
@@ -8,6 +8,6 @@
 **Cause.** `alarms/rehearsal.py` gave the rules decisions with one channel's verdict, whatever the site's channels. The released rules
 never looked a verdict up by its channel. The patch's did, and only the generated bridge has several channels among those tests.
 
-**Fix.** The patch is not in the product, and the rehearsal's decisions now have a verdict for each channel.
+**Fix.** The rehearsal's decisions now have a verdict for each channel, and the rules were released with that.
 
 **Test.** Those two tests. No attempt failed.

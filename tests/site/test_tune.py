@@ -3,6 +3,7 @@ import re
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.cli import sites
@@ -101,6 +102,21 @@ def test_a_lasting_loss_is_named_though_every_gauge_has_spells_of_noise(tmp_path
     result = tuned(tmp_path, readings, k=2, threshold=600)
     assert sorted(result.odd) == sorted(result.suggestion.caught) == broken
     assert [trial.false_alarms for trial in result.trials if trial.threshold_steps == 600] == [0]
+
+
+@pytest.mark.parametrize("broken", [12, 30])
+def test_damage_that_many_have_from_the_start_is_not_taken_for_the_healthy_edge(tmp_path, broken):
+    readings = healthy(0, rounds=20)
+    readings[:, :broken] -= 1000 * np.arange(1, broken + 1)
+    result = tuned(tmp_path, readings)
+    assert sorted(result.odd) == sorted(result.suggestion.caught) == list(range(broken))
+
+
+@known_issue("slight damage that was there from the start is taken for the healthy edge")
+def test_slight_damage_from_the_start_is_named(tmp_path):
+    readings = healthy(0, rounds=20)
+    readings[:, 7] = -340
+    assert tuned(tmp_path, readings).odd == [7]
 
 
 def test_the_twins_that_a_broken_hanger_leaves_behind_are_not_odd(tmp_path):

@@ -222,7 +222,10 @@ def _suggest(
     # However many have moved, they are not the healthy edge, unless they are most of the channel.
     steady = order[~moved[order]] if 2 * np.count_nonzero(moved) < len(order) else order
     depth = min(max(10, int(ODD_SHARE * len(steady))), max(len(steady) // 5, 1), len(steady) - 1)
-    edge = max(height[steady[depth]], grain)
+    # A healthy tail falls by about half from any rank to twice that rank. A steeper fall ends the damage.
+    ranked, counts = np.maximum(height[steady], grain), np.arange(depth, len(steady) // 5 + 1)
+    counts = counts[(counts > 0) & (counts + depth < len(steady))]
+    edge = ranked[depth + counts[ranked[counts - 1] >= FENCE * ranked[counts + depth]].max(initial=0)]
 
     def stands_apart(column: int) -> bool:
         since_out = distance[(distance[:, column] >= height[column] / 2).argmax() :, column]
