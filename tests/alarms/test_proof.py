@@ -310,3 +310,15 @@ def test_a_rehearsal_has_a_verdict_for_each_channel_of_the_site(tmp_path, monkey
     monkeypatch.setattr(Tracker, "take", spy)
     assert alarmed_sensors(site, np.array([5]), np.full((3, 1), 99, np.float32), 50) == [5]
     assert shapes == [[[], [5]]] * 3
+
+
+def test_another_channels_missing_readings_do_not_blur_the_crowd_that_a_hanger_has_left(tmp_path):
+    rows, sensors = np.column_stack([bridge(40), np.zeros((40, 10))]), HANGERS + DECK + 10
+    rows[5:20, SLACK], rows[::2, -1] = 7000, np.nan
+    channels = {name: {"k": 5, "threshold": 200} for name in ("strain", "tilt")}
+    links, channel_of = [(s, sensors) for s in range(sensors)], np.arange(sensors) // (HANGERS + DECK)
+    site, tracker = write_site(tmp_path, rows, links, channels=channels, channel_of=channel_of), Tracker()
+    for number, row in enumerate(rows):
+        decision = as_watched(site, decide_exactly(site, number, row), row, wanted(site, tracker, ()).sensors)
+        tracker.take(decision, site)
+        assert (SLACK in tracker.outliers.courses) == (7 <= number < 29)

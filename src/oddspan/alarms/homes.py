@@ -18,10 +18,10 @@ from typing import Final, Literal, NamedTuple, Self
 
 from msgspec import Struct, field
 
-from oddspan.alarms.judged import Span
+from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.revised import Cause
 from oddspan.alarms.warmth import LEAP, Warmth
-from oddspan.log.decision import Outlier, Ranges, ranges
+from oddspan.log.decision import Outlier, Ranges
 from oddspan.log.values import Value
 
 SLACK: Final = 1.5
@@ -133,9 +133,9 @@ class Home(Struct, omit_defaults=True):
         self.unlisted, self.starved, self.away, self.hiding, self.hiders = 0, 0, None, None, []
         self.relieved = self.hider = False
 
-    def see_unlisted(self, missing: Ranges) -> None:
+    def see_unlisted(self, round: Judged, channel: int) -> None:
         if not self.unlisted:
-            self.relieved = ranges((), [*missing, *self.last.missing]) != missing
+            self.relieved = round.has_regained(self.last.missing, channel)
         self.unlisted += 1
         self.starved += 1
 

@@ -108,6 +108,19 @@ class Judged:
             return outlier.certain
         return len(self.near(outlier)) + self.missing_by_channel[channel] < self.site.channels[channel].k
 
+    def has_regained(self, missing: Ranges, channel: int) -> bool:
+        """Whether it has a reading of a sensor of that channel which was `missing` in another round."""
+        return self._has_more(missing, self.missing, channel)
+
+    def lacks_the_same(self, missing: Ranges, channel: int) -> bool:
+        return not (self.has_regained(missing, channel) or self._has_more(self.missing, missing, channel))
+
+    def _has_more(self, these: Ranges, those: Ranges, channel: int) -> bool:
+        def count(spans: Ranges) -> int:
+            return sum(int(np.count_nonzero(self.site.channel_of[a:b] == channel)) for a, b in spans)
+
+        return (both := ranges((), [*these, *those])) != those and count(both) > count(those)
+
     def hears_most(self, channel: int) -> bool:
         return 2 * self.missing_by_channel[channel] < _sizes(self.site)[channel]
 

@@ -49,7 +49,7 @@ class Origins(Struct, omit_defaults=True):
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
         before = self.counts.get(round.site.channels[channel].name)
-        if not before or self.missing != round.missing:
+        if not before or not round.lacks_the_same(self.missing, channel):
             return None
         now, losers = _full_counts(round, channel), list[Span]()
         for was, count in before:
@@ -61,7 +61,8 @@ class Origins(Struct, omit_defaults=True):
 
     def is_sudden(self, first: Outlier, round: Judged) -> bool:
         """Whether it has come to lie far from the others with no change in who is missing."""
-        return self.missing == round.missing and first.distance >= LEAP * round.threshold(first.sensor)
+        far = first.distance >= LEAP * round.threshold(first.sensor)
+        return far and round.lacks_the_same(self.missing, round.channel(first.sensor))
 
     def before(self, sensor: int, round: Judged) -> float | None:
         seen, value = self.recent.get(sensor, (0, None))

@@ -106,7 +106,7 @@ class Outliers(Episodic, tag=4):
         for sensor, home in list(self.homes.items()):
             if sensor not in judged or not (sensor in self.courses or home.hider):
                 continue
-            home.see_unlisted(round.missing)
+            home.see_unlisted(round, round.channel(sensor))
             self.returns.pop(sensor, None)
             if known := round.values.get(sensor):
                 around = crowds(round.channel(sensor))
