@@ -1,19 +1,21 @@
 """The alarms that the saved rounds imply, as docs/alarms.md has it, and whether each station listed those.
 
-It reads verdicts, and no watched values. So it suits a site whose damage does not creep, or reach a crowd.
+The verdicts settle most of that. Where an alarm depends on values too, `outliers.py` judges it.
 """
 
-import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime
-from fractions import Fraction
 from functools import cache
 from itertools import count, takewhile
 
 import numpy as np
 
+from harness.promises.outliers import Claims
 from harness.promises.truth import EXACT
+
+LAG_ROUNDS = 3
+"""By which a station and the clients may differ in the rounds that they know."""
 
 
 @dataclass
@@ -84,18 +86,26 @@ class Growth:
         return False
 
 
-def _escalate(round, now, found, growths, truth):
-    alarms = {truth.names[sensors[0]]: alarm for alarm, sensors in now.items() if alarm.startswith("outlier")}
-    for name, verdict in round["channels"].items():
-        step, threshold = truth.channels[name]["resolution"], truth.channels[name].get("threshold", 0)
-        d = math.ceil(Fraction(str(threshold)) / Fraction(str(step))) or 1
-        for entry in verdict["threshold"]:
-            steps = *np.rint([entry["value"] / step, entry["distance"] / step]), round["round"]
-            if (alarm := alarms.get(entry["sensor"])) in growths:
-                if growths[alarm].doubled(*steps, d, truth.alarms["on_rounds"]):
-                    found[alarm].escalations.append(round["round"])
-            elif alarm:
-                growths[alarm] = Growth(*steps)
+def _listed(round, truth):
+    """By sensor, each outlier's value and distance in steps, and whether it is certain."""
+    entries = (entry for verdict in round["channels"].values() for entry in verdict["threshold"])
+    numbered = ((truth.number[entry["sensor"]], entry) for entry in entries)
+    return {
+        s: (*np.rint(np.array([each["value"], each["distance"]]) / truth.step[s]), each.get("certain"))
+        for s, each in numbered
+    }
+
+
+def _escalate(round, listed, now, found, growths, claims, truth):
+    number = round["round"]
+    for alarm, (sensor, *_) in ((a, its) for a, its in now.items() if a.startswith("outlier")):
+        implied = False
+        if (entry := listed.get(sensor)) and alarm in growths:
+            implied = growths[alarm].doubled(*entry[:2], number, truth.d(sensor), truth.alarms["on_rounds"])
+        elif entry:
+            growths[alarm] = Growth(*entry[:2], number)
+        if found[alarm].raised < number and claims.raised_again(round, truth, sensor, entry, implied):
+            found[alarm].escalations.append(number)
 
 
 def _revise(old, new, timers, growths):
@@ -109,13 +119,15 @@ def _revise(old, new, timers, growths):
 def episodes(history, truth):
     """Every alarm by its id, and how many rounds that was worked out from."""
     found, growths, active, timers, revision = {}, {}, set(), {}, 0
-    numbers = list(takewhile(history.rounds.__contains__, count()))
+    numbers, claims = list(takewhile(history.rounds.__contains__, count())), Claims(history)
     for number in numbers:
         now = {}
         while revision < history.rounds[number]["revision"] and revision + 1 in truth.under:
             revision += 1
             _revise(truth, truth.under[revision], timers, growths)
+            claims.revise(truth, truth.under[revision], number)
             truth = truth.under[revision]
+        listed = _listed(history.rounds[number], truth)
         for kind, (present, absent) in _evidence(history.rounds[number], truth).items():
             on = truth.alarms["on_rounds" if kind == "outlier" else "unreached_rounds"]
             raised, streak = timers.setdefault(kind, (np.full(len(present), -1), np.zeros(len(present))))
@@ -124,6 +136,10 @@ def episodes(history, truth):
                 up, (streak + absent) * ~present, np.maximum(streak + present - absent / 2, 0)
             )
             turned = streak >= np.where(up, truth.alarms["off_rounds"], on)
+            if kind == "outlier":
+                due = turned & np.where(up, absent, present)
+                turned = claims.turns(history.rounds[number], truth, listed, up, streak, due)
+                streak[due & ~turned & ~up] -= 1
             raised[turned], streak[turned] = np.where(up, -1, number)[turned], 0
             for sensor in np.flatnonzero(raised >= 0):
                 name = f"{kind}-{sensor}" if kind == "outlier" else kind
@@ -132,7 +148,7 @@ def episodes(history, truth):
             found[alarm].cleared = number
         for alarm in now.keys() - active:
             found[alarm] = Episode(number, len(now[alarm]))
-        _escalate(history.rounds[number], now, found, growths, truth)
+        _escalate(history.rounds[number], listed, now, found, growths, claims, truth)
         active = set(now)
     return found, len(numbers)
 
@@ -175,3 +191,15 @@ def listings(history, found, rounds):
                 allowed = {"shelved"}
             if state not in allowed and (listing["whole"] or state != "closed"):
                 yield "alarms", f"{who} shows {alarm} as {state}, not as {' or '.join(sorted(allowed))}"
+
+
+def refusals(history, found):
+    """An action gets 409 only if its alarm was raised again while it was on its way."""
+    asked = {event["comment"]: event for event in history.events["act"] + history.events["shelving"]}
+    for event in history.events["ack"] + history.events["try"] + history.events["shelved"]:
+        if event["code"] == 409:
+            act = asked[event["comment"]]
+            first, last = history.newest_before(act["t"]), history.newest_before(event["t"])
+            rises = found[act["alarm"]].escalations if act["alarm"] in found else ()
+            if not any(first - LAG_ROUNDS <= each <= last + LAG_ROUNDS for each in rises):
+                yield "answers", f"refused, though {act['alarm']} was not raised again just then: {event}"

@@ -57,6 +57,7 @@ def judge(truth, history, faults, speed):
         *rules.answers(history),
         *rules.nothing_lost(history),
         *alarms.listings(history, episodes, rounds),
+        *alarms.refusals(history, episodes),
         *webhook.breaches(history, episodes, speed),
         *events.breaches(history),
         *revisions.breaches(history),

@@ -18,6 +18,8 @@ BLANK = range(40, 70)
 """The rounds in which two gauges have no reading. Only the first is out of service."""
 CLEARING_ROUNDS = 40
 """`off_rounds`, the 24 that the watch list may wait, and a few to spare."""
+UNKNOWN_HOME = "no earlier value shows whether it belongs there"
+"""A mended sensor's alarm may stand with this reason, and with no other."""
 
 
 class Damage:
@@ -51,10 +53,11 @@ class Damage:
     def breaches(self, events, rounds, truth):
         """`events` are as `/api/events` gives them. A sensor whose zero was revised is left out."""
         kept = np.all([terms.zero == 0 for terms in truth.under.values()], axis=0)
-        last, active, changes = max(rounds), {}, defaultdict(list)
+        last, active, changes, reasons = max(rounds), {}, defaultdict(list), {}
         for event in events:
             if event["kind"] == "outlier" and kept[sensor := truth.number[event["reading"]["sensor"]]]:
                 changes[sensor].append(event["change"])
+                reasons[sensor] = event.get("reason") or ""
                 if event["change"] == "raised":
                     active[sensor] = event["alarm"]
                 elif event["change"] == "cleared":
@@ -64,7 +67,7 @@ class Damage:
         for sensor, alarm in active.items():
             back = max(np.flatnonzero(self.offsets[: last + 1, sensor]), default=-1) + 1
             heard = (_covers(rounds[number], f"S{sensor}") for number in range(back, last + 1))
-            if sum(heard) > CLEARING_ROUNDS:
+            if sum(heard) > CLEARING_ROUNDS and UNKNOWN_HOME not in reasons[sensor]:
                 yield "clears", f"{alarm} stands, though its sensor is sound since round {back}"
         *hidden, hider = self.slack
         if all("hidden" in changes[sensor] for sensor in hidden) and kept[hider] and not changes[hider]:

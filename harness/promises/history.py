@@ -134,7 +134,7 @@ def caught_up(history, faults):
 def answers(history):
     reads = "open", "page", "single", "pending", "status", "alarms", "events", "health", "revisions"
     for kind in (*reads, "ack", "try", "shelved"):
-        allowed = (None, 200, 503, 404) if kind == "single" else (None, 200, 503)
+        allowed = (None, 200, 503, 404 if kind == "single" else None if kind in reads else 409)
         for event in history.events[kind]:
             status = event.get("status")
             if event["code"] not in allowed:

@@ -43,6 +43,8 @@ class Recorder:
         self.followed = {}
         self.acknowledged = set()
         self.last_alarm = None
+        self.ending = False
+        """Followers drop their habits then, or one that is slower than the rounds would never finish."""
 
     def log(self, kind, **fields):
         self.out.write(json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n")
@@ -103,9 +105,9 @@ class Recorder:
                     self.followed[client] = event_id
                     if habit == "restless" and dice.random() < 0.5:
                         return
-                    if habit == "slow":
+                    if habit == "slow" and not self.ending:
                         await asyncio.sleep(dice.uniform(0, 2))
-                    if habit == "stalling" and dice.random() < 0.1:
+                    if habit == "stalling" and not self.ending and dice.random() < 0.1:
                         await asyncio.sleep(20)
 
     async def read_page(self, station, after, limit):
@@ -155,28 +157,29 @@ class Recorder:
             self.last_alarm, listed = alarm["id"], answer or listed
 
     async def insist(self, station):
-        """Sends each action under one key to station after station until it is confirmed, and once more."""
+        """Sends each action under one key to station after station until it is answered, and once more."""
         async with asyncio.TaskGroup() as group:
             for turn in count():
                 await asyncio.sleep(OPERATOR_S)
                 if not (alarm := self.last_alarm):
                     continue
-                comment, sent, confirmed = f"keyed-{station}-{turn}", time.time(), asyncio.Event()
+                comment, sent = f"keyed-{station}-{turn}", time.time()
+                answered = asyncio.get_running_loop().create_future()
                 self.log("act", alarm=alarm, comment=comment)
                 for target in count(station):
-                    group.create_task(self.repeat(target % len(self.urls), alarm, comment, confirmed))
-                    if confirmed.is_set():
+                    group.create_task(self.repeat(target % len(self.urls), alarm, comment, answered))
+                    if answered.done():
                         break
-                    with suppress(TimeoutError):
-                        await asyncio.wait_for(confirmed.wait(), PATIENCE_S)
-                self.log("insisted", sent=sent, comment=comment, tries=target - station + 1)
+                    await asyncio.wait([answered], timeout=PATIENCE_S)
+                if answered.result() == 200:
+                    self.log("insisted", sent=sent, comment=comment, tries=target - station + 1)
 
-    async def repeat(self, station, alarm, comment, confirmed):
+    async def repeat(self, station, alarm, comment, answered):
         request = {"alarms": [alarm], "operator": "recorder", "comment": comment}
-        fields, answer = await self.ask(station, "/api/alarms/acknowledge", request, key=comment)
+        fields, _ = await self.ask(station, "/api/alarms/acknowledge", request, key=comment)
         self.log("try", **fields, comment=comment)
-        if answer:
-            confirmed.set()
+        if fields["code"] in (200, 409) and not answered.done():
+            answered.set_result(fields["code"])
 
     async def read_events(self, station, after, audit=False):
         """Returns how many came, or None if the station gave no page."""
@@ -307,6 +310,7 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
             with suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), seconds)
             await _end(others)
+            recorder.ending = True
             last, until_s = recorder.newest, time.time() + SETTLE_S
             recorder.log("stop", last=last)
             await asyncio.gather(*(recorder.audit(station, last, until_s) for station in stations))

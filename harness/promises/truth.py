@@ -70,6 +70,14 @@ class Truth:
         mask[[self.number[name] for name in names if name in self.number]] = True
         return mask
 
+    def peers(self, sensor):
+        return self.channel_of == self.channel_of[sensor]
+
+    def d(self, sensor):
+        """Its channel's threshold in steps, or 1 if there is none."""
+        query = self.channels[self.channel_of[sensor]]
+        return math.ceil(Fraction(str(query.get("threshold", 0))) / Fraction(str(query["resolution"]))) or 1
+
     def faults_of(self, round):
         """Yields (promise, what is wrong) for a saved or pending round."""
         if terms := self.under.get(round["revision"]):

@@ -26,14 +26,14 @@ from harness.promises.truth import EXACT
 
 PROMISES = {
     "stands": "an outlier's alarm stands until its own value is back, and one that hides others alarms",
-    "clears": "a mended sensor's alarm clears",
+    "clears": "a mended sensor's alarm clears, or says that its home is unknown",
     "values": "saved values are true, and the same at every station",
     "pins": "a confirmed pin is kept, and its sensor has a value in every exact round that covers it",
     "works": "confirmed works are in the log once, end once, and excuse their sensors",
     "notice": "the webhook is told when no rounds are saved, and when they are again",
 }
 BY_VERDICTS = "alarms", "webhook"
-"""check.py's rules that know neither values nor works. Its rule for events still holds the webhook."""
+"""check.py's rules that know no works. Its rule for events still holds the webhook."""
 SILENCE_S = 25.0
 """Longer than the 15 s after which the webhook is told."""
 PIN_ROUNDS = 2

@@ -18,7 +18,7 @@ from harness.promises.check import PROMISES, judge
 from harness.promises.history import History
 from harness.promises.truth import Truth, kth_gaps
 from harness.sites import write_site
-from harness.web.fake import decide_exactly, served
+from harness.web.fake import as_watched, decide_exactly, served
 from harness.web.helpers import answered, get
 
 READINGS = [100, 101, 103, 106, 110, 115, 500, 900, 905, np.nan, 102, 104]
@@ -352,6 +352,7 @@ DOCTORED = {
     "an acknowledgement is gone": ("nothing lost", lambda run: run.audit.update(alarms={"S8": {}})),
     "the notes go back": ("nothing lost", lambda run: run.add("ack", 50, alarm="x", sensor=None, notes=7)),
     "a request crashes": ("answers", lambda run: run.add("pending", 50, code=500, rounds=[])),
+    "an action is refused without cause": ("answers", lambda run: run.add("try", 50, code=409, comment="5")),
     "saving stops for 6 s": ("failover", lambda run: stop_saving(run, 6)),
     "two rounds are not exact": ("failover", lambda run: (run.give_up(10), run.refuse(11))),
     "one station of two saves": ("pair", lambda run: (setattr(run, "stations", 2), run.show_pending(10))),
@@ -513,6 +514,53 @@ def test_the_checker_and_the_product_agree_on_flickering_and_worsening_outliers(
     rises = {(alarm, number) for alarm, each in found.items() for number in (each.raised, *each.escalations)}
     assert rises == {(event["alarm"], event["round"]) for event in events if event["change"] == "raised"}
     assert len(rises) > len(found) > 3
+
+
+@pytest.fixture(scope="module")
+def hiding(tmp_path_factory):
+    """S0 slides into the deck, S1 to S3 go slack in turn, S4 is mended, and S5 flickers."""
+    folder, rng = tmp_path_factory.mktemp("hiding"), np.random.default_rng(0)
+    rows = np.rint(np.repeat([6000, 1500], 20) + rng.normal(0, 20, (120, 40)))
+    rows[5:, 0], rows[15:, 0], rows[5:30, 4] = 5000, 1500, 7000
+    rows[10:, 1], rows[20:, 2], rows[30:, 3] = 3000, 3000, 3000
+    rows[:, 5] += 400 * (rng.random(120) < 0.4)
+    site = write_site(folder / "site", rows, [(0, 40)], channels={"strain": {"k": 2, "threshold": 200}})
+    with served(site, folder) as cluster:
+        for number, row in enumerate(rows):
+            cluster.save(as_watched(site, decide_exactly(site, number, row), row, range(40)))
+        url = f"{cluster.urls[0]}/api"
+        return Truth(site.folder), get(f"{url}/rounds", limit=200), answered(f"{url}/events", limit=1000)
+
+
+def without(kind, alarm):
+    return lambda events: [each for each in events if (each["change"], each["alarm"]) != (kind, alarm)]
+
+
+def also(kind, alarm, number):
+    return lambda events: [*events, {"change": kind, "alarm": alarm, "round": number}]
+
+
+@pytest.mark.parametrize(
+    ("doctor", "disputed"),
+    [
+        pytest.param(list, set(), id="as the stations told it"),
+        pytest.param(also("cleared", "outlier-0-7", 24), {"outlier-0-7"}, id="it clears in the deck"),
+        pytest.param(also("cleared", "outlier-1-12", 39), {"outlier-1-12"}, id="it clears when joined"),
+        pytest.param(also("raised", "outlier-25-40", 40), {"outlier-25-40"}, id="a deck gauge is accused"),
+        pytest.param(also("raised", "outlier-4-7", 20), {"outlier-4-7"}, id="it rises without growth"),
+        pytest.param(without("cleared", "outlier-4-7"), {"outlier-4-7"}, id="it stands, and says nothing"),
+    ],
+)
+def test_the_checker_grants_the_stations_alarms_only_what_the_values_bear_out(hiding, doctor, disputed):
+    (truth, rounds, events), run = hiding, Run()
+    run.rounds, run.followed, run.served_s = rounds, range(120), range(120)
+    run.add("events", 120, events=(events := doctor(events)))
+    found, _ = episodes(run.history(), truth)
+    granted = {(alarm, "raised", n) for alarm, its in found.items() for n in (its.raised, *its.escalations)}
+    granted |= {(alarm, "cleared", its.cleared) for alarm, its in found.items() if its.cleared < 120}
+    told = {(e["alarm"], e["change"], e["round"]) for e in events if e["change"] in ("raised", "cleared")}
+    assert {alarm for alarm, _, _ in granted ^ told} == disputed
+    assert {"outlier-0-7", "outlier-3-32"} <= found.keys()
 
 
 def test_a_host_that_stops_all_rounds_is_a_breach_also_where_deadlines_are_not_judged(truth):

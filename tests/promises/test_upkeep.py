@@ -7,6 +7,7 @@ import pytest
 
 from harness.promises import upkeep
 from harness.promises.damage import SENSORS, Damage
+from oddspan.alarms.homes import WORDS
 
 ROUNDS = {
     number: {"round": number, "time": f"{number:03}", "status": "complete", "unreached": [], "no_reading": []}
@@ -30,6 +31,17 @@ def test_an_alarm_must_last_as_long_as_its_damage(slack, cleared, wrong):
     rise = {"kind": "outlier", "alarm": "a", "reading": reading, "round": 30, "change": "raised"}
     end = rise | {"round": 50, "change": "cleared", "ended_by_revision": None}
     assert broken(damage.breaches([rise] + [end] * cleared, ROUNDS, truth)) == wrong
+
+
+@pytest.mark.parametrize(("reason", "wrong"), [(WORDS["unknown"], set()), (WORDS["moved"], {"clears"})])
+def test_a_mended_sensors_alarm_may_stand_only_for_want_of_a_home(reason, wrong):
+    damage = Damage(0, 1000)
+    truth = SimpleNamespace(number={f"S{sensor}": sensor for sensor in range(SENSORS)})
+    truth.under = {0: SimpleNamespace(zero=np.zeros(SENSORS))}
+    rise = {"kind": "outlier", "alarm": "a", "reading": {"sensor": damage.sound[0]}, "change": "raised"}
+    assert (
+        broken(damage.breaches([rise, rise | {"change": "hidden", "reason": reason}], ROUNDS, truth)) == wrong
+    )
 
 
 @pytest.mark.parametrize(("first", "wrong"), [(13, set()), (14, {"pins"})])
