@@ -10,7 +10,7 @@ from oddspan.mesh.wire import Answer, Ask
 from oddspan.net.config import Cluster, Station
 from oddspan.net.port import GatewayToStation
 from oddspan.station.pacing import gateway_desk
-from tests.station.test_conductor import paced
+from tests.station.test_conductor import check, paced
 
 STEPS = np.arange(12.0)
 
@@ -42,3 +42,17 @@ def test_a_gateway_without_a_plan_is_asked_in_time_though_no_report_moves_the_cl
 
     assert not words(1.05)
     assert [type(word) for word in words(1.3)] == [Ask]
+
+
+def test_of_gateways_that_hear_each_other_s_sensors_one_counts_if_there_is_no_time_to_ask():
+    mesh = PaperMesh([ChannelQuery(1, 20, 2)], np.zeros(12, int), np.arange(12) // 6, 0, lockstep=False)
+    for _ in range(2):
+        paced(mesh, steps=STEPS)
+    mesh.begin(STEPS)
+    for gateway, heard in zip(mesh.gateways, (range(8), range(1, 12)), strict=True):
+        gateway.heard = set(heard)
+        mesh.conductor.receive(gateway.answer())
+    mesh.conductor.tick(mesh.round * ROUND_SLOTS)
+    (decision,) = mesh.conductor.drain()[1]
+    assert (decision.covered, decision.unreached) == (11, [(0, 1)])
+    check(mesh, STEPS, decision)
