@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import threading
 import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import suppress
@@ -16,10 +17,10 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
-from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.revisions import Follower
-from oddspan.net.tasks import background
-from oddspan.net.transport import Endpoint, Handler, stretch
+from oddspan.net.transport import Handler
+from oddspan.net.uplink import Uplink
 from oddspan.site.load import load_site
 from oddspan.site.model import Site, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
@@ -50,6 +51,8 @@ class Port:
         self._words: dict[str, Ask | Finish] = {}
         """The last of each station, until it is heard."""
         self._news = asyncio.Event()
+        self._reporting = threading.RLock()
+        """Held while the clock or the log changes, as the uplink's thread makes reports too."""
 
     def _adopt(self, site: Site) -> None:
         self.site = site
@@ -65,15 +68,12 @@ class Port:
     async def __aenter__(self) -> Self:
         handler = Handler(StationToGateway, self._receive, lambda _: self._report(self._told), self._forget)
         name = self._cluster.peer_names[self.row]
-        self._endpoint = Endpoint(self._cluster, name, self.site.round_slots, {"station": handler})
-        for station in self._cluster.station_names:
-            self._endpoint.dial(station)
-        self._reporting = background(self._keep_reporting())
+        self._uplink = Uplink(self._cluster, name, self.site.round_slots, handler, lambda: self._report([]))
+        await self._uplink.open()
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self._reporting.cancel()
-        await self._endpoint.close()
+        await self._uplink.close()
 
     @property
     def slot(self) -> int:
@@ -83,6 +83,7 @@ class Port:
     async def rounds(self) -> AsyncIterator[int]:
         """Yields each round's number as it begins. One that has passed meanwhile is left out."""
         while True:
+            await asyncio.sleep(0)  # A program that is always late must still hear the stations.
             while self._zero_s is None or self.slot < self._next_round * self.site.round_slots:
                 await self._wait(self._next_round)
             round = self.slot // self.site.round_slots
@@ -149,21 +150,21 @@ class Port:
                 await self._news.wait()
         self._news.clear()
 
-    async def _keep_reporting(self) -> None:
-        while True:
-            await asyncio.sleep(REPORT_S * stretch(self._cluster))
-            self._report([])
-
     def _report(self, told: list[Answer]) -> None:
-        report = GatewayToStation(self.slot, self._zero_s is not None, told, log=self._log)
-        history = self._follower.history
-        report.revision, report.digest = history.site.revision, history.digests[-1]
-        if report.running:
-            age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
-            report.began = age_ms, round(1000 * time.time()) - age_ms
-        self._endpoint.send_all(self._cluster.station_names, report)
+        with self._reporting:
+            report = GatewayToStation(self.slot, self._zero_s is not None, told, log=self._log)
+            history = self._follower.history
+            report.revision, report.digest = history.site.revision, history.digests[-1]
+            if report.running:
+                age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
+                report.began = age_ms, round(1000 * time.time()) - age_ms
+            self._uplink.send(report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
+        with self._reporting:
+            self._take(station, reply)
+
+    def _take(self, station: str, reply: StationToGateway) -> None:
         if not reply.is_of(self._log):
             if not reply.leads(len(self._cluster.station_names)):
                 return

@@ -23,6 +23,7 @@ from oddspan.launch.ports import Ports
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, StationToGateway
+from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
 from oddspan.station.pacing import gateway_desk
 
@@ -146,7 +147,7 @@ def test_a_running_gateway_judges_by_the_site_of_a_new_log(processes, cluster, r
 
 def test_readings_that_were_taken_under_a_replaced_site_do_not_count(cluster):
     port, site, reports = Port(cluster), cluster.with_name("site"), []
-    port._endpoint = SimpleNamespace(send_all=lambda _, report: reports.append(report))
+    port._uplink = SimpleNamespace(send=reports.append)
     port._receive("a", StationToGateway(term=3, clock=0))
     round = asyncio.run(anext(port.rounds()))
     edit_site(site, site, sensors=with_cells("zero", H4=-200))
@@ -181,6 +182,30 @@ def test_a_sensor_that_two_gateways_hear_counts_once_and_old_readings_in_the_sit
     round = await_round(processes, url, covered=6, after=0)
     assert_names_the_slack_hanger(round)
     assert not round["time"].startswith("2001")
+
+
+def test_a_gateway_stays_connected_and_reports_while_its_program_blocks(cluster):
+    assert oddspan("keys", "--cluster", cluster).returncode == 0
+    reports, lost = [], []
+
+    async def gateway():
+        async with Port(cluster):
+            until(lambda: len(reports) > 7, 60)
+            assert not lost
+
+    async def station():
+        handler = Handler(GatewayToStation, lambda _, report: reports.append(report), down=lost.append)
+        endpoint = Endpoint(load_cluster(cluster), "a", Port(cluster).site.round_slots, {"gateway": handler})
+        await endpoint.listen()
+        await asyncio.to_thread(asyncio.run, gateway())
+        await endpoint.close()
+
+    asyncio.run(station())
+
+
+def test_a_gateway_without_keys_is_told_so(cluster):
+    with pytest.raises(UserError, match="keys"):
+        asyncio.run(Port(cluster).__aenter__())
 
 
 def test_a_cluster_file_that_does_not_fit_the_gateways_is_refused(cluster):

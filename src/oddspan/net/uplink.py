@@ -1,0 +1,74 @@
+"""A real gateway's connections, on a thread of their own.
+
+Its program may block while it reads its loggers, and the stations must not take that for its death.
+"""
+
+import asyncio
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+
+from oddspan.errors import DecodeError
+from oddspan.net.config import Cluster
+from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.net.transport import Endpoint, Handler, stretch
+
+
+class Uplink:
+    """The handler's `message` and `down` run on the loop that made this. Its `up`, and `beat`, do not."""
+
+    def __init__(
+        self, cluster: Cluster, name: str, site: object, handler: Handler, beat: Callable[[], None]
+    ) -> None:
+        self._cluster, self._name, self._site = cluster, name, site
+        self._handler, self._beat = handler, beat
+        self._caller = asyncio.get_running_loop()
+        self._closing = asyncio.Event()
+        self._opened: Future[None] = Future()
+        self._thread = threading.Thread(target=lambda: asyncio.run(self._run()), name="uplink", daemon=True)
+
+    async def open(self) -> None:
+        self._thread.start()
+        await asyncio.shield(asyncio.wrap_future(self._opened))
+
+    async def close(self) -> None:
+        self._loop.call_soon_threadsafe(self._closing.set)
+        await asyncio.to_thread(self._thread.join)
+
+    def send(self, report: GatewayToStation) -> None:
+        """To every station, from either thread."""
+        _soon(self._loop, self._endpoint.send_all, self._cluster.station_names, report)
+
+    async def _run(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        handler = Handler(
+            self._handler.message_type,
+            lambda station, reply: _soon(self._caller, self._deliver, station, reply),
+            self._handler.up,
+            lambda station: _soon(self._caller, self._handler.down, station),
+        )
+        try:
+            self._endpoint = Endpoint(self._cluster, self._name, self._site, {"station": handler})
+        except Exception as error:
+            return self._opened.set_exception(error)
+        self._opened.set_result(None)
+        for station in self._cluster.station_names:
+            self._endpoint.dial(station)
+        while not (self._closing.is_set() or self._caller.is_closed()):
+            try:
+                await asyncio.wait_for(self._closing.wait(), REPORT_S * stretch(self._cluster))
+            except TimeoutError:
+                self._beat()
+        await self._endpoint.close()
+
+    def _deliver(self, station: str, reply: StationToGateway) -> None:
+        try:
+            self._handler.message(station, reply)
+        except DecodeError as error:
+            _soon(self._loop, self._endpoint.refuse, station, f"sent a bad message: {error}")
+
+
+def _soon(loop: asyncio.AbstractEventLoop, work: Callable[..., None], *arguments: object) -> None:
+    with suppress(RuntimeError):  # That loop has ended.
+        loop.call_soon_threadsafe(work, *arguments)
