@@ -147,3 +147,13 @@ def test_records_that_came_too_late_for_the_rounds_are_noted(folder, tmp_path):
         file.write("2027-03-03T00:00:00Z,N,1\n")
     history = revised_by(history, added(folder, tmp_path / "new"))
     assert "outside the log's rounds: 1" in "".join(history.check_readings())
+
+
+def test_a_sensor_that_is_added_again_is_read_again(folder, tmp_path):
+    (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,1,1,1,\n")
+    history = History.begin(load_site(folder, lenient=True))
+    fewer = edit_site(folder, tmp_path / "new", sensors=lambda rows: rows[:3], links=lambda rows: rows[:3])
+    history = revised_by(history, fewer)
+    history.site.readings([0])
+    (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,1,1,1,900\n")
+    assert history.then(Revision(2, files_of(folder))).site.readings([3])(0) == [900]

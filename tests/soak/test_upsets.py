@@ -37,9 +37,14 @@ def test_a_cut_off_host_that_holds_a_lost_revision_is_never_judged_by_it():
     ids=["hosts hear any neighbour", "revisions go by number"],
 )
 def test_the_upsets_find_a_planted_bug(bug):
+    """A lost revision's number in a refusal is this bug too, but a verdict must show it."""
     with bug, pytest.raises(BrokenPromise, match=WRONG + "|not complete"):
         for seed in range(40):
-            simulate(seed, **CALM)
+            try:
+                simulate(seed, **CALM)
+            except BrokenPromise as broken:
+                if "came early" not in str(broken):
+                    raise
 
 
 def test_a_cut_off_host_is_not_heard_while_it_reads_by_other_settings():

@@ -91,6 +91,7 @@ class Recording:
         self._path, self._own, self._own_copy, self._first = path, own, own_copy, first or own
         self._copies: dict[str, Copy] = {}
         self._contents: dict[str, Contents] = {}
+        self._played = set(self._first.names)
 
     def begun_with(self, first: Gauges) -> "Recording":
         return Recording(self._path, self._own, self._own_copy, first)
@@ -120,8 +121,9 @@ class Recording:
 
     def values(self, gauges: Gauges, names: Sequence[str]) -> Readings:
         """A saved revision must be played. So what it cannot read is no reading, and the log says why."""
+        added, self._played = not self._played.issuperset(gauges.names), set(gauges.names)
         try:
-            return self._copy(gauges).values(names)
+            return self._copy(gauges, anew=added).values(names)
         except NoScratchError:
             raise
         except UserError as error:
@@ -156,9 +158,9 @@ class Recording:
                 f"{self._path}: these [readings] give {_rounds(new)} in place of {_rounds(old)}; {ANEW}"
             )
 
-    def _copy(self, gauges: Gauges) -> Copy:
+    def _copy(self, gauges: Gauges, anew: bool = False) -> Copy:
         contents, copy = self.contents(gauges.settings.readings), self._copies.get(gauges.manner)
-        if not (copy and copy.numbers.keys() >= set(gauges.names)):
+        if anew or not (copy and copy.numbers.keys() >= set(gauges.names)):
             copy = Copy(self._path, gauges, within=contents)
             self._copies = dict(list(self._copies.items())[1 - KEPT_COPIES :]) | {gauges.manner: copy}
         return copy
