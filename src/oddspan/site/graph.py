@@ -18,8 +18,10 @@ TIE_BYTES: Final = 1e-7
 """Added for each gateway row, so that equal paths lead to the same gateway on every machine."""
 
 
-def read_links(path: Path, find: Callable[[str], int], encoding: str | None) -> tuple[Links, list[str]]:
-    """And notices. A link may be listed twice, either way round, if its loss is the same."""
+def read_links(
+    path: Path, find: Callable[[str], int], encoding: str | None
+) -> tuple[Links, list[str], list[str]]:
+    """And notices, and doubts. A link may be listed twice, either way round, if its loss is the same."""
     table = Table(path, _COLUMNS, encoding)
     keys, losses, numbers = [np.empty(0, np.int64)], [np.empty(0)], [np.empty(0, np.int32)]
     for rows in table.batches(limits.MAX_LINKS):
@@ -40,7 +42,7 @@ def read_links(path: Path, find: Callable[[str], int], encoding: str | None) -> 
             f"row {first} gives this link the loss {loss[index - 1]:g}; a link has one loss, both ways",
         )
     unread = [f"not read: the column {shown(name)}" for name in table.headings if name not in ("", *_COLUMNS)]
-    return Links(key >> 32, key & 0xFFFFFFFF, loss).where(~repeat), unread + table.notices
+    return Links(key >> 32, key & 0xFFFFFFFF, loss).where(~repeat), unread + table.notices, table.doubts
 
 
 def links_in_range(settings_path: Path, positions: NDArray[np.float64], radio: Radio) -> Links:

@@ -55,15 +55,15 @@ class TableSite(Site):
             return [stored[name] for name in arrays]
 
     def _write_mesh(self, paths: dict[str, Path], file: IO[bytes]) -> None:
-        notices: list[str] = []
+        notices, doubts = list[str](), list[str]()
         if "links.csv" in paths:
-            links, notices = graph.read_links(
+            links, notices, doubts = graph.read_links(
                 paths["links.csv"], Index(self.names, "node", _LISTED_IN).find, self._encoding
             )
         else:
             links = graph.links_in_range(paths["site.toml"], self._roster.positions, self._radio)
         home, raw_bytes = graph.cheapest_paths(links, self.sensors, self.gateways)
-        np.savez(file, a=links.a, b=links.b, loss=links.loss, home=home, raw_bytes=raw_bytes, notices=notices)
+        np.savez(file, **links._asdict(), home=home, raw_bytes=raw_bytes, notices=notices, doubts=doubts)
 
     @cached_property
     def _links(self) -> Links:
@@ -186,11 +186,13 @@ class TableSite(Site):
         return self.names, self.channel_of.tolist()
 
     def check(self) -> list[str]:
-        notices = self._roster.notices + self._mesh_notices()
+        of_events, doubts = event_notices(path, self) if (path := self.paths.get("events.csv")) else ([], [])
+        doubts = [*self._roster.doubts, *self._mesh("doubts")[0].tolist(), *doubts]
+        if doubts and not self._lenient:
+            raise UserError(doubts[0])
+        notices = doubts + self._roster.notices + self._mesh_notices()
         notices += [f"{self._readings_path}: {notice}" for notice in self._contents.notices]
-        if "events.csv" in self.paths:
-            notices += event_notices(self.paths["events.csv"], self)
-        return notices
+        return notices + of_events
 
     def _mesh_notices(self) -> list[str]:
         notices = [f"{self.paths.get('links.csv', 'links.csv')}: {each}" for each in self._mesh("notices")[0]]

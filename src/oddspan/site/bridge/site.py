@@ -206,7 +206,10 @@ class BridgeSite(Site):
         return np.compress(self.owner(hosts, near, cut_across) == index, near)
 
     def check(self) -> list[str]:
-        return event_notices(self._events_path, self) if self._events_path else []
+        notices, doubts = event_notices(self._events_path, self) if self._events_path else ([], [])
+        if doubts:
+            raise UserError(doubts[0])
+        return notices
 
     def _roster_identity(self) -> object:
         # NumPy may change its random streams, and two machines must not each play their own bridge.

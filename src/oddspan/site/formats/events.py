@@ -100,8 +100,8 @@ def _frequencies(bits: int) -> tuple[int, ...]:
     return tuple(frequency for frequency in range(FREQUENCIES) if bits >> frequency & 1)
 
 
-def event_notices(path: Path, site: Site) -> list[str]:
-    """What is not read, and events that can have no effect."""
+def event_notices(path: Path, site: Site) -> tuple[list[str], list[str]]:
+    """What is not read, and events that can have no effect; and the table's doubts."""
     table, notices = _table(path, site)
     idle = [
         number
@@ -119,4 +119,4 @@ def event_notices(path: Path, site: Site) -> list[str]:
         if absent := sorted(pairs.difference(zip(links.a.tolist(), links.b.tolist(), strict=True))):
             example = " and ".join(site.names[node] for node in absent[0])
             notices.append(f"{path}: a loss for nodes without a link, such as {example}: {len(absent):,}")
-    return notices
+    return notices, table.doubts

@@ -8,20 +8,16 @@ slip. All else is refused, unless the site states its decimal mark.
 
 import re
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Final, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.errors import UserError
-from oddspan.site.settings import how_to_set
-
 EMPTY: Final = frozenset({"", "nan", "na", "n/a", "#n/a", "null", "none", "-", "–", "—"})
 NOT_A_NUMBER: Final = "is not a number"
 _TWO_WAYS: Final = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
 _MAY_BE_TWO_WAYS: Final = re.compile(r"\.\d{3}\b(?<!\d{4}\.\d{3})(?<!\b0\.\d{3})")
-_HUNDREDS: Final = re.compile(r"[+-]?[1-9]\d\d")
+_HUNDREDS: Final = re.compile(r"(?m)^[+-]?[1-9]\d\d(?= *$)")
 _PLAIN: Final = re.compile(r"[+-]?(\d+[.,]?\d*|[.,]\d+)(e[+-]?\d+)?|[+-]?inf(inity)?")
 _GROUPED: Final = re.compile(
     r"[+-]?[1-9]\d{0,2}(?P<group>[.,'’ ])\d{3}((?P=group)\d{3})*(?!(?P=group))([.,]\d*)?"
@@ -49,16 +45,41 @@ class Numerals:
         """The first cell with each use."""
         self._taken: dict[str, str] = {}
         """What the mark of an unclear cell was replaced with. A later batch must not change that."""
-        self._hundreds = ""
+        self._hundreds: dict[str, str] = {}
+        self._unclear: dict[str, str] = {}
+        """By column, the first cell such as `998`, and such as `1,002`."""
 
-    def parse(self, cells: Sequence[str]) -> NDArray[np.float64]:
-        """NaN stands for an empty cell. Raises BadNumber."""
+    def parse(self, cells: Sequence[str], columns: Sequence[str] = ()) -> NDArray[np.float64]:
+        """NaN stands for an empty cell. Raises BadNumber.
+
+        If they hold unlike quantities, the cells come in these `columns`, one after the other.
+        """
+        values, columns = self._parsed(cells), columns or [""]
+        size = len(cells) // len(columns)
+        for place, column in enumerate(() if self._proved else columns):
+            own = "\n".join(cells[place * size : (place + 1) * size]).replace("−", "-")
+            for first, pattern in (self._hundreds, _HUNDREDS), (self._unclear, _TWO_WAYS):
+                if column not in first and (found := pattern.search(own)):
+                    first[column] = found[0]
+        return values
+
+    @property
+    def _proved(self) -> bool:
+        return bool(self._stated) or any(use != "unclear" for use, _ in self._first)
+
+    def unproved(self) -> tuple[str, str]:
+        """Once all is read: a cell whose mark nothing has proved, and a whole number that speaks against it.
+
+        Either may be empty. A logger that writes `1,002` for a decimal does not write `998`.
+        """
+        pairs = ((cell, self._hundreds.get(column, "")) for column, cell in self._unclear.items())
+        return max(() if self._proved else pairs, key=lambda pair: bool(pair[1]), default=("", ""))
+
+    def _parsed(self, cells: Sequence[str]) -> NDArray[np.float64]:
         if (values := self._as_python_reads(cells)) is not None:
             return values
         spellings = {cell: _tidy(cell) for cell in dict.fromkeys(cells)}
         self._learn(cells, spellings)
-        if not self._hundreds:
-            self._hundreds = next(filter(_HUNDREDS.fullmatch, spellings.values()), "")
         found = {}
         for cell, text in spellings.items():
             if text in self._empty:
@@ -70,16 +91,6 @@ class Numerals:
             else:
                 raise BadNumber(cells.index(cell), NOT_A_NUMBER)
         return np.array([found[cell] for cell in cells], np.float64)
-
-    def unproved(self, path: Path) -> list[str]:
-        """Once all readings are read. A logger that writes `1,002` for a decimal does not write `998`."""
-        shown = {("decimal", ","), ("group", "."), ("group", ",")} & self._first.keys()
-        if self._stated or shown or not (cell := self._first.get(("unclear", ","))):
-            return []
-        if self._hundreds:
-            both = f"{cell.strip()!r} beside {self._hundreds!r}"
-            raise UserError(f"{path}: in {both}, the comma may mark thousands; {how_to_set('decimal_mark')}")
-        return [f"the comma in {cell.strip()!r} is taken as decimal; if it marks thousands, set decimal_mark"]
 
     def reads(self, cell: str) -> bool:
         """As a number, or as no reading."""

@@ -85,6 +85,7 @@ class Roster:
     zero: NDArray[np.float64]
     positions: NDArray[np.float64]
     notices: list[str]
+    doubts: Sequence[str] = ()
 
 
 def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings) -> Roster:
@@ -111,13 +112,15 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         positions.append(_positions(rows, rows.floats("x", "y", "z")))
     if len(listed) == count:
         raise UserError(f"{gateways_path} lists no gateway")
-    notices += [f"{table.path}: {notice}" for table in (sensors, gateways) for notice in table.notices]
+    for table in sensors, gateways:
+        notices += [f"{table.path}: {notice}" for notice in table.notices + table.weigh_marks()]
     return Roster(
         list(listed),
         np.concatenate(channel_of).astype(np.int32),
         np.concatenate(zeros),
         np.concatenate(positions),
         notices,
+        sensors.doubts + gateways.doubts,
     )
 
 

@@ -18,7 +18,7 @@ from oddspan.site.formats.columns import Columns, header_rank, role
 from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.table import Rows, Table, logger_format, of_a_record
-from oddspan.site.settings import ReadingsSettings
+from oddspan.site.settings import ReadingsSettings, how_to_set
 
 RECENT_TIMES: Final = 2**18
 
@@ -159,7 +159,7 @@ class CsvSource(Source):
                 values = rows.parse(list(cells), names)
             stamps = self.numbered(*(list(map(str.strip, rows.at(column))) for column in columns.clock))
             yield Batch(rows.numbers, self._rounds(rows), stamps, sensors, values.T)
-        self.notices += self._table.notices + self.numerals.unproved(self.path)
+        self.notices += self._table.notices + self._table.weigh_marks(how_to_set("decimal_mark"))
 
     def _rounds(self, rows: Rows) -> NDArray[np.int64]:
         return np.empty(0, np.int64) if self.columns.round is None else rows.rounds(rows.whole("round"))

@@ -1,4 +1,8 @@
-"""CSV files as people and spreadsheets save them, read in batches so that size costs no memory."""
+"""CSV files as people and spreadsheets save them, read in batches so that size costs no memory.
+
+A log holds its revisions' tables as they were written, and reads them again at each start. So whatever a
+release has accepted of a table that is not `logged` keeps its meaning. A new objection goes in `doubts`.
+"""
 
 import csv
 import io
@@ -32,6 +36,8 @@ _A_TIME: Final = re.compile(
     rf"^\s*[-+.,]*\d[-+.,:/%eE\d ]*$|(?<![-−+\d])\d\d?:\d\d|^\d{{8}}"
     rf"|(?i:(\b|\d)({MONTHS})[a-z]*\W*\d\d?\W*\d)"
 )
+_A_FIGURE: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
+"""What no row of units holds, in a table that is not `logged`. Saved revisions depend on just this."""
 _SETTING: Final = re.compile(r"\s*[^\W\d][^=:]*(=|(?<!\d):)")
 """Such as `T0 =08:50:00` or `Zero: 08:50`, which catman writes for each column under the header."""
 _CUT: Final = "left out as unfinished"
@@ -39,6 +45,7 @@ _SHORT: Final = "read, though short; delete what was cut off"
 _REMARK: Final = "left out as a remark"
 _UNWRITTEN: Final = "NUL bytes are left out, with any record that they cut"
 _ABOVE: Final = "left out, though it looks like a record, for lying above the header or first_row"
+_UNHEADED: Final = "not read: text after the last heading"
 _QUOTED: Final = "a quote that opens here takes in the records below it"
 
 Rank = tuple[int, ...]
@@ -52,6 +59,12 @@ def shown(cell: str) -> str:
 def of_a_record(cell: str) -> bool:
     """A number, a date or a time of day, as against a unit such as `1/s` or `UTC+01:00`."""
     return bool(_A_TIME.search(cell) and not _SETTING.match(cell)) or is_number(cell)
+
+
+def _has_figures(cells: list[str]) -> bool:
+    """Beside no number, a time within words is a remark, such as `zeroed at 08:50`."""
+    find = _A_FIGURE.search if any(map(is_number, cells)) else _A_FIGURE.fullmatch
+    return any(find(cell) and not _SETTING.match(cell) for cell in cells)
 
 
 def heading(cell: str) -> str:
@@ -137,6 +150,7 @@ class Table:
     A table of a logger's records is `logged` under some settings, and may `rank` its rows instead. There any
     rows under the header that hold no number or time describe the columns; in others, only rows that begin
     with an empty cell do. Every row is then a record, a blank or part of the head, or is named in a notice.
+    A `logged` table raises its `doubts`.
     """
 
     def __init__(
@@ -158,17 +172,22 @@ class Table:
         with open_text(path, encoding) as file:
             lines = list(islice(file, max(stated.header_row or 0, stated.first_row or 0) + 2 * TITLE_ROWS))
         self.header_row, self.separator = self._find_header(lines)
-        header, height = _row(lines[self.header_row - 1 :], self.separator)
+        header, height = self._as_header(lines[self.header_row - 1 :], self.separator)
         self._wrapped = height - 1
         """The header's further lines, which a spreadsheet does not count as rows."""
         self._head = lines[: max(self.header_row, (stated.first_row or 0) - 1) + self._wrapped]
         if not stated.first_row:
-            self._head += takewhile(self._describes_columns, lines[len(self._head) :])
+            self._head += takewhile(self._describes_columns, lines[len(self._head) :][:TITLE_ROWS])
         self.own_header, self.header = header, headed(path, header, stated)
         self.headings = [name(cell) for cell in self.header]
         self.title = self._cells(next(filter(str.strip, self._head), ""))
         self.numerals = Numerals(self.separator, stated.decimal_mark, stated.missing or ())
+        self.doubts: list[str] = []
+        """Once all is read. They are causes to refuse the table, unless a log has it already."""
         self._odd_rows: dict[str, list[int]] = {}
+        named = (n for n, cell in enumerate(header, 1) if cell.strip() or n in (stated.headings or ()))
+        self._named = max(named, default=len(header))
+        """The columns up to the last with a heading."""
         self._is_record: Callable[[list[str]], bool] = partial(_fills, self.headings, self._needed)
         self._ended = True
         """The last line that was read has its end."""
@@ -197,6 +216,9 @@ class Table:
                 raise self.error(number, f"a record above the header in row {self.header_row}; {cure}")
             elif number < self.header_row or number < (stated.first_row or 0):
                 self._note(_ABOVE, number)
+            elif not self.logged:
+                if any(map(is_number, self._cells(line))):
+                    self._doubt(number, "this could be a record, or units; fill its first cell, or delete it")
             elif timeless and not re.search(r"\w", line):
                 raise self.error(number, f"this could be a record, or units; {how_to_set('first_row')}")
             else:
@@ -213,19 +235,47 @@ class Table:
             for what, rows in self._odd_rows.items()
         ]
 
+    def weigh_marks(self, cure: str = "") -> list[str]:
+        """Once all is read: a notice, or a doubt, of a mark that was taken as decimal without proof."""
+        cell, whole = self.numerals.unproved()
+        if not cell:
+            return []
+        mark = "comma" if "," in cell else "point"
+        # A program that drops needless zeros writes such points too, and mostly between commas.
+        likely = (mark, self.separator) == ("point", ",")
+        cure = cure or f"write {re.sub('[.,]', '', cell)} or {cell}0, and so for its like"
+        if whole and not likely:
+            self._doubt(None, f"in {cell!r} beside {whole!r}, the {mark} may mark thousands; {cure}")
+        elif whole or not likely:
+            return [f"the {mark} in {cell!r} is taken as decimal; if it marks thousands, {cure}"]
+        return []
+
     def _note(self, what: str, row: int) -> None:
         self._odd_rows.setdefault(what, []).append(row)
+
+    def _doubt(self, row: int | None, cause: str) -> None:
+        if self.logged:
+            raise self.error(row, cause)
+        self.doubts = self.doubts or [str(self.error(row, cause))]
 
     def _cells(self, line: str) -> list[str]:
         return _row([line], self.separator)[0]
 
     def _describes_columns(self, line: str) -> bool:
         cells = self._cells(line)
-        return (
-            line.count('"') % 2 == 0
-            and (self.logged or not cells or cells[0].strip() in ("", "-"))
-            and (cells[:1] == ["TS"] or not any(map(of_a_record, cells)))  # TOA5 allows the unit 1
-        )
+        if line.count('"') % 2:
+            return False
+        if self.logged:
+            return cells[:1] == ["TS"] or not any(map(of_a_record, cells))  # TOA5 allows the unit 1
+        return "".join(cells[:1]).strip() in ("", "-") and not _has_figures(cells)
+
+    def _as_header(self, lines: list[str], separator: str) -> tuple[list[str], int]:
+        """Unless it is `logged`, a quote wraps it over no line that is a record or a header by itself."""
+        cells, height = _row(lines, separator)
+        below = (line.split(separator) for line in lines[1:height])
+        if self.logged or all(self._lacking(each) and not any(map(of_a_record, each)) for each in below):
+            return cells, height
+        return _row(lines[:1], separator)
 
     def _lacking(self, cells: list[str]) -> list[list[str]]:
         headings = set(map(self._name, cells))
@@ -242,7 +292,7 @@ class Table:
             raise self.error(stated, "this is the header_row, and it is empty")
         best: tuple[Rank, int, str] = (), 0, ""
         for number in [stated] if stated else range(1, min(len(lines), TITLE_ROWS) + 1):
-            rows = {mark: _row(lines[number - 1 :], mark)[0] for mark in SEPARATORS}
+            rows = {mark: self._as_header(lines[number - 1 :], mark)[0] for mark in SEPARATORS}
             ranks = {mark: rank(cells) if len(cells) > 1 else () for mark, cells in rows.items()}
             mark = max(rows, key=lambda m: (ranks[m], sum(map(of_a_record, rows[m])), len(rows[m])))
             if stated or ranks[mark][:1] == (True,):
@@ -260,8 +310,8 @@ class Table:
             raise self.error(number, f"no column {self._lacking(cells)[0][0]!r}; the header has {found}")
         return number, mark
 
-    def error(self, row: int, cause: str) -> UserError:
-        return UserError(f"{self.path}, row {row}: {cause}")
+    def error(self, row: int | None, cause: str) -> UserError:
+        return UserError(f"{self.path}{f', row {row}' * (row is not None)}: {cause}")
 
     def has(self, column: str) -> bool:
         return column in self.headings
@@ -292,10 +342,16 @@ class Table:
             first, above = self.first_row, deque[list[str]](maxlen=COMPARED_ROWS)
             try:
                 while rows := list(islice(reader, max(3, BATCH_CELLS // width))):
+                    while 0 < len(rows[-1]) < width and len(rows[-1]) not in map(len, rows[-2:-1]):
+                        if (below := next(reader, None)) is None:
+                            break
+                        rows.append(below)  # It shows whether the one above was cut.
                     numbers: Sequence[int] = range(first, first + len(rows))
                     first, last = first + len(rows), rows[-1]
                     if reader.line_num > first - self.first_row:
                         self._look_within_quotes(numbers, rows)
+                    if self._named < width:
+                        self._look_past_the_headings(numbers, rows)
                     filled = ("".join(row[1:]).strip() for row in rows)
                     if set(map(len, rows)) != {width} or not all(filled) or not self._ended:
                         found = list(zip(numbers, rows, strict=True))
@@ -324,6 +380,17 @@ class Table:
                     raise self.error(number, f"{_QUOTED}; delete the quote")
                 self._note(_QUOTED, number)
 
+    def _look_past_the_headings(self, numbers: Sequence[int], rows: list[list[str]]) -> None:
+        """A separator at the end of the header makes room for a row with a cell too many."""
+        for number, row in zip(numbers, rows, strict=True):
+            if not (cell := next(filter(str.strip, row[self._named :]), "")):
+                continue
+            if is_number(cell) or len(row) > len(self.header):
+                cure = f"a cell with {self.separator!r} needs quotes, and a column needs a heading"
+                self._doubt(number, f"{shown(cell)} lies after the last heading; {cure}")
+            else:
+                self._note(_UNHEADED, number)
+
     def _records(self, lines: Iterator[str], by_hand: bool) -> Iterator[str]:
         """Downloads that were joined repeat the head of the file, which becomes blank lines."""
         plain = [line for line in self._head if not self._is_record(self._cells(line))]
@@ -349,9 +416,16 @@ class Table:
             like = [len(other[end].strip()) for other in others if any(other[end : end + 1])]
             clipped = 0 < len(row[end].strip()) < min(like, default=0)
             short = len(row) < min(read, max(map(len, others), default=read))
+            # A cut is one row. Two in a row that end in the same column were written so.
+            beside = [*islice(reversed(above), 1), *(other for _, other in rows[place + 1 : place + 2])]
+            alone = unended or len(row) not in map(len, beside)
             if not (re.match(r"\W*\d", row[0]) or "".join(row[1:]).strip() or self._is_record(row)):
                 self._note(_REMARK, number)
-            elif (short and clipped) if by_hand else (short or (unended and (clipped or not row[end]))):
+            elif (
+                (short and clipped and alone)
+                if by_hand
+                else (short or (unended and (clipped or not row[end])))
+            ):
                 self._note(_CUT, number)
             else:
                 if (short and row[end]) or (unended and like and len(row[end].strip()) < like[-1]):
@@ -400,7 +474,8 @@ class Rows:
     def parse(self, cells: list[str], columns: Sequence[str]) -> NDArray[np.float64]:
         """A row of numbers for each column, from cells that are listed column by column."""
         try:
-            return self.table.numerals.parse(cells).reshape(len(columns), len(self))
+            apart = () if self.table.logged else columns
+            return self.table.numerals.parse(cells, apart).reshape(len(columns), len(self))
         except BadNumber as bad:
             column, index = divmod(bad.index, len(self))
             cause = f"{columns[column]} {shown(cells[bad.index])} {bad.cause}"

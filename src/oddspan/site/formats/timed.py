@@ -26,12 +26,13 @@ from oddspan.site.formats.times import (
     BadStamp,
     Stamps,
     Times,
+    named_zone,
 )
-from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
+from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set, time_zone
 
-SERIES: Final = 200
+LEAST_SERIES, SERIES = 20, 200
 SERIES_TIMES: Final = 2_000_000
-"""The grid is fitted to at most this many sensors' records, and about this many in all."""
+"""The grid is fitted to a sample of so many sensors' records, and if it can be, to this many in all."""
 
 
 class TimedReadings:
@@ -72,6 +73,11 @@ class TimedReadings:
             )
             if self._settings.time_zone and source.columns.clock and not self.stamps.dated:
                 self.notices.append("not used, as time elapsed has no date without start_time: time_zone")
+            named, stated = named_zone(source.columns.label), self._settings.time_zone
+            if named and stated and named != time_zone(stated):
+                self.notices.append(
+                    f"not used, as the heading names {named}: time_zone; headings can rename it"
+                )
             rows, indices, series, filled = self._near_repeated_hour(scratch)
             self._hour = RepeatedHour(self.stamps, indices, series)
             self._hour.settle(self.stamps)
@@ -142,11 +148,21 @@ class TimedReadings:
             yield batch, times
 
     def _series(self, scratch: IO[bytes]) -> list[Series]:
-        """The times of sensors that differ in when they record, the most frequent first."""
+        """The times of sensors that differ in when they record, the most frequent first.
+
+        Of many, a sample is taken evenly over the readings, and each stands for those that lie around it.
+        """
         kinds = np.column_stack([-self._counts, self._sums])
         _, unlike, alike = np.unique(kinds, axis=0, return_index=True, return_counts=True)
-        counts = self._counts[unlike]
-        chosen = unlike[(counts > 0) & (np.cumsum(counts) - counts < SERIES_TIMES)][:SERIES]
+        chosen, alike = unlike[self._counts[unlike] > 0], alike[self._counts[unlike] > 0]
+        most = int(np.clip(SERIES_TIMES / self._counts.max(initial=1), LEAST_SERIES, SERIES))
+        if len(chosen) > most:
+            totals = np.cumsum(self._counts[chosen] * alike)
+            part = totals[-1] / most
+            picked, parts = np.unique(
+                np.searchsorted(totals, np.arange(0.5, most) * part), return_counts=True
+            )
+            chosen, alike = chosen[picked], parts * part / self._counts[chosen[picked]]
         wanted = np.isin(np.arange(len(self._counts)), chosen)
         found = []
         for batch, times in self._replay(scratch):
@@ -154,7 +170,7 @@ class TimedReadings:
             found.append((sensors, times[rows]))
         sensors, times = map(np.concatenate, zip(*found, strict=True))
         return [
-            Series(np.unique(times[sensors == each]), int(n)) for each, n in zip(chosen, alike, strict=False)
+            Series(np.unique(times[sensors == each]), float(n)) for each, n in zip(chosen, alike, strict=True)
         ]
 
     def _interval_us(self, series: list[Series]) -> int:

@@ -52,7 +52,7 @@ def seconds(time_us: float) -> str:
 
 class Series(NamedTuple):
     times: Times
-    sensors: int
+    sensors: float
     """How many have these times."""
 
 
@@ -78,11 +78,25 @@ def usual_interval(series: Sequence[Series]) -> tuple[int, bool] | None:
     # Sensors that miss many of their records still keep to the interval, in multiples of it.
     short = gaps[np.searchsorted(shares, FAIR_SHARE) - 1]
     short = _interval(gaps[np.abs(gaps - short) <= 2 * JITTER * short])[0]
+    slow = (kept_to or common[0])[0]
+    if short < (1 - JITTER) * slow and _switched_to(short, slow, own):
+        return short, True
     if short < (1 - JITTER) * min([*kept_to, STRAY_US]) and share(short, range(1, 11)) >= 1 - FAIR_SHARE:
         of_rows_us, regular = _interval(np.diff(np.unique(np.concatenate([each.times for each in series]))))
         if not kept_to or share(kept_to[0]) < 0.5 or (regular and abs(of_rows_us - short) <= JITTER * short):
             return short, True
     return (kept_to[0], True) if kept_to else common[0]
+
+
+def _switched_to(fast_us: int, slow_us: int, own: list[tuple[Times, float]]) -> bool:
+    """Whether a fair share of the readings follow one another at a faster rate, and not in a mere burst."""
+    steady, longest = 0.0, 0
+    for gaps, sensors in own:
+        near = np.abs(gaps - fast_us) <= JITTER * fast_us
+        runs = np.diff(np.flatnonzero(np.diff(near, prepend=False, append=False)))[::2]
+        steady, longest = steady + sensors * runs[runs > 1].sum(), max(longest, runs.max(initial=0))
+    enough = steady >= FAIR_SHARE * sum(len(gaps) * sensors for gaps, sensors in own)
+    return enough and longest * fast_us > (1 + JITTER) * slow_us
 
 
 def _interval(gaps: Times) -> tuple[int, bool]:
@@ -136,7 +150,7 @@ def _longest_gap(stamps: Stamps, times: Times, interval_us: int) -> list[str]:
 
 
 def _fitted(plain: Timeline, series: Sequence[Times]) -> Timeline:
-    """The grid that all series keep to; failing that, the first that passes over the fewest records."""
+    """The grid that all series keep to; failing that, one that saves most of the records passed over."""
 
     def through(time: int) -> Timeline:
         return Timeline(plain.start_us - int(Timeline(time, step).offsets(np.array(plain.start_us))), step)
@@ -148,12 +162,16 @@ def _fitted(plain: Timeline, series: Sequence[Times]) -> Timeline:
     if series:
         phases, counts = np.unique(series[0] % step, return_counts=True)
         phase = int(phases[counts.argmax()])
-        if all(np.mean(times % step == phase) > 1 - JITTER for times in series):
-            return through(phase)
+        grid = through(phase)
+        if all(
+            np.sum(own % step == phase) > (1 - JITTER) * len(np.unique(grid.rounds(own))) for own in series
+        ):
+            return grid
     if not passed_over(plain):
         return plain
     shifts = sorted(range(-SHIFTS // 2, SHIFTS // 2), key=abs)
-    return min((through(plain.start_us + shift * step // SHIFTS) for shift in shifts), key=passed_over)
+    best = min((through(plain.start_us + shift * step // SHIFTS) for shift in shifts), key=passed_over)
+    return best if passed_over(best) <= passed_over(plain) / 2 else plain
 
 
 def why_twice(stamp: str) -> str:

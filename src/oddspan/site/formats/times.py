@@ -30,6 +30,8 @@ _NAMES_A_ZONE: Final = re.compile(
     r"([^\w+-]|_|(?<=[ymd\W])-(?!\s*\d)|date|time|stamp|ts|[ymdhs])*"
 )
 """One zone, with nothing beside it that could change its meaning."""
+_AFTER_ANOTHER: Final = re.compile(r"(?<![a-z])[a-z]{1,2}[sde][tz]([\W_]|or|and)+(utc|gmt|[+-]\d)")
+"""As in `BST/GMT` or `CET (UTC+1)`, where the clock may keep summer time."""
 
 
 class BadStamp(ValueError):
@@ -74,13 +76,24 @@ def in_zone(times: Times, zone: tzinfo | None) -> Stamps:
     return Stamps(first, second, dated=True, zoned=True)
 
 
+def _joined(label: list[str]) -> str:
+    return " ".join(re.sub("[−–]", "-", " ".join(label)).split())
+
+
+def named_zone(label: list[str]) -> tzinfo | None:
+    """The zone that a heading and its unit name, if that can mean only one."""
+    text = _joined(label)
+    clear = _OF_A_ZONE.search(text) and _NAMES_A_ZONE.fullmatch(text.lower())
+    with suppress(ValueError):
+        if clear and not _AFTER_ANOTHER.search(text.lower()):
+            return time_zone(clear["zone"].replace(" ", ""))
+    return None
+
+
 def zone_of(label: list[str], settings: ReadingsSettings) -> tzinfo | None:
-    text = " ".join(re.sub("[−–]", "-", " ".join(label)).split())
-    if named := _OF_A_ZONE.search(text):
-        with suppress(ValueError):
-            if clear := _NAMES_A_ZONE.fullmatch(text.lower()):
-                return time_zone(clear["zone"].replace(" ", ""))
-        if not settings.time_zone:
-            where = f"in {named[0]}" if named[0].isalpha() and not named[1] else f"under {text!r}"
-            raise BadStamp(0, f"is {where}, which may mean several zones; {how_to_set('time_zone')}")
+    if zone := named_zone(label):
+        return zone
+    if (named := _OF_A_ZONE.search(text := _joined(label))) and not settings.time_zone:
+        where = f"in {named[0]}" if named[0].isalpha() and not named[1] else f"under {text!r}"
+        raise BadStamp(0, f"is {where}, which may mean several zones; {how_to_set('time_zone')}")
     return time_zone(settings.time_zone) if settings.time_zone else None

@@ -129,7 +129,11 @@ def _rows(timeline: Timeline, values: NDArray[np.float64], zoned: bool, mark: st
 
 class _Import:
     def __init__(self, files: list[LoggerFile]) -> None:
-        self.notes = [f"{file.table.path}: {notice}" for file in files for notice in file.table.notices]
+        self.notes = [
+            f"{file.table.path}: {notice}"
+            for file in files
+            for notice in file.table.notices + file.table.weigh_marks()
+        ]
         self.notes += [f"{file.table.path} has no records" for file in files if not file.rows]
         self.files = [file for file in files if file.rows]
         if not self.files:

@@ -1,0 +1,163 @@
+"""What may have been misread is refused, and what is only unusual is read whole."""
+
+import re
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+
+from oddspan.errors import UserError
+from oddspan.site.formats.toa5 import import_toa5
+from oddspan.site.history import History
+from oddspan.site.load import load_site
+
+START = datetime(2027, 7, 16, 8, tzinfo=UTC)
+NAMES = ("H1", "Süd 2", "007", "V4")
+
+
+def values(site, sensor="007"):
+    read = site.values([site.number(sensor)])
+    return [read(number)[0] for number in range(site.rounds)]
+
+
+def at_minutes(minutes):
+    return "time,007\n" + "".join(f"{START + timedelta(minutes=n)},{n}\n" for n in minutes)
+
+
+def roster(zeros, mark=";", xs=(1, 2, 3, 4)):
+    rows = [(name, "strain", x, 0, 0, zero) for name, x, zero in zip(NAMES, xs, zeros, strict=True)]
+    return "\n".join(mark.join(map(str, row)) for row in [("sensor", "channel", *"xyz", "zero"), *rows])
+
+
+@pytest.mark.parametrize("unit", ["zeroed March 2026", "Deck 12", "zeroed at 08:50", "20260301 survey"])
+def test_a_rosters_row_of_units_may_name_a_date(site_with, clean, unit):
+    site = site_with(sensors_csv=clean["sensors.csv"].replace("\n", f"\n,,m,m,m,{unit}\n", 1))
+    site.check()
+    assert tuple(site.names[: site.sensors]) == NAMES
+
+
+DOUBTFUL = [
+    ({"sensors_csv": roster([998, "1,002", 0, 0])}, "'1,002' beside '998', the comma may mark thousands"),
+    ({"sensors_csv": roster([998, "1.002", 0, 0], "\t")}, "'1.002' beside '998', the point may mark"),
+    ({"sensors_csv": roster([0] * 4, xs=[998, "1,002", 3, 4])}, "the comma may mark thousands"),
+    ({"gateways_csv": "gateway,x,y,z,\nG,1200,5,0,60,\n"}, "row 2: '60' lies after the last heading"),
+    ({"links_csv": "a,b,loss,\nH1,G,0,05\n"}, "row 2: '05' lies after the last heading"),
+    ({"gateways_csv": "note,gateway,x,y,z\n,F,−1,−2,−3\n,G,1,2,3\n"}, "row 2: this could be a record"),
+    ({"events_csv": "round,second,action,a,b,value,\n0,2,link_loss,,,0,25\n"}, "'25' lies after the last"),
+]
+
+
+@pytest.mark.parametrize(("files", "cause"), DOUBTFUL)
+def test_a_doubtful_table_is_refused_unless_a_log_has_it_already(site_with, files, cause):
+    site = site_with(**files)
+    with pytest.raises(UserError, match=cause):
+        site.check()
+    assert cause in "\n".join(load_site(site.folder, lenient=True).check())
+
+
+def test_a_doubtful_table_makes_no_revision(site_with):
+    with pytest.raises(UserError, match="may mark thousands"):
+        History.begin(site_with()).draft(site_with(sensors_csv=roster([998, "1,002", 0, 0])).files)
+
+
+def test_millimetres_in_one_column_are_not_doubted_for_whole_numbers_in_another(site_with):
+    site = site_with(sensors_csv=roster([612] * 4, xs=["12,500"] * 4))
+    assert "'12,500' is taken as decimal" in "\n".join(site.check())
+    assert site.positions([0])[0, 0] == 12.5
+
+
+@pytest.mark.parametrize(("separator", "mark"), ["\t.", "|.", ";,"])
+def test_thousands_are_doubted_however_far_apart_the_two_cells_are(load, separator, mark):
+    text = ("round;007\n" + "".join(f"{n};998\n" for n in range(9)) + f"9;1{mark}002\n").replace(
+        ";", separator
+    )
+    with pytest.raises(UserError, match="may mark thousands; set decimal_mark"):
+        load(text)
+    assert values(load(text, decimal_mark=",.".replace(mark, "")))[-2:] == [998, 1002]
+
+
+def test_between_commas_such_a_point_is_noted(load):
+    assert "the point in '1.002' is taken as decimal" in load("round,007,V4\n0,998,1.002\n").notes
+
+
+def test_an_import_doubts_thousands_too(tmp_path):
+    rows = [f"2027-03-02 08:0{n}:00;{n};{cell}" for n, cell in enumerate(["998", "1,002", "999"])]
+    (tmp_path / "a.dat").write_text(
+        "\n".join(["TOA5;Pier;CR6;1", "TIMESTAMP;RECORD;S1", "TS;RN;µε", *rows, ""])
+    )
+    with pytest.raises(UserError, match="may mark thousands"):
+        import_toa5(tmp_path / "site", [tmp_path / "a.dat"])
+
+
+@pytest.mark.parametrize("rows", ["0,1,2,\n1,1,5,2,\n", "0,1,2\n1,1,5,2\n"])
+def test_a_separator_at_the_end_of_the_header_lets_no_row_shift(load, rows):
+    with pytest.raises(UserError, match="row 3: '2' lies after the last heading"):
+        load("round,007,V4,\n" + rows)
+
+
+def test_what_lies_after_the_last_heading_can_be_passed_over(load):
+    assert "text after the last heading: row 3" in load("round,007,\n0,1,\n1,2,swapped\n").notes
+    assert values(load("round,007,\n0,1,\n1,2,7\n", headings={"3": ""})) == [1, 2]
+
+
+@pytest.mark.parametrize("listed", ["ERR", -999])
+def test_one_listed_marker_lets_no_other_through(load, listed):
+    text = f"round,007,V4\n0,600,{listed}\n1,-9999,602\n"
+    with pytest.raises(UserError, match=re.escape(f"{listed!r}, -9999]".replace("'", '"'))):
+        load(text, missing=[listed])
+    assert np.isnan(values(load(text, missing=[listed, -9999]))[1])
+
+
+def test_the_advice_for_markers_works_when_followed(load):
+    with pytest.raises(UserError, match=r"to \[-999, -9999\]"):
+        load("round,007,V4\n0,600,-999\n1,-9999,602\n")
+    with pytest.raises(UserError, match=r"write -9999\.0001 if it is a reading"):
+        load("round,007\n0,600\n1,-9999\n", missing=["ERR"])
+    assert values(load("round,007\n0,600\n1,-9999.0001\n", missing=["ERR"])) == [600, -9999.0001]
+
+
+@pytest.mark.parametrize("first", [10, 11, 12, 28])
+def test_a_run_of_short_rows_is_no_cut(load, first):
+    rows = [f"{n},604.2,601.5\n" if n < first else f"{n},40.2\n" for n in range(30)]
+    assert values(load("round,007,V4\n" + "".join(rows))) == [604.2] * first + [40.2] * (30 - first)
+
+
+@pytest.mark.parametrize(("fast", "interval_s"), [(5, 3600), (40, 600)])
+def test_the_interval_goes_by_all_of_many_unlike_sensors(site_with, fast, interval_s):
+    rows = [(hour * 3600 + n / 4, n) for hour in range(12) for n in range(1000)]
+    rows += [(step * 600 + n / 8, 1000 + n) for step in range(67) for n in range(fast)]
+    site = site_with(
+        sensors_csv="sensor,channel,x,y,z\n" + "".join(f"S{n},strain,0,0,0\n" for n in range(1000 + fast)),
+        readings_csv="time,sensor,value\n"
+        + "".join(f"{START + timedelta(seconds=s)},S{n},1\n" for s, n in rows),
+    )
+    assert site.interval_s == interval_s
+
+
+@pytest.mark.parametrize("fast", [10, 50])
+def test_a_logger_that_is_switched_to_a_faster_rate_loses_no_record(load, fast):
+    minutes = [*range(0, 3600, 60), *range(3600, 3600 + 10 * fast, 10)]
+    site = load(at_minutes(minutes))
+    assert (site.start, site.interval_s) == (START, 600)
+    assert [each for each in values(site) if not np.isnan(each)] == minutes
+
+
+@pytest.mark.parametrize("late", [0, 1])
+def test_a_burst_neither_sets_the_interval_nor_moves_the_rounds(load, late):
+    hours = [60 * n + late * (n % 3) / 10 for n in range(60)]
+    site = load(at_minutes(sorted([*hours, *range(3541, 3566)])))
+    assert (site.start, values(site)) == (START, hours)
+
+
+@pytest.mark.parametrize("heading", ["Time (BST/GMT)", "Time (bst or gmt)", "Time BST (GMT+0)"])
+def test_a_heading_that_names_two_zones_settles_neither(load, heading):
+    text = f"{heading},007\n2027-07-16 09:00:00,1\n"
+    assert load(text, time_zone="Europe/London").start == START
+    with pytest.raises(UserError, match="may mean several zones"):
+        load(text)
+
+
+def test_a_time_zone_that_the_heading_overrules_is_noted(load):
+    text = "Time (GMT),007\n2027-07-16 08:00:00,1\n"
+    assert "not used, as the heading names UTC" in load(text, time_zone="Europe/London").notes
+    assert "not used" not in load(text, time_zone="UTC").notes
