@@ -10,11 +10,13 @@ import pytest
 import oddspan
 from harness.known import known_issue
 from harness.sites import write_site
-from harness.web.fake import served
-from harness.web.helpers import small_site, with_sensor
+from harness.web.fake import START, served
+from harness.web.helpers import small_site, with_sensor, without
+from oddspan.api.models import Status
 from oddspan.errors import UserError
 from oddspan.log.decision import ranges
 from oddspan.report.page import report
+from oddspan.web import service
 from tests.web import dashboard
 from tests.web.test_report import act, save_from
 
@@ -150,6 +152,56 @@ def test_a_blind_stretch_is_a_gap_however_small_a_share_of_a_long_bridge(tmp_pat
         assert "Availability 100%" in words(cluster)
         cluster.save(unreached=ranges(sorted(along[3000:3120].tolist())), times=5)
         assert re.search("a part was of 120 sensors.*Availability 50.00%", words(cluster))
+
+
+@pytest.mark.parametrize("first", [1000, 1025, 1050, 1075])
+def test_a_blind_stretch_is_found_wherever_it_lies(tmp_path, first):
+    with served(small_site(tmp_path, sensors=3000), tmp_path) as cluster:
+        cluster.save(unreached=[(first, first + 50)], times=5)
+        cluster.save(unreached=[(first, first + 51), (2000, 2001)], times=5)
+        assert re.search("a part was of 51 sensors.*Availability 50.00%", words(cluster))
+
+
+def renamed(rows):
+    return [row | {"channel": row["channel"].replace("strain", "hanger")} for row in rows]
+
+
+@pytest.mark.parametrize("edit", [without("S3"), {"toml": {"strain": "hanger"}, "sensors": renamed}])
+@pytest.mark.parametrize(("lost", "available"), [((190, 191), "100%"), ((170, 200), "0.00%")])
+def test_a_loss_is_weighed_against_each_revisions_own_roster(tmp_path, edit, lost, available):
+    with served(small_site(tmp_path, sensors=200), tmp_path) as cluster:
+        cluster.save(unreached=[lost], times=4)
+        cluster.edit(**edit)
+        cluster.save(unreached=[lost], times=4)
+        assert f"Availability {available}" in words(cluster)
+
+
+def test_repeated_outages_are_not_taken_for_the_interval(cluster):
+    for minute in 0, 2.5, 5, 8, 10.5, 13, 16, 19.5:
+        save_from(cluster, minute, 1)
+    assert "Availability 20.00% 7 gaps" in words(cluster)
+
+
+def test_in_real_time_not_even_regular_outages_are(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "wall_s", lambda: START.timestamp() + 630)
+    with served(small_site(tmp_path), tmp_path, real_time=True) as live:
+        for minute in 0, 5, 10:
+            save_from(live, minute, 1)
+        assert "Availability 14.28% 2 gaps" in words(live)
+
+
+@pytest.mark.parametrize(
+    ("leader", "since_saved_s", "stopped"), [("b", 10, False), ("b", 300, True), ("a", 10, True)]
+)
+def test_a_station_that_no_gateway_reaches_is_no_outage_while_rounds_come(
+    cluster, leader, since_saved_s, stopped
+):
+    cluster.save(times=6)
+    status = Status(
+        "a", leader, ["a", "b"], 5, True, True, reason="cut", since_saved_s=since_saved_s, pace_s=30
+    )
+    with patch.object(oddspan.Results, "status", return_value=status):
+        assert ("had not resumed" in words(cluster)) == stopped
 
 
 @known_issue("an earlier version's run has no roster, from which to tell a small channel from a blind one")

@@ -4,11 +4,13 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
+from itertools import groupby, starmap
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from oddspan.api.models import Layout, Place, Revision, Round
+from oddspan.site.model import ranges_of
 
 _MOST_SHARE: Final = 0.05
 """Of a channel, as on the dashboard."""
@@ -22,9 +24,6 @@ _LASTING_S: Final = 90
 """A sensor that is back sooner than either has only met a poor link."""
 _UNKNOWN: Final = None
 """The channel of a sensor that the layout lacks, as that is a sample, or as an earlier version kept none."""
-
-_Group = str | int | None
-"""A channel by its name, or a stretch by its number."""
 
 
 class Part(NamedTuple):
@@ -43,9 +42,11 @@ class Roster:
             name: revision.channels[at].name for name, at in zip(own.names, own.channel, strict=True)
         }
         along = max(own.x, own.y, key=lambda axis: max(axis, default=0) - min(axis, default=0))
-        many, order = max(1, len(along) // _STRETCH), np.argsort(along, kind="stable").tolist()
-        self.stretches = {own.names[at]: rank * many // len(order) for rank, at in enumerate(order)}
-        self.sizes = Counter[_Group]([*self.channels.values(), *self.stretches.values()])
+        self.ranks = {
+            own.names[at]: rank for rank, at in enumerate(np.argsort(along, kind="stable").tolist())
+        }
+        """Along the structure."""
+        self.sizes = Counter[str | None](self.channels.values())
         self.sizes[_UNKNOWN] = revision.sensors - len(own.names)
         self.whole = not self.sizes[_UNKNOWN]
         self.small = {
@@ -53,20 +54,42 @@ class Roster:
         }
         """The channels that have too few sensors to be judged even when none is missing."""
 
-    def groups(self, name: str) -> tuple[_Group, ...]:
-        return (self.channels[name], self.stretches[name]) if name in self.places else (_UNKNOWN,)
-
     def within(self, ranges: Sequence[tuple[int, int]]) -> list[Place]:
         places = list(self.places.values())
         cuts = np.searchsorted([place.number for place in places], ranges).tolist()
         return [place for start, stop in cuts for place in places[start:stop]]
 
 
-class _Absence(NamedTuple):
-    first: int
-    exact_before: int
-    groups: tuple[_Group, ...]
-    place: Place | None
+class _Blind(NamedTuple):
+    channels: frozenset[str | None]
+    stretches: list[tuple[int, int]]
+    """Of ranks, without their stops."""
+
+
+class _Lost:
+    """The sensors of one roster that have been missing for long."""
+
+    def __init__(self, roster: Roster, small: set[str]) -> None:
+        self._roster, self._small = roster, small
+        self._counts, self._along = Counter[str | None](), np.zeros(len(roster.ranks), np.int64)
+
+    def add(self, names: Iterable[str], step: int) -> None:
+        for name in names:
+            self._counts[self._roster.channels.get(name, _UNKNOWN)] += step
+            if name in self._roster.ranks:
+                self._along[self._roster.ranks[name]] += step
+
+    def blind(self) -> _Blind | None:
+        channels = frozenset(
+            channel
+            for channel, size in self._roster.sizes.items()
+            if self._counts[channel] > max(_MOST_SHARE * size, min(_FEW, _FEW_SHARE * size))
+            and channel not in self._small
+        )
+        width, totals = min(_STRETCH, len(self._along)), np.append(0, self._along.cumsum())
+        starts = ranges_of(totals[width:] - totals[: len(totals) - width] > width / 2)
+        stretches = [(start, stop - 1 + width) for start, stop in starts]
+        return _Blind(channels, stretches) if channels or stretches else None
 
 
 class Losses:
@@ -87,12 +110,12 @@ class Losses:
         self._exact = 0
         self._due = Counter[str]()
         self._revision = self._credited = 0
-        self._sizes: dict[int, Counter[_Group]] = {}
         self._revisions: dict[int, int] = {}
         """Of each exact round."""
-        self._open: dict[str, _Absence] = {}
-        self._lasted: dict[tuple[_Group, range], dict[str, Place | None]] = defaultdict(dict)
-        self._blind: dict[int, set[_Group]] = defaultdict(set)
+        self._open: dict[str, tuple[int, int]] = {}
+        """By sensor, the round since which it is missing, and how many exact ones came before."""
+        self._lasted: dict[range, list[str]] = defaultdict(list)
+        self._blind: dict[int, _Blind] = {}
 
     def take(self, round: Round) -> None:
         self.last_heard = self.last_heard if round.status == "refused" else round
@@ -105,43 +128,49 @@ class Losses:
         too_few = {name for name, verdict in round.channels.items() if verdict.too_few}
         self.small[round.revision] |= too_few & roster.small if missing else too_few
         self._end(self._open.keys() - missing, round.round)
-        for name in missing.keys() - self._open:
-            where = roster.groups(name), roster.places.get(name)
-            self._open[name] = _Absence(round.round, self._exact, *where)
+        self._open |= dict.fromkeys(missing.keys() - self._open, (round.round, self._exact))
         self.missed.update(missing.keys())
-        self._sizes[round.revision], self._revisions[round.round] = roster.sizes, round.revision
+        self._revisions[round.round] = round.revision
         self._exact += 1
 
     def close(self) -> None:
         self._credit()
         self._lasting = min(self._lasting, self._exact)
         self._end(list(self._open), max(self._revisions, default=0) + 1)
-        steps: dict[_Group, Counter[int]] = defaultdict(Counter)
-        for (group, rounds), sensors in self._lasted.items():
-            steps[group].update({rounds.start: len(sensors), rounds.stop: -len(sensors)})
-        for group, own in steps.items():
-            lost = 0
-            for round, revision in self._revisions.items():
-                lost += own[round]
-                size = self._sizes[revision][group]
-                most = max(_MOST_SHARE * size, min(_FEW, _FEW_SHARE * size))
-                if (
-                    lost > (size / 2 if isinstance(group, int) else most)
-                    and group not in self.small[revision]
-                ):
-                    self._blind[round].add(group)
+        went, came = defaultdict[int, list[str]](list), defaultdict[int, list[str]](list)
+        for rounds, names in self._lasted.items():
+            went[rounds.start] += names
+            came[rounds.stop] += names
+        missing = set[str]()
+        # A revision may move a missing sensor to another channel or stretch.
+        for revision, own in groupby(self._revisions, self._revisions.__getitem__):
+            lost, blind = _Lost(self.roster(revision), self.small[revision]), None
+            lost.add(missing, 1)
+            for at, round in enumerate(own):
+                if not at or went[round] or came[round]:
+                    missing.difference_update(came[round])
+                    missing.update(went[round])
+                    lost.add(came[round], -1)
+                    lost.add(went[round], 1)
+                    blind = lost.blind()
+                if blind:
+                    self._blind[round] = blind
 
     def lacks_a_part(self, round: int) -> bool:
         return round in self._blind
 
     def part(self, rounds: range) -> Part:
         """What these rounds lacked, each of which lacks a part."""
-        groups = {group for round in rounds for group in self._blind[round]}
-        groups |= {group + step for group in groups if isinstance(group, int) for step in (-1, 1)}
         lost: dict[str, Place | None] = {}
-        for (group, own), sensors in self._lasted.items():
-            if group in groups and own.start < rounds.stop and rounds.start < own.stop:
-                lost |= sensors
+        for revision, group in groupby(filter(self.lacks_a_part, rounds), self._revisions.__getitem__):
+            own, roster = list(group), self.roster(revision)
+            channels = set().union(*(self._blind[round].channels for round in own))
+            stretches = {stretch for round in own for stretch in self._blind[round].stretches}
+            ranks = set().union(*starmap(range, stretches))
+            for lasted, names in self._lasted.items():
+                for name in names if lasted.start <= own[-1] and own[0] < lasted.stop else ():
+                    if roster.channels.get(name, _UNKNOWN) in channels or roster.ranks.get(name) in ranks:
+                        lost[name] = roster.places.get(name)
         return Part(len(lost), [place for place in lost.values() if place])
 
     def held_share(self, name: str) -> float:
@@ -155,7 +184,6 @@ class Losses:
 
     def _end(self, names: Iterable[str], stop: int) -> None:
         for name in names:
-            first, exact_before, groups, place = self._open.pop(name)
+            first, exact_before = self._open.pop(name)
             if self._exact - exact_before >= self._lasting:
-                for group in groups:
-                    self._lasted[group, range(first, stop)][name] = place
+                self._lasted[range(first, stop)].append(name)

@@ -63,8 +63,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         seconds(last.time),
     )
     near = whole[max(0, judged.start - _PACING_ROUNDS) : judged.stop + _PACING_ROUNDS]
-    stated_s = overview.interval_seconds or overview.round_seconds
-    usual_s = usual_interval_s(results.rounds(near[:_MOST_PACING_ROUNDS]), stated_s, overview.round_seconds)
+    usual_s = usual_interval_s(results.rounds(near[:_MOST_PACING_ROUNDS]), overview, status)
     revisions = results.revisions(judged)
     losses = Losses(revisions, results.layout, usual_s)
     service = Service.of(results.rounds(selected), losses, usual_s, period)

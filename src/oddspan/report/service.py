@@ -14,11 +14,14 @@ from typing import Final, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.api.models import Round, Status
+from oddspan.api.models import Overview, Round, Status
 from oddspan.report.losses import Losses
+from oddspan.site import limits
 
 _STANDSTILL: Final = 1.5
 """Two rounds that lie so many usual intervals apart have a standstill between them."""
+_EVEN_SHARE: Final = 0.75
+"""Of the steps between slow records. An earlier version may have dated some rounds otherwise."""
 
 Lack = Literal["standstill", "refused", "incomplete", "blind", "part"]
 
@@ -72,10 +75,19 @@ def seconds(time: str) -> float:
     return datetime.fromisoformat(time).timestamp()
 
 
-def usual_interval_s(rounds: Iterable[Round], stated_s: float, least_s: float) -> float:
-    """Records that were logged by the hour are played one a round. One step alone may be a standstill."""
-    steps = np.diff([seconds(each.time) for each in rounds])
-    return max(least_s, float(np.quantile(steps, 0.25, method="lower")) if len(steps) > 1 else stated_s)
+def usual_interval_s(rounds: Iterable[Round], site: Overview, status: Status | None) -> float:
+    """The site's own. Records that were logged by the hour are played one a round.
+
+    A source without the readings does not know that, but such rounds are then exactly one step apart, as
+    outages seldom are.
+    """
+    stated_s = max(site.interval_seconds or 0, site.round_seconds)
+    if stated_s > site.round_seconds or (status and status.now):
+        return stated_s
+    steps = Counter(np.diff([seconds(each.time) for each in rounds]).round(3).tolist())
+    step_s = min(steps, key=lambda each: -steps[each], default=0)
+    share = _EVEN_SHARE if step_s > limits.MAX_ROUND_SECONDS else 1
+    return max(step_s, stated_s) if steps[step_s] >= max(2, share * steps.total()) else stated_s
 
 
 @dataclass
@@ -191,10 +203,12 @@ def _reach(period: Period, start_s: float, end_s: float, usual_s: float) -> tupl
 
 def _site_time_s(status: Status, end_s: float, usual_s: float) -> float:
     """One that is not played in real time has moved on by the rounds that an outage has cost."""
-    stopped = not status.saving or status.reason is not None
+    missed = (status.since_saved_s or 0) / status.pace_s - 1 if status.pace_s else 0
+    # Only the leader needs the gateways. Another's reason counts if no round comes.
+    overdue = not status.now and (status.since_saved_s is None or missed > _STANDSTILL)
+    stopped = not status.saving or (status.reason is not None and (status.leader == status.name or overdue))
     if status.now:
         return max(seconds(status.now), end_s + stopped * usual_s)
-    missed = (status.since_saved_s or 0) / status.pace_s - 1 if status.pace_s else 0
     return end_s + stopped * max(1, status.pending, missed) * usual_s
 
 
