@@ -212,3 +212,10 @@ def test_a_small_channel_is_no_gap_in_an_earlier_versions_run(tmp_path):
         cluster.save(too_few=[1], unreached=[(0, 1)], times=6)
         with patch.object(oddspan.Results, "layout", return_value=None):
             assert "Availability 100%" in words(cluster)
+
+
+@known_issue("nothing tells them from slow records, in a source that has neither the readings nor the time")
+def test_nor_are_exactly_even_outages_without_the_true_time(cluster):
+    for minute in 0, 2.5, 5, 7.5:
+        save_from(cluster, minute, 1)
+    assert "Availability 25.00%" in words(cluster)

@@ -21,6 +21,8 @@ JITTER: Final = 0.25
 """A gap within this share of the usual one is the usual one."""
 FAIR_SHARE: Final = 0.1
 """Of all gaps between readings. Fewer, such as those of a gauge that soon died, set no interval."""
+STEADY_GAPS: Final = 5
+"""So many in a row at a faster rate are no mere jitter."""
 SHIFTS: Final = 10
 """The grids that are tried, if the one from the earliest record puts two of a series in one round."""
 STRAY_US: Final = 300 * 86_400 * SECOND_US
@@ -94,7 +96,10 @@ def _switched_to(fast_us: int, slow_us: int, own: list[tuple[Times, float]]) -> 
     for gaps, sensors in own:
         near = np.abs(gaps - fast_us) <= JITTER * fast_us
         runs = np.diff(np.flatnonzero(np.diff(near, prepend=False, append=False)))[::2]
-        steady, longest = steady + sensors * runs[runs > 1].sum(), max(longest, runs.max(initial=0))
+        steady, longest = (
+            steady + sensors * runs[runs >= STEADY_GAPS].sum(),
+            max(longest, runs.max(initial=0)),
+        )
     enough = steady >= FAIR_SHARE * sum(len(gaps) * sensors for gaps, sensors in own)
     return enough and longest * fast_us > (1 + JITTER) * slow_us
 
