@@ -63,8 +63,6 @@ class Scenario:
         if self.revisions:
             # A revision may take away the very links that lasting faults have left sound.
             self.protocol, self.lasting = "detector", False
-        if self.protocol == "planned":
-            self.round_seconds = min(30, self.round_seconds)  # It refuses the longer ones.
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
         self.positions, self.links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)

@@ -1,5 +1,6 @@
 """The planned mesh on small sites. `played` holds every verdict against a centralized computation."""
 
+import random
 from collections import deque
 from functools import partial
 from unittest.mock import patch
@@ -9,9 +10,9 @@ import numpy as np
 import pytest
 
 from harness import scenes
+from harness.known import known_issue
 from harness.scenes import event, power, unreached
 from harness.sites import random_site
-from oddspan.errors import UserError
 from oddspan.mesh.planned import sensor
 from oddspan.mesh.planned.collect.reports import NO_PLAN
 from oddspan.mesh.planned.gateway import shifts
@@ -78,9 +79,29 @@ def test_it_serves_rounds_of_other_lengths(tmp_path, round_seconds):
     assert {decision.status for decision in played(site).decisions} == {"complete"}
 
 
-def test_a_round_too_long_for_its_clocks_is_refused(tmp_path):
-    with pytest.raises(UserError, match="up to 45 s"):
-        played(random_site(tmp_path, "disc", 20, round_seconds=60))
+@pytest.mark.parametrize("round_seconds", [46, 60, 90, 120])
+def test_the_worst_clocks_are_kept_in_long_rounds(tmp_path, round_seconds):
+    site = long_strip(tmp_path, 40, round_seconds=round_seconds)
+    with patch.object(random.Random, "uniform", lambda rng, *ends: rng.choice(ends)):
+        decisions = played(site).decisions
+    assert {decision.status for decision in decisions} <= {"complete", "partial"}
+    assert sum(decision.covered for decision in decisions) > 0.995 * SENSORS * len(decisions)
+
+
+@pytest.mark.parametrize(
+    ("round_seconds", "shape", "sensors"),
+    [
+        (1, "chain", 3),
+        pytest.param(1, "disc", 12, marks=known_issue("a round of 1 s has no time for its retries")),
+        (2, "disc", 30),
+        (3, "disc", 60),
+        (5, "disc", 150),
+        (10, "strip", 300),
+    ],
+)
+def test_a_short_round_serves_a_mesh_that_fits_it(tmp_path, round_seconds, shape, sensors):
+    site = random_site(tmp_path, shape, sensors, rounds=100, degree=10, round_seconds=round_seconds)
+    assert {decision.status for decision in played(site).decisions} == {"complete"}
 
 
 def test_one_schedule_after_another_reaches_every_sensor_and_costs_no_reading(tmp_path, firmware):

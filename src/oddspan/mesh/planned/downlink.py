@@ -165,7 +165,7 @@ class Porter:
 def _slots(link: Link, rank: int, busy: bool) -> range:
     timetable = link.timetable
     cell, step = timetable.downlink_cell(rank), timetable.beat + 1
-    return range(cell, min(cell + 1 + _BUSY_BEATS * step * busy, timetable.round_slots), step)
+    return range(cell, min(cell + 1 + _BUSY_BEATS * step * busy, timetable.busy_slots), step)
 
 
 def announce(link: Link, rank: int, notice: Notice) -> Steps[None]:

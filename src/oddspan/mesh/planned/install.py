@@ -5,7 +5,6 @@ from collections.abc import Set
 import msgspec
 import numpy as np
 
-from oddspan.errors import UserError
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.install import Unrouted, read_flash
 from oddspan.mesh.planned.gateway.gateway import Gateway
@@ -18,7 +17,7 @@ from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.planner.wear import Wear
 from oddspan.mesh.planned.routes import Flash
 from oddspan.mesh.planned.sensor import Sensor
-from oddspan.mesh.planned.timetable import LONGEST_ROUND_SLOTS, Timetable
+from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.post.editions import Edition, Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
@@ -29,11 +28,6 @@ class Kit:
     """All that is the same for every node of a site."""
 
     def __init__(self, settings: Settings, extent: Extent) -> None:
-        if settings.round_slots > LONGEST_ROUND_SLOTS:
-            raise UserError(
-                f"the planned mesh keeps its clocks in rounds of up to {LONGEST_ROUND_SLOTS // 100} s: "
-                "shorten round_seconds, or play the detector"
-            )
         self.settings, self.timetable = settings, Timetable.of(settings.round_slots, extent)
         self._kinds = Kinds(settings.channels)
 

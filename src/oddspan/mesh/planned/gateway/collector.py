@@ -200,7 +200,7 @@ class Collector:
         """The final call, which may bring a new standing plan."""
         link = self._link
         call = Call(plan, True, Pass(0, 0, self.stretch), notice=notice)
-        until = max(link.now, self.call_due) + link.timetable.round_slots // _FINAL_PATIENCE_PART
+        until = max(link.now, self.call_due) + link.timetable.busy_slots // _FINAL_PATIENCE_PART
         until = min(until, max(link.timetable.downlink, link.now + 3 * trunk.SLOW_BEAT * link.timetable.beat))
         yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
         self.overran = self.overran + 1 if link.now > link.timetable.downlink else 0

@@ -41,7 +41,7 @@ class Beacon(NamedTuple):
 
 def train(link: Link, start: int, on: int, rank: int, flags: int) -> Steps[None]:
     head = bytes((frames.BEACON | flags,)) + rank.to_bytes(_RANK_BYTES)
-    for slot in range(start, min(start + link.timetable.train_slots, link.timetable.round_slots)):
+    for slot in range(start, min(start + link.timetable.train_slots, link.timetable.busy_slots)):
         yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
 
 
