@@ -1,7 +1,6 @@
 """Sites and weather on which the mesh is held to the same promises as on the built-in bridge."""
 
 import numpy as np
-import pytest
 from scipy.spatial import KDTree
 
 from harness.known import known_issue
@@ -11,7 +10,7 @@ from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 
-STORM = {3: 0.25, 4: 0.7, 5: 0.25, 7: 0.7, 8: 0.25, 9: 0.05}
+STORM = {3: 0.25, 5: 0.7, 8: 0.25, 11: 0.5, 13: 0.7, 15: 0.25, 18: 0.7, 21: 0.25}
 """Every link's loss, from these rounds on."""
 
 
@@ -69,12 +68,12 @@ def test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off(tmp
 
 @known_issue("at heavy loss, rescues fail faster than they mend")
 def test_the_mesh_covers_nine_sensors_in_ten_between_a_storms_worst_bursts(tmp_path):
-    site = bridge(tmp_path, 2000, 12)
+    site = bridge(tmp_path, 2000, 24)
     neighbours = sorted(routes_of(site)[site.sensors].children)[2:]
     events = [event(site, number, 0, "link_loss", -1, -1, loss) for number, loss in STORM.items()]
-    events += power(site, neighbours, 4, 5, "off") + power(site, neighbours, 8, 5, "on")
+    events += power(site, neighbours, 6, 5, "off") + power(site, neighbours, 14, 5, "on")
     decisions = played(site, *events).decisions
-    assert coverage(site, [decisions[number] for number in (5, 6, 8, 9)]) >= 0.9
+    assert coverage(site, [*decisions[8:11], *decisions[15:18], *decisions[21:]]) >= 0.9
 
 
 @known_issue("the passes that such readings need do not fit a round")
