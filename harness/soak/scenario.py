@@ -62,7 +62,7 @@ class Scenario:
         vars(self).update(fixed)
         if self.revisions:
             # A revision may take away the very links that lasting faults have left sound.
-            self.protocol, self.lasting = "detector", False
+            self.protocol, self.lasting = "planned" if self.protocol == "planned" else "detector", False
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
         self.positions, self.links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)

@@ -22,6 +22,7 @@ from oddspan.net.files import exclusive
 from oddspan.sim.outputs import TRACE_FILE, Part, merge, radio_rows, write_outputs
 from oddspan.site.history import History
 from oddspan.site.model import Site
+from oddspan.station.setup import follows_revisions
 from oddspan.web.sources import write_run
 
 START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
@@ -52,7 +53,7 @@ def run_site(
         raise UserError(f"--warmup {warmup} leaves nothing to meter in a run of {rounds} rounds")
     history = History.played(site)
     history.require_sound_k()
-    if site.script and protocol != "detector":
+    if site.script and not follows_revisions(protocol):
         raise UserError(f"only the detector follows revisions: play {protocol} without the site's revisions/")
     folder = out / ".cluster"
     results = folder / "results"

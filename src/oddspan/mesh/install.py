@@ -78,12 +78,11 @@ class Kit:
             return raw.commission(survey, self.settings)
         laid = edition.layout.flash(row) if edition.revision else self.lay_out(paper.Graph(survey))
         nodes = laid.keys() if only is None else laid.keys() & only
-        expected = edition.expected(nodes - {survey.gateway}) if edition.revision else {}
+        edition.expected(nodes if edition.revision else ())
         written = {}
         for node in nodes:
-            flash, want = laid[node], expected.get(node)
+            flash, calibration = laid[node], edition.calibration(node)
             children = {child: place for child, place in flash.route.children.items() if child in nodes}
-            calibration = want.calibration if want and want.calibration.version else None
             flash = replace(flash, route=replace(flash.route, children=children), calibration=calibration)
             written[node] = msgspec.msgpack.encode(flash)
         return written

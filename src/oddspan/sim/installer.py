@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from oddspan.mesh.install import Kit
 from oddspan.mesh.planned.install import Kit as PlannedKit
 from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS
+from oddspan.mesh.planned.surveys import Surveys
 from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.routing.commission import Graph
@@ -39,10 +40,12 @@ class Installer:
     ) -> None:
         self._site, first = site, site.lineage()[0]
         self.kit = Kit(settings, site.timed.extent)
-        self._firmware = (
-            PlannedKit(settings, site.timed.extent) if settings.protocol == "planned" else self.kit
+        self.planned = settings.protocol == "planned"
+        self._surveys: Surveys = before._surveys if before else Surveys(settings.round_slots)
+        self._firmware = PlannedKit(settings, site.timed.extent, self._surveys) if self.planned else self.kit
+        self._editions: Editions = (
+            before._editions if before else Editions(site, partial(_lay_out, settings), not self.planned)
         )
-        self._editions: Editions = before._editions if before else Editions(site, partial(_lay_out, settings))
         self._edition = self._editions.of(site) if before else self._editions.current
         self._addresses = site.addresses(nodes).tolist()
         gateways, sensors = nodes[nodes >= site.sensors], nodes[nodes < first.sensors]
@@ -61,7 +64,8 @@ class Installer:
     @cached_property
     def fingerprint(self) -> bytes:
         """A digest of all that `commission` starts from."""
-        digest = hashlib.sha256(repr((self.kit.settings, self.kit.timeline)).encode())
+        timing = self.kit.timeline if isinstance(self._firmware, Kit) else self._firmware.timetable
+        digest = hashlib.sha256(repr((self.kit.settings, timing)).encode())
         for row in self.homes:
             for part in vars(self.survey(row)).values():
                 digest.update(np.asarray(part, "<f8").tobytes())
@@ -80,7 +84,7 @@ class Installer:
     @property
     def shift_rounds(self) -> int:
         """0 where the first tree serves for good."""
-        if self._firmware is not self.kit:
+        if self.planned:
             return SHIFT_ROUNDS
         timeline = self.kit.timeline
         grows = any(map(timeline.growth, range(timeline.shift_rounds)))

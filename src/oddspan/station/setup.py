@@ -63,4 +63,4 @@ def peer_of(cluster: Cluster, site: Site) -> list[int]:
 
 
 def follows_revisions(protocol: Protocol) -> bool:
-    return protocol == "detector"
+    return protocol in ("detector", "planned")

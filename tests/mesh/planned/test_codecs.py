@@ -68,7 +68,7 @@ def test_cargo():
     label = Label((0, -1), frozenset({2, 3, 7}), frozenset({40}), frozenset({41, 900}))
     sent = Cargo(
         {12: -5, 2801: 2**30},
-        {(Topic.RECEIPT, 3): b"", (Topic.CENSUS, 9): b"\0\1"},
+        {(Topic.RECEIPT, 3): b"7", (Topic.CENSUS, 9): b"\0\1"},
         [Report(label, (0, ROUND - 30, 0), (b"sum",), (690, NODE))],
     )
     got = cargo.decode(cargo.encode(sent, NODE, KINDS, ROUND), NODE, KINDS, ROUND)

@@ -5,6 +5,7 @@ import pytest
 from oddspan.mesh.planned.collect.reports import Label, Question, Report, combine
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import Roster
+from oddspan.mesh.planned.routes import Cluster
 
 SCHEDULE, QUESTION = (0, 20), Question((0, 30, 0), [])
 
@@ -43,7 +44,7 @@ def test_a_second_copy_is_not_merged():
 
 def test_a_label_means_its_members_less_the_missing_and_nothing_if_a_cluster_is_unknown():
     aggregators = Aggregators(gateway=99, gap=10)
-    aggregators.learn(5, Roster(SCHEDULE, 0, 99, frozenset({4, 5, 6})))
+    aggregators.learn(5, Roster(SCHEDULE, Cluster(0, frozenset({4, 5, 6})), 99))
     assert aggregators.contributors(label(0, missing=[6])).sensors == {4, 5}
     assert aggregators.contributors(label(0, 1)) is None
     assert aggregators.contributors(label(0, schedule=(0, 21))) is None

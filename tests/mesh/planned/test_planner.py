@@ -80,7 +80,7 @@ def test_pricing_wear_spares_the_worst_off_sensor(graph):
 
 
 def test_a_sensor_that_lacks_its_route_harms_all_below_it(graph):
-    planned = Schedule.of(draft(graph), (0, 20), 40)
+    planned = Schedule((0, 20), 40, draft(graph).routes, {}, 0)
     leaf = next(node for node, route in planned.routes.items() if route.seat and not route.families)
     assert planned.harm([leaf]) == 1
     assert planned.harm([SENSORS]) == SENSORS + 1

@@ -22,6 +22,7 @@ _WIDTH: Final = (1 << _WIDTH_BITS) - 1
 _MOST_VALUE_BITS: Final = 32
 SENSOR_BITS: Final = 26
 """A *mark* is a sensor's number, with its version above these bits."""
+SENSOR_MASK: Final = (1 << SENSOR_BITS) - 1
 _STAMP_SHIFT: Final = 34
 _STAMPED: Final = 1 << _STAMP_SHIFT - 1
 """Every stamped value is above this, and no other."""

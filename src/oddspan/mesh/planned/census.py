@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from typing import Final
 
 from oddspan.detect.bits import Reader, Writer
-from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac.hopping import draw, frequency
 from oddspan.mesh.planned.mac.link import Link
 from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
@@ -72,9 +71,9 @@ def fingerprint(neighbours: Sequence[int]) -> int:
     return zlib.crc32(repr(tuple(neighbours)).encode()) & 255
 
 
-def read_report(body: bytes, neighbours: Sequence[int]) -> tuple[int, list[int]]:
-    """How many probes it listened for, on average, and each link's grade."""
+def read_report(body: bytes, neighbours: Sequence[int]) -> tuple[int, list[int]] | None:
+    """How many probes it listened for, on average, and each link's grade. None if its list is another."""
     source = Reader(body)
     if source.fixed(8) != fingerprint(neighbours):
-        raise DecodeError("a census counts other neighbours than the survey gives")
+        return None
     return source.fixed(4) + 1, [min(source.number(), len(GRADES)) for _ in neighbours]

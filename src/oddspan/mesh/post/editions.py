@@ -5,7 +5,7 @@ it has sent.
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from itertools import pairwise, repeat
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from oddspan.mesh.collect.values import SENSOR_BITS, SENSOR_MASK
 from oddspan.mesh.post.layouts import FIELDS, Commission, Layout, Layouts
 from oddspan.mesh.post.letters import Calibration, Letter
 from oddspan.mesh.routing.commission import Graph
@@ -29,9 +30,10 @@ class Expected(NamedTuple):
 
 
 class Edition:
-    def __init__(self, site: Site, layout: Layout) -> None:
+    def __init__(self, site: Site, layout: Layout, surroundings: bool) -> None:
+        """Letters bring a sensor's `surroundings` too, unless its gateway plans those."""
         self.revision, self.lanes, self.layout = site.revision, site.lane_count, layout
-        self._site = site
+        self._site, self._surroundings = site, surroundings
         self._expected: dict[int, Expected | None] = {}
 
     def graph(self, row: int) -> Graph:
@@ -56,16 +58,41 @@ class Edition:
             self._expected |= dict.fromkeys(unknown) | self._work_out(nodes[self._site.in_use(nodes)])
         return self._expected
 
+    def screen(self, sensors: Set[int], marks: Iterable[int]) -> tuple[list[int], dict[int, int]]:
+        """Those whose readings are outdated; and those that need a letter, with their versions."""
+        versions = {mark & SENSOR_MASK: mark >> SENSOR_BITS for mark in marks}
+        expected, outdated, behind = self.expected(sensors), [], {}
+        for sensor in sensors:
+            want, held = expected[sensor], versions.get(sensor, 0)
+            # A later version than it expects comes from a gateway that has learnt of one sooner.
+            if want is None or not want.valid_from <= held <= want.calibration.version:
+                outdated.append(sensor)
+            if want and held < want.calibration.version:
+                behind[sensor] = held
+        return outdated, behind
+
+    def calibration(self, sensor: int) -> Calibration | None:
+        """None where it reads as it was installed."""
+        want = self.expected([sensor])[sensor] if self.revision else None
+        return want.calibration if want and want.calibration.version else None
+
+    def marks(self, sensors: Set[int]) -> frozenset[int]:
+        """Those that their values should bear."""
+        self.expected(sensors if self.revision else ())
+        return frozenset(
+            own.version << SENSOR_BITS | each for each in sensors if (own := self.calibration(each))
+        )
+
     def letter(self, sensor: int, held: int) -> bytes:
         """From the version that it holds to the one that it should."""
-        expected, around = self._expected[sensor], self.layout.around(sensor)
+        expected, around = self._expected[sensor], self.layout.around(sensor) if self._surroundings else None
         assert expected
         changed = [name for name, since in expected.around_since.items() if since > held and around]
         return Letter(expected.calibration, {name: getattr(around, name) for name in changed}).encode()
 
     def _work_out(self, sensors: NDArray[np.int64]) -> dict[int, Expected]:
         """A version counts the sensor's own changes, so a mesh has few however many revisions it has had."""
-        site, changes = self._site, self.layout.changes(sensors)
+        site, changes = self._site, self.layout.changes(sensors) if self._surroundings else {}
         versions, valid_from = np.zeros((2, len(sensors)), np.int64)
         since = np.zeros((len(FIELDS), len(sensors)), np.int64)
         capacity_uc = 0.0
@@ -90,8 +117,8 @@ class Edition:
 class Editions:
     """The gateways of one process share this. Whoever learns of revisions sets `current`, between rounds."""
 
-    def __init__(self, site: Site, commission: Commission) -> None:
-        self._layouts, self._seen = Layouts(commission), 0
+    def __init__(self, site: Site, commission: Commission, surroundings: bool = True) -> None:
+        self._layouts, self._seen, self._surroundings = Layouts(commission), 0, surroundings
         self.current = self.of(site)
 
     def of(self, site: Site) -> Edition:
@@ -99,4 +126,4 @@ class Editions:
         surveys += [each for each in later if each.resurveyed]
         self._seen += len(later)
         index = bisect_right(surveys, site.revision, key=lambda each: each.revision) - 1
-        return Edition(site, self._layouts.at(index))
+        return Edition(site, self._layouts.at(index), self._surroundings)

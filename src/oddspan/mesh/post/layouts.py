@@ -30,12 +30,14 @@ Commission = Callable[[Site, Graph], dict[int, Flash]]
 Ports = dict[int, int]
 """Of one node, by its neighbours' addresses."""
 Ints = NDArray[np.int64]
+Step = Callable[["Layout", int, int], None]
+"""For a layout, its index and a row."""
 
 FIELDS: Final = Neighbourhood.__struct_fields__
 """A set of them is a mask, with a bit for each."""
 
 
-def _homes(site: Site, sensors: Ints) -> Ints:
+def homes_of(site: Site, sensors: Ints) -> Ints:
     return np.where(sensors < site.sensors, site.home_of(sensors.clip(max=site.sensors - 1)), -1)
 
 
@@ -47,7 +49,8 @@ class Layout:
     """It serves from its site's revision until the next that has another survey."""
 
     def __init__(self, layouts: "Layouts", index: int) -> None:
-        self.site, self._layouts, self._index = layouts.sites[index], layouts, index
+        self.site, self._layouts, self.index = layouts.sites[index], layouts, index
+        self.earlier = layouts.sites[index - 1] if index else None
         self._plain: dict[int, Graph] = {}
         self._surveys: dict[int, Survey] = {}
         self._graphs: dict[int, Graph] = {}
@@ -61,7 +64,7 @@ class Layout:
         return self._plain.get(row) or self._plain.setdefault(row, Graph(self.survey(row)))
 
     def graph(self, row: int) -> Graph:
-        if not self._index:
+        if not self.index:
             return self.plain(row)
         return self._graphs.get(row) or self._graphs.setdefault(row, self._graph(row))
 
@@ -72,17 +75,21 @@ class Layout:
 
     def around(self, sensor: int) -> Neighbourhood | None:
         """None for a sensor that is not there, or has no path."""
-        row = _homes(self.site, np.array([sensor])).item()
+        row = homes_of(self.site, np.array([sensor])).item()
         return self.flash(row)[sensor].around if row >= 0 else None
 
     def changes(self, sensors: Ints) -> dict[int, Ints]:
         """By revision up to its own, which fields changed in each of these rising sensors' surroundings."""
-        return self._layouts.changes(self._index, sensors)
+        return self._layouts.changes(self.index, sensors)
+
+    def retrace(self, row: int, done: Callable[[tuple[int, int]], bool], step: Step) -> None:
+        """Take a step for this row, and before that for the rows of earlier surveys that it rests on."""
+        self._layouts.work({self.index: {row}}, done, step)
 
     def _graph(self, row: int) -> Graph:
         graph = copy(self.plain(row))
         graph.ports, graph.links, nodes = graph.ports.copy(), graph.links.copy(), graph.survey.nodes
-        for position, ports in enumerate(self._layouts.ports(self._index, nodes[:-1], row)):
+        for position, ports in enumerate(self._layouts.ports(self.index, nodes[:-1], row)):
             own = slice(*graph.starts[position : position + 2])
             peers = zip(nodes[graph.heads[own]].tolist(), graph.ports[own].tolist(), strict=True)
             graph.ports[own] = [ports.get(peer, port) for peer, port in peers]
@@ -110,18 +117,18 @@ class Layouts:
 
     def ports(self, index: int, sensors: Ints, row: int) -> list[Ports]:
         """Of these sensors, and then of that gateway. Each node's home decides them."""
-        site, homes = self.sites[index], _homes(self.sites[index], sensors)
+        site, homes = self.sites[index], homes_of(self.sites[index], sensors)
         there = _has_gateway(site, row)
         wanted = {index: {*homes.tolist(), row if there else -1}}
-        self._work(wanted, self._assigned.__contains__, self._assign_ports)
+        self.work(wanted, self._assigned.__contains__, self._assign_ports)
         gateway = int(site.addresses([site.sensors + row])[0]) if there else -1
         nodes = [*np.where(homes < 0, -1, sensors).tolist(), gateway]
         held = (self._ports.get(node, []) for node in nodes)
         return [own[bisect_right(own, index, key=itemgetter(0)) - 1][1] if own else {} for own in held]
 
     def changes(self, last: int, sensors: Ints) -> dict[int, Ints]:
-        wanted = {at: set(np.unique(_homes(self.sites[at], sensors)).tolist()) for at in range(1, last + 1)}
-        self._work(wanted, self._changes.__contains__, self._compare)
+        wanted = {at: set(np.unique(homes_of(self.sites[at], sensors)).tolist()) for at in range(1, last + 1)}
+        self.work(wanted, self._changes.__contains__, self._compare)
         found: dict[int, Ints] = defaultdict(lambda: np.zeros(len(sensors), np.int64))
         for index, rows in wanted.items():
             for nodes, masks in (self._changes[index, row] for row in rows - {-1}):
@@ -129,11 +136,11 @@ class Layouts:
                     found[self.sites[index].revision][np.searchsorted(sensors, nodes[asked])] = masks[asked]
         return dict(found)
 
-    def _work(
+    def work(
         self,
         wanted: dict[int, set[int]],
         done: Callable[[tuple[int, int]], bool],
-        step: Callable[[Layout, int, int], None],
+        step: Step,
     ) -> None:
         """Take a step for these rows of each index, and before that for all that those rest on."""
         if all(done((index, row)) for index, rows in wanted.items() for row in rows - {-1}):
@@ -161,7 +168,7 @@ class Layouts:
         """The rows that these gateways and their sensors had in the survey before."""
         site, before = self.sites[index], self.sites[index - 1]
         for row in rows:
-            yield from np.unique(_homes(before, site.members(row))).tolist()
+            yield from np.unique(homes_of(before, site.members(row))).tolist()
             yield row if _has_gateway(before, row) else -1
 
     def _assign_ports(self, layout: Layout, index: int, row: int) -> None:

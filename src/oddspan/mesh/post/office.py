@@ -4,7 +4,6 @@ from itertools import chain
 from typing import Final
 
 from oddspan.mesh.collect.relay import Relay
-from oddspan.mesh.collect.values import SENSOR_BITS
 from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.mac import downlink, frames
 from oddspan.mesh.mac.jobs import PAUSE
@@ -38,15 +37,8 @@ class PostOffice:
         if not (fresh := files.heard(files.latest) - self._screened):
             return
         self._screened |= fresh
-        versions = {mark & (1 << SENSOR_BITS) - 1: mark >> SENSOR_BITS for mark in marks}
-        expected, outdated = edition.expected(fresh), []
-        for sensor in fresh:
-            want, held = expected[sensor], versions.get(sensor, 0)
-            # A later version than it expects comes from a gateway that has learnt of one sooner.
-            if want is None or not want.valid_from <= held <= want.calibration.version:
-                outdated.append(sensor)
-            if want and held < want.calibration.version:
-                self._behind[sensor] = held
+        outdated, behind = edition.screen(fresh, marks)
+        self._behind |= behind
         files.outdate(outdated)
         self._relay.link.post = parcels.stretches(self._behind)
 

@@ -19,12 +19,14 @@ class Topic(IntEnum):
     """Of a note, which is a sensor's news for the gateway."""
 
     RECEIPT = 0
+    """For a route. Its one byte is the schedule's tag."""
     CHARGE = 1
     TROUBLE = 2
     CENSUS = 3
     CLUSTER = 4
     MENDED = 5
     BLOCKED = 6
+    METER = 7
 
 
 Notes = dict[tuple[int, int], bytes]
@@ -86,7 +88,11 @@ def _note_bytes(notes: Notes) -> int:
 
 
 def _report_bytes(reports: list[Report]) -> int:
-    return sum(sum(map(len, each.summaries)) + 2 * sum(map(len, each.label[1:])) for each in reports)
+    """A label is held as it came, since a revision can put thousands of sensors in it."""
+    out = Writer()
+    for report in reports:
+        write_report(out, report, 0, max(report.label.schedule[1], report.question[1]))
+    return len(out.to_bytes())
 
 
 def write_cargo(out: Writer, cargo: Cargo, sender: int, kinds: int, number: int) -> None:
@@ -97,10 +103,11 @@ def write_cargo(out: Writer, cargo: Cargo, sender: int, kinds: int, number: int)
     for topic in Topic if cargo.notes else ():
         sensors = sorted(sensor for each, sensor in cargo.notes if each == topic)
         out.rising(sensors, sender)
+        bodies = [cargo.notes[topic, sensor] for sensor in sensors]
         if topic != Topic.RECEIPT:
-            bodies = [cargo.notes[topic, sensor] for sensor in sensors]
             out.rice(list(map(len, bodies)))
-            out.fixed(int.from_bytes(joined := b"".join(bodies)), 8 * len(joined))
+        if joined := b"".join(bodies):
+            out.fixed(int.from_bytes(joined), 8 * len(joined))
     out.number(len(cargo.reports))
     for report in cargo.reports:
         write_report(out, report, sender, number)
@@ -110,7 +117,7 @@ def read_cargo(source: Reader, sender: int, kinds: int, number: int) -> Cargo:
     held, notes = values.decode(source.blob(), sender * kinds) if source.flag() else {}, Notes()
     for topic in Topic if source.flag() else ():
         sensors = source.rising(sender)
-        sizes = [0] * len(sensors) if topic == Topic.RECEIPT else source.rice(len(sensors))
+        sizes = [1] * len(sensors) if topic == Topic.RECEIPT else source.rice(len(sensors))
         for sensor, size in zip(sensors, sizes, strict=True):
             notes[topic, sensor] = source.fixed(8 * size).to_bytes(size)
     return Cargo(held, notes, [read_report(source, sender, number) for _ in range(source.number())])

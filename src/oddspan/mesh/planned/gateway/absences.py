@@ -44,8 +44,8 @@ class Absences:
         self.own = frozenset(graph.addresses[:-1])
         self.since: dict[int, int] = {}
         """The missing sensors, each with the first round that lacked it."""
-        self._served: dict[int, tuple[int, int]] = {}
-        """Those for which trains are being sent: until which round, and with which effort."""
+        self._served: dict[int, tuple[int, int, int]] = {}
+        """Those for which trains are being sent: until which round, with which effort, and among how many."""
         self._elsewhere: Set[int] = frozenset()
 
     @property
@@ -61,8 +61,11 @@ class Absences:
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` is as in a Finish. What another gateway has covered needs no trains."""
         self.since = {node: self.since.get(node, number) for node in sorted(self.own - heard)}
+        # Trains that were made rare while many were missing are asked for anew.
         self._served = {
-            node: held for node, held in self._served.items() if node in self.since and held[0] > number
+            node: held
+            for node, held in self._served.items()
+            if node in self.since and held[0] > number and held[2] < 2 * len(self.since) + _FLURRY
         }
         if unreached is not None:
             edges = np.array(unreached, np.int64).ravel()
@@ -97,10 +100,12 @@ class Absences:
             # A blind sensor scans in one round of seven, so no period is a multiple of that.
             period = max(effort.period, len(self.since) // _RARE_TRAINS * (row == len(_EFFORTS) - 1))
             period += period % 7 == 0
+            around = self._graph.neighbours(self._graph.positions[sensor])
+            among_missing = sum(node in self.since for node in around) >= _FLURRY
             for turn, helper in enumerate(helpers[: effort.helpers]):
                 lane = (draw(TRAIN_LANES, sensor, number) + turn) % TRAIN_LANES
-                hails.append((helper, Hail(sensor, lane, period, effort.trains, spread)))
-                self._served[sensor] = number + period * effort.trains - (period == 1), row
+                hails.append((helper, Hail(sensor, lane, period, effort.trains, spread or among_missing)))
+                self._served[sensor] = number + period * effort.trains - (period == 1), row, len(self.since)
             served[row] += bool(helpers)
             if len(hails) >= _MOST_REQUESTS:
                 break

@@ -33,7 +33,7 @@ _TRAFFIC_MEMORY: Final = 0.97
 
 class Collector:
     def __init__(self, link: Link, kinds: Kinds, sensors: int, row: int) -> None:
-        self._link, self._kinds, self._sensors, self._row = link, kinds, sensors, row
+        self._link, self._kinds, self.sensors, self._row = link, kinds, sensors, row
         self._parent = Parent(link, kinds.count)
         self.aggregators = Aggregators(link.node, link.timetable.beat + 6)
         self.questions: dict[QuestionId, list[bytes]] = {}
@@ -63,6 +63,8 @@ class Collector:
         """The last call's question, if there has been one."""
         self.present = NOBODY.sensors
         """The sensors in the reports of the last pass, and in earlier ones that answer the same."""
+        self.marks = NOBODY.marks
+        """Of the sensors in any report."""
         self.calls, self.call_due = 0, self._link.timetable.fallback_end(self._sweeps)
         self._bytes = self._longest = 0
         self.direct = 0
@@ -125,6 +127,7 @@ class Collector:
         )
         counted = sorted(((a, b) for a, b in known if b), key=lambda each: -len(each[1].sensors))
         self.present = NOBODY.sensors.union(*(each.sensors for _, each in counted))
+        self.marks = self.marks.union(*(each.marks for _, each in counted))
         for name in dict.fromkeys(report.question for report, _ in reversed(counted)):
             if name in self.questions:
                 self._add_up(name, [each for each in counted if each[0].question == name])
@@ -204,7 +207,7 @@ class Collector:
         until = min(until, max(link.timetable.downlink, link.now + 3 * trunk.SLOW_BEAT * link.timetable.beat))
         yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
         self.overran = self.overran + 1 if link.now > link.timetable.downlink else 0
-        usual = 2 * usual_bytes(self._sensors / 2)
+        usual = 2 * usual_bytes(self.sensors / 2)
         earlier = set[int]().union(*self._earlier_breaks)
         before, self._breaks = self._breaks, {each.trail[0] for each in self.reports if each.trail}
         now = Traffic(1 + self.calls, self._bytes / usual, len(self._breaks - before - earlier))
@@ -219,6 +222,6 @@ class Collector:
             return before
         fixed = self._link.timetable.beat + 3
         slots, usual = (
-            fixed + 0.8 * each / FRAGMENT_BYTES for each in (self._longest, usual_bytes(self._sensors / 2))
+            fixed + 0.8 * each / FRAGMENT_BYTES for each in (self._longest, usual_bytes(self.sensors / 2))
         )
         return min(_MOST_STRETCH, max(EVEN, round(EVEN * slots / usual), before - 1))

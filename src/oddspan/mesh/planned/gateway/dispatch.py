@@ -56,7 +56,7 @@ class Dispatch:
         `busy` have lately had long parcels, so they listen more often.
         """
         self._graph, self._wear, self._rng = graph, wear, np.random.default_rng(number)
-        self._ranks: list[int] = graph.ranks.tolist()
+        self._ranks: list[int] = graph.depths.tolist()
         self._cells = np.array([graph.timetable.downlink_cell(rank) for rank in self._ranks])
         gaps = self._cells[graph.heads] - self._cells[graph.tails]
         early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * _PARCEL_SLOTS))

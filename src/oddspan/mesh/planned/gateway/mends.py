@@ -41,7 +41,7 @@ def mend(
         costs[broken] = np.inf
     distance, before = graph.search(costs, positions[node])
     options = []
-    for target in sound:
+    for target in filter(positions.__contains__, sound):
         path = [positions[target]]
         while before[path[-1]] >= 0:
             path.append(int(before[path[-1]]))

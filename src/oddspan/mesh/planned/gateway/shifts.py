@@ -9,25 +9,34 @@ from collections import deque
 from collections.abc import Container, Generator, Iterable, Set
 from typing import Final
 
-import msgspec
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from oddspan.mesh.planned import census
-from oddspan.mesh.planned.notes import Trouble
+from oddspan.mesh.planned.notes import METER_ROUNDS, Trouble
 from oddspan.mesh.planned.planner import schedule
 from oddspan.mesh.planned.planner.estimates import Estimates
-from oddspan.mesh.planned.planner.graph import Graph
+from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS, Draft, Givens
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.planner.wear import Wear
-from oddspan.mesh.planned.routes import UNDECIDED, Fallback, Notice, Route, ScheduleId, notice_of
+from oddspan.mesh.planned.routes import (
+    NO_SCHEDULE,
+    UNDECIDED,
+    Fallback,
+    Notice,
+    Role,
+    Route,
+    ScheduleId,
+    notice_of,
+)
 from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
+from oddspan.mesh.post.editions import Edition
 
 _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
-_UPDATES_A_ROUND: Final = 200
+UPDATES_A_ROUND: Final = 200
 """What the downlink can be relied on to deliver. A schedule is made so long before it is due."""
 _TAIL_ROUNDS: Final = 8
 """More for the last few, which are sent twice."""
@@ -37,6 +46,8 @@ _BEARABLE_PART: Final = 3
 """A schedule starts once those that lack it would cut off one sensor for every so many that now do badly."""
 _OVERDUE_PART: Final = 6000
 """And one more sensor in so many for each round that it is overdue."""
+_HOSTING_ROUNDS: Final = 40
+"""For so long a schedule waits for guests to leave. Two gateways may be waiting for each other."""
 AWAY_ROUNDS: Final = 8
 """No schedule waits for a sensor that has been missing for so long."""
 _DEAD_ROUNDS: Final = 12
@@ -55,15 +66,27 @@ class Schedule(Struct, array_like=True):
     name: ScheduleId
     start: int
     routes: dict[int, Route]
-    load_uc: list[float]
+    load_uc: dict[int, float]
+    graph: int
+    """The fingerprint of that for which it was made."""
 
     @staticmethod
-    def of(draft: Draft, name: ScheduleId, start: int, uncounted: Container[int] = ()) -> "Schedule":
-        routes = {
-            node: replace(route, schedule=name, start=start, wants_census=node in uncounted)
-            for node, route in draft.routes.items()
-        }
-        return Schedule(name, start, routes, draft.load_uc.round().tolist())
+    def of(
+        draft: Draft, graph: Graph, edition: Edition, made: int, start: int, uncounted: Container[int] = ()
+    ) -> "Schedule":
+        name, routes = (graph.row, made), {}
+        for node, route in draft.routes.items():
+            cluster = route.cluster and route.cluster._replace(marks=edition.marks(route.cluster.members))
+            routes[node] = replace(
+                route, schedule=name, start=start, cluster=cluster, wants_census=node in uncounted
+            )
+        load_uc = dict(zip(graph.addresses, draft.load_uc.round().tolist(), strict=True))
+        return Schedule(name, start, routes, load_uc, graph.fingerprint())
+
+    @staticmethod
+    def none(gateway: int) -> "Schedule":
+        """That of a gateway which is installed in a running mesh."""
+        return Schedule(NO_SCHEDULE, 0, {gateway: Route(role=Role(gateway, 0, 0, 0, ()))}, {}, -1)
 
     def harm(self, lacking: Iterable[int]) -> int:
         """How many sensors would have no usual way, if these lacked their routes."""
@@ -87,22 +110,42 @@ class Ledger(Struct, array_like=True):
     owed: set[int] = set()
     """The sensors that have sent no receipt for the latest schedule."""
     owed_fallback: set[int] = set()
+    owed_links: set[int] = set()
+    """Those that count the probes of an earlier survey's neighbours."""
     measured: bool = False
     """Whether a schedule has been made since the first census."""
     estimates: bytes = b""
     wear: bytes = b""
+    """These two are by addresses, so that they outlast a new survey."""
+
+
+def _record(rows: Floats) -> np.dtype[np.void]:
+    return np.dtype([("key", "<i8"), ("row", "<f4", rows.shape[1:])])
+
+
+def _dump(keys: Ints, rows: Floats) -> bytes:
+    records = np.empty(len(keys), _record(rows))
+    records["key"], records["row"] = keys, rows
+    return records.tobytes()
+
+
+def _load(dumped: bytes, keys: Ints, rows: Floats) -> None:
+    """Into those of the rows whose keys it has."""
+    records = np.frombuffer(dumped, _record(rows))
+    _, now, then = np.intersect1d(keys, records["key"], return_indices=True)
+    rows[now] = records["row"][then]
 
 
 class Shifts:
     def __init__(self, graph: Graph, ledger: Ledger) -> None:
         self.graph, self.ledger = graph, ledger
-        counts, mean = (
-            np.frombuffer(each, np.float32).astype(float) for each in (ledger.estimates, ledger.wear)
-        )
-        self.estimates = Estimates(
-            graph, counts.reshape(4, -1) if len(counts) == 4 * len(graph.heads) else None
-        )
-        self.wear = Wear(graph, mean if len(mean) == graph.size else None)
+        self.estimates, self.wear = Estimates(graph), Wear(graph)
+        _load(ledger.estimates, graph.keys, self.estimates.counts.T)
+        _load(ledger.wear, graph.nodes, self.wear.mean_uc)
+        self._fingerprint = graph.fingerprint()
+        if self.latest.graph != self._fingerprint and self.latest.start == UNDECIDED:
+            ledger.coming, ledger.owed = None, set()
+        ledger.owed &= graph.positions.keys()
         self.tries = self.estimates.tries()
         self._planning: Generator[None, None, Draft] | None = None
         self._strained_rounds = 0
@@ -110,7 +153,7 @@ class Shifts:
         """How many sensors did badly in each of the last rounds."""
         self._served = ledger.current.start
         """The round up to which the present schedule's load has been counted as wear."""
-        self._lead = graph.size // _UPDATES_A_ROUND + _NOTICE_ROUNDS + _TAIL_ROUNDS
+        self._lead = graph.size // UPDATES_A_ROUND + _NOTICE_ROUNDS + _TAIL_ROUNDS
 
     @property
     def latest(self) -> Schedule:
@@ -121,12 +164,11 @@ class Shifts:
         coming = self.ledger.coming
         return notice_of(coming.name, coming.start) if coming else None
 
-    def flash(self) -> bytes:
+    def save(self) -> Ledger:
         ledger = self.ledger
-        ledger.estimates, ledger.wear = (
-            each.astype(np.float32).tobytes() for each in (self.estimates.counts, self.wear.mean_uc)
-        )
-        return msgspec.msgpack.encode(ledger)
+        ledger.estimates = _dump(self.graph.keys, self.estimates.counts.T)
+        ledger.wear = _dump(self.graph.nodes, self.wear.mean_uc)
+        return ledger
 
     def turn(self, number: int) -> bool:
         """Call this as a round begins. Returns whether a new schedule serves from now on."""
@@ -137,13 +179,17 @@ class Shifts:
         return True
 
     def note_census(self, sensor: int, body: bytes) -> None:
-        if (at := self.graph.positions.get(sensor)) is not None:
-            self.estimates.note_census(at, *census.read_report(body, self.graph.neighbours(at)))
+        if (at := self.graph.positions.get(sensor)) is None:
+            return
+        if counts := census.read_report(body, self.graph.neighbours(at)):
+            self.estimates.note_census(at, *counts)
+        else:
+            self.ledger.owed_links.add(sensor)
 
     def note_trouble(self, sensor: int, trouble: Trouble) -> None:
         current, positions = self.ledger.current, self.graph.positions
         if trouble.schedule != current.name:
-            self.ledger.owed.update({sensor} & self.latest.routes.keys())
+            self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
         elif (
             (route := current.routes.get(sensor))
             and route.seat
@@ -152,19 +198,33 @@ class Shifts:
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
+    def note_meter(self, sensor: int, mean_uc: float) -> None:
+        if (at := self.graph.positions.get(sensor)) is not None:
+            self.wear.correct(at, mean_uc - self.ledger.current.load_uc.get(sensor, 0), METER_ROUNDS)
+
     def work(
         self,
         number: int,
         missing: dict[int, int],
         strained: int,
         traffic: Traffic,
+        edition: Edition,
+        remarked: int = 0,
+        guests: int = 0,
     ) -> None:
-        """Call this once in each round, after the verdict. `missing` says since when each sensor has been."""
+        """Call this once in each round, after the verdict. `missing` says since when each sensor has been.
+
+        `remarked` sensors have other versions than their clusters list, which makes the labels long. `guests`
+        are another gateway's, and need the present schedule until they have that one's.
+        """
         ledger, size = self.ledger, self.graph.size
         too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
+        too_many |= remarked * _STRAINED_PART > size
         self._strained_rounds = self._strained_rounds + 1 if too_many else 0
         self._ailing.append(strained + len(missing))
-        if not self._planning and not ledger.coming and 2 * len(missing) < size and self._is_due(number):
+        # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
+        resurveyed, most_heard = ledger.current.graph != self._fingerprint, 2 * len(missing) < size
+        if not (self._planning or ledger.coming) and (resurveyed or (most_heard and self._is_due(number))):
             self._planning = self._plan(number, missing, traffic)
         try:
             for _ in range(_PLANNING_STEPS):
@@ -172,13 +232,17 @@ class Shifts:
                     next(self._planning)
         except StopIteration as done:
             self._planning = None
-            self._issue(done.value, number)
+            self._issue(done.value, number, edition)
         if (coming := ledger.coming) and coming.start == UNDECIDED:
             owing = [node for node in ledger.owed if number - missing.get(node, number) < AWAY_ROUNDS]
             overdue = max(0, number - coming.name[1] - self._lead)
             bearable = min(self._ailing) / _BEARABLE_PART + overdue * size / _OVERDUE_PART
-            if len(owing) <= bearable and coming.harm(owing) <= bearable and 2 * len(missing) < size:
+            ripe = most_heard or (resurveyed and overdue > 0)
+            ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
+            if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start = number + _NOTICE_ROUNDS
+                # The plans that came with their routes may differ by now, and reports of two do not merge.
+                ledger.owed |= {node for node, route in coming.routes.items() if route.cluster}
 
     def _is_due(self, number: int) -> bool:
         if not self.ledger.measured:
@@ -188,14 +252,14 @@ class Shifts:
 
     def _plan(self, number: int, missing: dict[int, int], traffic: Traffic) -> Generator[None, None, Draft]:
         ledger, graph = self.ledger, self.graph
-        if len(ledger.current.load_uc) == graph.size:
-            self.wear.serve(np.array(ledger.current.load_uc), max(0, number + self._lead - self._served))
+        load_uc = np.array([ledger.current.load_uc.get(node, 0) for node in graph.addresses])
+        self.wear.serve(load_uc, max(0, number + self._lead - self._served))
         self._served = number + self._lead
         self.tries = self.estimates.tries()
         self.estimates.age()
         since = np.array([missing.get(node, number + 1) for node in graph.addresses])
         # Before the first measured schedule, a sensor may be missing only because the survey was wrong.
-        doubtful = (since <= number) & ledger.measured
+        doubtful = (since <= number) & (ledger.measured and ledger.current.graph == self._fingerprint)
         # So may one among many that are, as nothing shows whether a region is dead or cut off.
         in_region = 2 * np.bincount(graph.tails, doubtful[graph.heads], graph.size) > np.diff(graph.starts)
         alive = ~doubtful | (since > number - _DEAD_ROUNDS) | in_region
@@ -203,14 +267,15 @@ class Shifts:
         givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
         return schedule.draft(graph, self.wear, givens)
 
-    def _issue(self, draft: Draft, number: int) -> None:
+    def _issue(self, draft: Draft, number: int, edition: Edition) -> None:
         ledger = self.ledger
         ledger.owed_fallback |= {
             node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)
         }
-        ledger.coming = Schedule.of(draft, (self.graph.row, number), UNDECIDED, self.estimates.uncounted())
+        ledger.coming = Schedule.of(draft, self.graph, edition, number, UNDECIDED, self.estimates.uncounted())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
 
     def note_receipts(self, sensors: Set[int]) -> None:
         self.ledger.owed -= sensors
         self.ledger.owed_fallback -= sensors
+        self.ledger.owed_links -= sensors

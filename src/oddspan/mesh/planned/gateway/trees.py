@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from oddspan.mesh.collect.messages import Contributors
+from oddspan.mesh.collect.values import SENSOR_MASK
 from oddspan.mesh.planned.collect.reports import Label, Report
 from oddspan.mesh.planned.collect.trunk import Fork
 from oddspan.mesh.planned.notes import Roster
@@ -30,22 +31,28 @@ class Aggregators:
         self.roles = {node: route.role for node, route in routes.items() if route.role}
         for node, route in routes.items():
             if (cluster := route.cluster) and route.role:
-                self.learn(node, Roster(name, cluster.number, route.role.parent, cluster.members))
+                self.learn(node, Roster(name, cluster, route.role.parent))
 
     def learn(self, node: int, roster: Roster) -> None:
         known = self._rosters[roster.schedule] = self._rosters.pop(roster.schedule, {})
-        known[roster.cluster] = node, roster
+        known[roster.cluster.number] = node, roster
         if len(self._rosters) > _KEPT_SCHEDULES:
             del self._rosters[next(each for each in self._rosters if each != self._current)]
 
+    def _knows(self, label: Label) -> bool:
+        return label.clusters <= self._rosters.get(label.schedule, {}).keys()
+
     def contributors(self, label: Label) -> Contributors | None:
         """None if it does not know one of the clusters."""
-        known = self._rosters.get(label.schedule, {})
-        if not label.clusters <= known.keys():
+        if not self._knows(label):
             return None
-        rosters = [known[cluster][1] for cluster in label.clusters]
-        sensors = frozenset[int]().union(*(each.members for each in rosters)) - label.missing
-        return Contributors(sensors, label.blank & sensors)
+        known = self._rosters.get(label.schedule, {})
+        clusters = [known[number][1].cluster for number in label.clusters]
+        sensors = frozenset[int]().union(*(each.members for each in clusters)) - label.missing
+        listed = (mark for each in clusters for mark in each.marks)
+        marks = {mark & SENSOR_MASK: mark for mark in (*listed, *label.marks)}
+        stamped = (mark for sensor, mark in marks.items() if mark != sensor and sensor in sensors)
+        return Contributors(sensors, label.blank & sensors, frozenset(stamped))
 
     def parents(self, reports: Iterable[Report]) -> dict[int, int]:
         """The aggregators of these reports, each with its parent."""
@@ -63,10 +70,11 @@ class Aggregators:
     def forks(self, reports: list[Report], everyone: bool) -> tuple[Fork, ...]:
         """A tree to the aggregators of these reports, or to `everyone` that may be awaiting a call.
 
-        Where a report has left the trunk, the call goes back along its trail.
+        Where a report has left the trunk, the call goes back along its trail. But none goes to the sender of
+        a label that it cannot read, which then says whom it counts.
         """
         wanted, trails = self.parents(reports), dict[int, int]()
-        for trail in (each.trail[::-1] for each in reports):
+        for trail in (each.trail[::-1] for each in reports if self._knows(each.label)):
             trails = dict(zip(trail, (self._gateway, *trail), strict=False)) | trails
         parents = {node: role.parent for node, role in self.roles.items()} | wanted | trails
         children: dict[int, list[int]] = {}

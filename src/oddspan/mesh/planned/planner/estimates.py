@@ -23,9 +23,9 @@ _TROUBLE_MEMORY: Final = 0.6
 
 
 class Estimates:
-    def __init__(self, graph: Graph, counts: Floats | None = None) -> None:
+    def __init__(self, graph: Graph) -> None:
         self._graph = graph
-        self.counts: Floats = np.zeros((4, len(graph.heads))) if counts is None else counts
+        self.counts: Floats = np.zeros((4, len(graph.heads)))
         """By edge: probes and those lost, then the same for the tries of a seat."""
 
     def note_census(self, listener: int, probes: int, grades: list[int]) -> None:

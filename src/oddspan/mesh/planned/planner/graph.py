@@ -4,6 +4,7 @@ Arrays are indexed by *position*: the sensors, rising, and then the gateway. An 
 link. Edges are sorted by their tails, and then by their heads.
 """
 
+import zlib
 from typing import Final
 
 import numpy as np
@@ -11,7 +12,8 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
-from oddspan.mesh.planned.routes import Neighbour
+from oddspan.mesh.planned.mac.hopping import draw
+from oddspan.mesh.planned.routes import Links, Neighbour
 from oddspan.mesh.planned.timetable import Timetable
 from oddspan.site.survey import Survey
 
@@ -55,7 +57,8 @@ class Graph:
         useful = self._useful() | (parents[self.heads] == self.tails)
         useful |= useful[self.reverse]
         self._link(self.tails[useful], self.heads[useful], self.surveyed[useful])
-        self.ranks = self._rank(np.nan_to_num(rings, posinf=1))
+        self.ranks = self.depths = self._rank(np.nan_to_num(rings, posinf=1))
+        """A depth is a rank as it was installed."""
 
     def _link(self, tails: Ints, heads: Ints, loss: Floats) -> None:
         self.tails, self.heads, self.surveyed = tails, heads, loss
@@ -117,6 +120,18 @@ class Graph:
 
     def neighbours(self, position: int) -> tuple[int, ...]:
         return tuple(self.nodes[self.heads[self.edges(position)]].tolist())
+
+    @property
+    def keys(self) -> Ints:
+        """Of the edges, by their ends' addresses."""
+        return self.nodes[self.tails] << 32 | self.nodes[self.heads]
+
+    def fingerprint(self) -> int:
+        parts = self.nodes, self.keys, self.ranks, np.rint(self.surveyed * 1000)
+        return zlib.crc32(np.concatenate([part.astype("<i8") for part in parts]).tobytes())
+
+    def links(self, position: int) -> Links:
+        return Links(self.neighbours(position), draw(self.report_rounds, self.addresses[position]))
 
     @property
     def report_rounds(self) -> int:
