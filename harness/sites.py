@@ -155,6 +155,21 @@ def random_site(
     return write_site(folder, readings, links, gateways=gateways, loss=loss, positions=positions, **more)
 
 
+def site_with_hubs(folder, sensors, rounds, gateways=1):
+    """Two radios hear each other within the product of their reaches. A few reach far."""
+    rng, length = np.random.default_rng(0), sensors / 3
+    places = np.c_[np.sort(rng.uniform(0, length, sensors)), rng.uniform(0, 30, (sensors, 2))]
+    places = np.r_[places, [((row + 0.5) * length / gateways, 15, 15) for row in range(gateways)]]
+    reach = np.append(2.5 * (1 + rng.pareto(4, sensors)).clip(max=4), [4] * gateways)
+    a, b = KDTree(places).query_pairs(reach.max() ** 2, output_type="ndarray").T
+    strain = np.linalg.norm(places[a] - places[b], axis=1) / (reach[a] * reach[b])
+    links = zip(a.tolist(), b.tolist(), (0.02 + 0.8 * strain**8).round(3).tolist(), strict=True)
+    links = [link for link in links if link[2] < 0.8]
+    return write_site(
+        folder, random_readings(sensors, rounds), links, gateways=gateways, positions=places.round(1)
+    )
+
+
 def edit_site(source, folder, *, toml=None, sensors=None, gateways=None, links=None):
     """Copy a site's files that a revision holds to `folder`, which may be `source`, and edit them there.
 

@@ -1,11 +1,10 @@
 """Sites and weather on which the mesh is held to the same promises as on the built-in bridge."""
 
 import numpy as np
-from scipy.spatial import KDTree
 
 from harness.known import known_issue
 from harness.scenes import event, played, power, routes_of, unreached
-from harness.sites import random_readings, random_site, write_site
+from harness.sites import random_site, site_with_hubs
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -27,20 +26,6 @@ def coverage(site, decisions):
     return 1 - np.mean([len(unreached(decision)) for decision in decisions]) / site.sensors
 
 
-def site_with_hubs(folder, sensors, rounds):
-    """Two radios hear each other within the product of their reaches. A few reach far."""
-    rng, length = np.random.default_rng(0), sensors / 3
-    places = np.c_[np.sort(rng.uniform(0, length, sensors)), rng.uniform(0, 30, (sensors, 2))]
-    places = np.r_[places, [(length / 2, 15, 15)]]
-    reach = np.append(2.5 * (1 + rng.pareto(4, sensors)).clip(max=4), 4)
-    a, b = KDTree(places).query_pairs(reach.max() ** 2, output_type="ndarray").T
-    strain = np.linalg.norm(places[a] - places[b], axis=1) / (reach[a] * reach[b])
-    links = zip(a.tolist(), b.tolist(), (0.02 + 0.8 * strain**8).round(3).tolist(), strict=True)
-    links = [link for link in links if link[2] < 0.8]
-    return write_site(folder, random_readings(sensors, rounds), links, positions=places.round(1))
-
-
-@known_issue("hubs cannot hear the offers, so grown trees fail")
 def test_links_that_follow_distance_are_covered_for_under_a_fifth_of_raw(tmp_path):
     site = site_with_hubs(tmp_path, 3000, 40)
     result = played(site)

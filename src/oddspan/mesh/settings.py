@@ -7,9 +7,7 @@ from msgspec import Struct
 from oddspan.mesh.radio import BATTERY_UC
 
 Protocol = Literal["detector", "planned", "classic", "packed", "raw"]
-"""`planned` is the detector on the planned mesh. Turn it on where links follow distance: it covers about 99%
-of the sensors there or more, and the default half. It is off because it follows no revisions, and is worse on
-other sites: see journal/planned-mesh.md."""
+"""`detector` runs on the mesh that suits the survey, and `planned` on the planned one whatever the survey."""
 
 
 class Settings(Struct, frozen=True):

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from oddspan.mesh.install import Kit
 from oddspan.mesh.planned.install import Kit as PlannedKit
+from oddspan.mesh.planned.planner.graph import HUB_LINKS
 from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS
 from oddspan.mesh.planned.surveys import Surveys
 from oddspan.mesh.post.editions import Editions
@@ -19,6 +20,7 @@ from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.settings import Settings
 from oddspan.net.health import hops_and_parents
 from oddspan.net.life import MOST_HOPS
+from oddspan.sim.firmware import is_planned
 from oddspan.site.model import Site
 
 FLASH_VERSION: Final = 3
@@ -40,7 +42,7 @@ class Installer:
     ) -> None:
         self._site, first = site, site.lineage()[0]
         self.kit = Kit(settings, site.timed.extent)
-        self.planned = settings.protocol == "planned"
+        self.planned: bool = before.planned if before else is_planned(site, settings.protocol)
         self._surveys: Surveys = before._surveys if before else Surveys(settings.round_slots)
         self._firmware = PlannedKit(settings, site.timed.extent, self._surveys) if self.planned else self.kit
         self._editions: Editions = (
@@ -91,11 +93,13 @@ class Installer:
         return timeline.shift_rounds if grows and self.kit.settings.protocol != "raw" else 0
 
     def rings(self, sensors: NDArray[np.int64]) -> NDArray[np.int64]:
-        """Of some of its sensors; 0 for one without a path."""
+        """Of some of its sensors; 0 for one without a path. Hubs share work with each other, so form the last."""
         rings, homes = np.zeros_like(sensors), self._site.home_of(sensors)
         for row in self.homes:
             survey, own = self.survey(row), homes == row
-            hops = hops_and_parents(survey)[0][np.searchsorted(survey.nodes[:-1], sensors[own])]
+            at, degrees = np.searchsorted(survey.nodes[:-1], sensors[own]), np.diff(survey.starts)
+            hubs = self.planned & (degrees[at] > HUB_LINKS * np.median(degrees))
+            hops = np.where(hubs, MOST_HOPS, hops_and_parents(survey)[0][at])
             rings[own] = row * MOST_HOPS + hops.clip(0, MOST_HOPS - 1)
         return rings
 

@@ -24,7 +24,7 @@ class Excerpt(Site):
 
     def __init__(self, whole: Site, gateway_row: int, rounds: int) -> None:
         super().__init__(whole.folder, whole.settings, {})
-        self._whole, self._rounds = whole, rounds
+        self.whole, self._rounds = whole, rounds
         self._nodes = np.append(whole.members(gateway_row), whole.sensors + gateway_row)
         self.sensors, self.gateways = len(self._nodes) - 1, 1
         self.names = [whole.names[node] for node in self._nodes.tolist()]
@@ -39,7 +39,7 @@ class Excerpt(Site):
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
-        return self._whole.channels_of(self._nodes[:-1])
+        return self.whole.channels_of(self._nodes[:-1])
 
     @cached_property
     def home(self) -> NDArray[np.int32]:
@@ -56,7 +56,7 @@ class Excerpt(Site):
         return self.number(name)
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
-        return self._whole.positions(self._nodes[np.asarray(nodes)])
+        return self.whole.positions(self._nodes[np.asarray(nodes)])
 
     def links(self, nodes: ArrayLike) -> Links:
         return self._links.touching(nodes)
@@ -65,12 +65,12 @@ class Excerpt(Site):
         return self._raw_bytes[np.asarray(nodes, np.int64)]
 
     def values(self, nodes: ArrayLike) -> Readings:
-        return self._whole.values(self._nodes[np.asarray(nodes)])
+        return self.whole.values(self._nodes[np.asarray(nodes)])
 
     def readings(self, nodes: ArrayLike) -> Readings:
-        if not (had := self._whole.rounds):
+        if not (had := self.whole.rounds):
             return lambda number: np.append(self._made_up(number), np.nan)[np.asarray(nodes)]
-        read = self._whole.readings(self._nodes[np.asarray(nodes)])
+        read = self.whole.readings(self._nodes[np.asarray(nodes)])
         return lambda number: read(min(number % (2 * had), 2 * had - 1 - number % (2 * had)))
 
     def _made_up(self, number: int) -> NDArray[np.float64]:

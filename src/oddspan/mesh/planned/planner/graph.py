@@ -27,7 +27,7 @@ _MOST_LINKS: Final = 128
 """A hub counts about so many neighbours' probes. It keeps many, since few links join two hubs."""
 _DENSE_LINKS: Final = 24
 """Where most sensors have more, each keeps so many, and those that its neighbours keep."""
-_HUB_LINKS: Final = 3
+HUB_LINKS: Final = 3
 """A hub has so many times the usual number."""
 _RING_LOSSES: Final = (0.12, 0.3, 0.55)
 """A link counts as one hop, and as one more for each of these that its loss exceeds."""
@@ -81,7 +81,7 @@ class Graph:
         # Hubs are spread among themselves, as they carry most and would otherwise share their ring's last
         # ranks.
         degrees, part = np.diff(self.starts)[order], np.empty(self.size)
-        hub = degrees > _HUB_LINKS * np.median(degrees)
+        hub = degrees > HUB_LINKS * np.median(degrees)
         for kind in hub, ~hub:
             before = np.append(0, np.cumsum(kind))
             part[order[kind]] = (
