@@ -19,7 +19,7 @@ disk again, in its own encoding.
 
 ## Fix and cost
 
-Stations refuse what their protocol cannot play, and a host whose log already holds such a revision plays revision 0. A
+The planned mesh [now follows revisions](planned-followed-no-revisions.md). Stations refuse them on the baselines, and a host whose log already holds such a revision plays revision 0. A
 real gateway keeps its row, a new or renamed one takes a free row, and a row beyond N is a warning. Events are read
 once, and those that no longer fit are left out with an error in the log.
 
