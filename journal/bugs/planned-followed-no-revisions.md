@@ -25,7 +25,9 @@ The last was found through the test of fades, whose seed had passed by 0.0001. O
 
 **Tests.** `tests/mesh/planned/test_revised.py`, and the long rounds and the replaced gateway in `test_rounds.py`.
 
-**What failed.** Leaving time for a whole pass before the downlink squeezed it at 17 hops, and slowed every parcel.
+**What failed.** Taking outdated readings out by a further pass in every round, as grown trees do, left no time for the letters. A real cluster of
+1,000 sensors, 27 hops deep, covered about ten of them for 45 rounds. Aggregators now remember whose versions are outdated.
+Leaving time for a whole pass before the downlink squeezed it at 17 hops, and slowed every parcel.
 
 **Still open,** each with a test that is expected to fail: no gateway takes over from a dead one; and sensors come back slowly after their gateway
 is retired or moved far, or after all reboot in a very deep mesh.

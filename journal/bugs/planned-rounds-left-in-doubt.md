@@ -7,7 +7,7 @@
 **Cause.** Rounds 1,170 to 1,172 each needed a second pass, which ran into the downlink. After three such rounds the gateway cuts its passes
 short, for as long as a dozen sensors lack their routes. But 22 that lacked theirs were dead. So every later pass had to end 8 s early.
 
-**Fix.** Only sensors that are heard count, and passes are cut short for six rounds at a time. A mesh whose rounds all run late now gets
-its schedule in two rounds of three.
+**Fix.** Only sensors that are heard count, and passes are cut short for three rounds, after five late ones. A mesh whose rounds all run late
+now gets its schedule more slowly.
 
 **Test.** `test_sensors_that_died_without_their_routes_never_cut_a_round_short`. No attempt failed.

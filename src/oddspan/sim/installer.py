@@ -93,7 +93,7 @@ class Installer:
         return timeline.shift_rounds if grows and self.kit.settings.protocol != "raw" else 0
 
     def rings(self, sensors: NDArray[np.int64]) -> NDArray[np.int64]:
-        """Of some of its sensors; 0 for one without a path. Hubs share work with each other, so form the last."""
+        """Of some of its sensors; 0 for one without a path. Hubs take turns, so they form the last."""
         rings, homes = np.zeros_like(sensors), self._site.home_of(sensors)
         for row in self.homes:
             survey, own = self.survey(row), homes == row

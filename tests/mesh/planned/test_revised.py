@@ -11,8 +11,10 @@ from harness.sites import edit_site, random_site
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.planned.gateway.collector import Collector
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
+from tests.mesh.patches import watched
 from tests.mesh.test_new_gateways import moved, twinned
 from tests.mesh.test_post import AT_THE_STATIONS, BY_LETTER, CALM, touched
 
@@ -79,6 +81,16 @@ def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path):
     edit_site(tmp_path, tmp_path, gateways=twinned, links=twinned)
     site = load_site(site.folder)
     assert play(site, "planned", events=power(site, [60], 8, 0, "off")).decisions[-1].status == "complete"
+
+
+def test_outdated_readings_cost_a_further_pass_only_in_the_first_round(tmp_path):
+    """In a deep mesh such a pass leaves no time for the letters that would end it."""
+    with watched(
+        Collector, "ask", lambda collector, *_: bool(collector.files.outdated - collector.withheld)
+    ) as asks:
+        _, decisions = revised(tmp_path, "new_resolution", 2, sensors=500)
+    assert sum(each.status == "partial" for each in decisions) > 5
+    assert sum(asks) == 1
 
 
 def test_the_checks_would_see_an_outdated_reading_that_was_judged(tmp_path):

@@ -224,14 +224,14 @@ def test_a_reply_is_heard_though_the_call_s_acknowledgement_never_was(tmp_path):
 
 
 def test_sensors_that_died_without_their_routes_never_cut_a_round_short(tmp_path, firmware):
-    """Three late rounds once made every later pass end in time for a downlink that nobody needed."""
+    """A few late rounds once made every later pass end in time for a downlink that nobody needed."""
 
     def note(_):
         spared.append(firmware[SENSORS].collector.spares_downlink)
 
     def late(collector, *arguments):
         yield from end(collector, *arguments)
-        collector.overran = 3 * (len(spared) > 40)
+        collector.overran = 9 * (len(spared) > 40)
 
     spared, site, end = [], long_strip(tmp_path, 45), Collector.end
     leaves = [node for node, route in installed(site).items() if route.seat and not route.families][::30]

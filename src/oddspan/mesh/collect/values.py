@@ -53,6 +53,10 @@ class Kinds:
         )
         return frozenset(stamp // _PAGES << SENSOR_BITS | sensor for sensor, stamp in stamps)
 
+    @staticmethod
+    def version(value: int) -> int:
+        return _unstamp(value)[0] // _PAGES if value > _STAMPED else 0
+
     def sensors(self, values: Values) -> set[int]:
         """Those that these values account for."""
         count, note = self.count, self.note

@@ -84,6 +84,8 @@ class Call(NamedTuple):
     gap: int = 0
     """These two are the receiver's, as in a role."""
     forks: tuple[Fork, ...] | None = None
+    outdated: frozenset[int] = frozenset()
+    """Sensors to leave out, in this round and until they have another version."""
 
     def encode(self, receiver: int, number: int) -> bytes:
         out = Writer()
@@ -104,6 +106,7 @@ class Call(NamedTuple):
             out.number(self.gap, 4)
             out.rising(self.forget, receiver)
             out.rising(self.only, receiver)
+            out.rising(self.outdated, receiver)
         _write_forks(out, self.forks, receiver)
         return out.to_bytes()
 
@@ -118,13 +121,14 @@ class Call(NamedTuple):
         )
         stretch, lead = source.number(2), source.number(6)
         question = read_question(source, number) if source.flag() else None
-        times, gap, forget, only = Pass(0, 0, stretch), 0, frozenset[int](), frozenset[int]()
+        times, gap = Pass(0, 0, stretch), 0
+        forget = only = outdated = frozenset[int]()
         if not final:
             times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
-            gap, forget = source.number(4), frozenset(source.rising(receiver))
-            only = frozenset(source.rising(receiver))
+            gap = source.number(4)
+            forget, only, outdated = (frozenset(source.rising(receiver)) for _ in range(3))
         forks = _read_forks(source, receiver, _MOST_DEPTH)
-        return Call(question, final, times, forget, only, rest, notice, lead, gap, forks)
+        return Call(question, final, times, forget, only, rest, notice, lead, gap, forks, outdated)
 
 
 def _write_forks(out: Writer, forks: tuple[Fork, ...] | None, parent: int) -> None:

@@ -1,7 +1,7 @@
 """A gateway's part in collecting one round: the standing pass, the fallback, and the passes that it calls."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from contextlib import suppress
 from typing import Final
 
@@ -64,7 +64,8 @@ class Collector:
         self.present = NOBODY.sensors
         """The sensors in the reports of the last pass, and in earlier ones that answer the same."""
         self.marks = NOBODY.marks
-        """Of the sensors in any report."""
+        self.withheld = NOBODY.sensors
+        """These two are of any report."""
         self.calls, self.call_due = 0, self._link.timetable.fallback_end(self._sweeps)
         self._bytes = self._longest = 0
         self.direct = 0
@@ -72,8 +73,10 @@ class Collector:
 
     @property
     def deadline(self) -> int:
+        """Counts that hold an outdated reading are of no use at all, so that pass is never spared."""
         timetable = self._link.timetable
-        return min(timetable.downlink if self.spares_downlink else timetable.deadline, self._link.end)
+        spares = self.spares_downlink and self.files.outdated <= self.withheld
+        return min(timetable.downlink if spares else timetable.deadline, self._link.end)
 
     def standing_pass(self, route: Route, notice: Notice | None) -> Steps[None]:
         link, timetable = self._link, self._link.timetable
@@ -128,6 +131,7 @@ class Collector:
         counted = sorted(((a, b) for a, b in known if b), key=lambda each: -len(each[1].sensors))
         self.present = NOBODY.sensors.union(*(each.sensors for _, each in counted))
         self.marks = self.marks.union(*(each.marks for _, each in counted))
+        self.withheld = self.withheld.union(*(each.label.withheld for each, _ in counted))
         for name in dict.fromkeys(report.question for report, _ in reversed(counted)):
             if name in self.questions:
                 self._add_up(name, [each for each in counted if each[0].question == name])
@@ -146,7 +150,7 @@ class Collector:
     def _pose(self, queries: list[bytes], unheard: bool) -> tuple[Question, frozenset[int]]:
         """A question that has been put before keeps its name, and goes only to those whose answers lack."""
         aggregators = self.aggregators
-        for name in reversed(() if self.files.excluded else self.questions):
+        for name in reversed(() if self.files.excluded - self.withheld else self.questions):
             called = aggregators.parents(self.reports).keys() | (
                 aggregators.unheard(self.reports) if unheard else ()
             )
@@ -172,8 +176,8 @@ class Collector:
         )
         return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
 
-    def ask(self, queries: list[bytes], unheard: bool, patience: int) -> Steps[None]:
-        """`patience` is how long after its time a reply is still awaited."""
+    def ask(self, queries: list[bytes], unheard: bool, patience: int, behind: Set[int]) -> Steps[None]:
+        """`patience` is how long after its time a reply is still awaited. Those `behind` await letters."""
         link, forks = self._link, self.forks(unheard)
         self.calls += 1
         question, only = self._pose(queries, unheard)
@@ -182,7 +186,9 @@ class Collector:
         times = Pass.between(min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch)
         self.questions[question.name], self._asked = queries, {question.name}
         self.cargo.reports, self._longest = [], 0
-        call = Call(question, False, times, self.files.excluded, only)
+        unwanted = self.files.excluded - self.withheld
+        outdated = unwanted & self.files.outdated & behind
+        call = Call(question, False, times, unwanted - outdated, only, outdated=outdated)
         offers = trunk.offers_of(link, call, forks, self.call_due, times.limit(0))
         awaited = {fork.branch.node for fork in forks}
         while awaited and (messages := (yield from trunk.await_replies(link, range(link.now, end), offers))):

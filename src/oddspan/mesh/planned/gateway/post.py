@@ -10,7 +10,7 @@ from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.planned.gateway.collector import Collector
 from oddspan.mesh.post.editions import Edition
 
-_LETTER_ROUNDS: Final = 3
+_LETTER_ROUNDS: Final = 5
 """A letter is sent again if it has shown no effect in so many rounds."""
 
 
@@ -29,12 +29,13 @@ class Post:
     def screen(self, collector: Collector) -> None:
         """Have its files leave out each reading that this revision does not allow."""
         files, named = collector.files, self._kinds.marks(collector.cargo.values)
-        if not (self.edition.revision or named or collector.marks):
+        if not (self.edition.revision or named or collector.marks or collector.withheld):
             return
-        if fresh := (files.heard_in_any() | collector.present) - self._screened:
+        if fresh := (files.heard_in_any() | collector.present | collector.withheld) - self._screened:
             outdated, behind = self.edition.screen(fresh, named | collector.marks)
             files.outdate(outdated)
             self._screened, self.behind = self._screened | fresh, self.behind | behind
+        files.outdate(list(collector.withheld - files.outdated))
 
     def due(self) -> set[int]:
         return self.behind.keys() - self._sent.keys()

@@ -48,10 +48,11 @@ class Aggregators:
             return None
         known = self._rosters.get(label.schedule, {})
         clusters = [known[number][1].cluster for number in label.clusters]
-        sensors = frozenset[int]().union(*(each.members for each in clusters)) - label.missing
+        heard = frozenset[int]().union(*(each.members for each in clusters)) - label.missing
+        sensors = heard - label.withheld
         listed = (mark for each in clusters for mark in each.marks)
         marks = {mark & SENSOR_MASK: mark for mark in (*listed, *label.marks)}
-        stamped = (mark for sensor, mark in marks.items() if mark != sensor and sensor in sensors)
+        stamped = (mark for sensor, mark in marks.items() if mark != sensor and sensor in heard)
         return Contributors(sensors, label.blank & sensors, frozenset(stamped))
 
     def parents(self, reports: Iterable[Report]) -> dict[int, int]:
