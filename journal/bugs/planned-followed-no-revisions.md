@@ -30,4 +30,4 @@ The last was found through the test of fades, whose seed had passed by 0.0001. O
 Leaving time for a whole pass before the downlink squeezed it at 17 hops, and slowed every parcel.
 
 **Still open,** each with a test that is expected to fail: no gateway takes over from a dead one; and sensors come back slowly after their gateway
-is retired or moved far, or after all reboot in a very deep mesh.
+is retired or moved far.

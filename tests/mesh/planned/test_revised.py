@@ -62,7 +62,6 @@ def test_the_sensors_of_a_retired_gateway_are_all_taken_in_within_50_rounds(tmp_
     assert decisions[-1].status == "complete"
 
 
-@known_issue("in a deep mesh requests for hails get lost, and are not repeated for 18 rounds")
 def test_a_mesh_that_is_installed_afresh_at_28_hops_is_whole_within_50_rounds(tmp_path):
     _, decisions = revised(tmp_path, "retire_gateway", rounds=51, gateways=2)
     assert decisions[-1].status == "complete"
