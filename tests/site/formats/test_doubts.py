@@ -161,3 +161,8 @@ def test_a_time_zone_that_the_heading_overrules_is_noted(load):
     text = "Time (GMT),007\n2027-07-16 08:00:00,1\n"
     assert "not used, as the heading names UTC" in load(text, time_zone="Europe/London").notes
     assert "not used" not in load(text, time_zone="UTC").notes
+
+
+def test_a_quote_that_runs_from_a_title_into_the_header_is_refused_with_its_row(site_with):
+    with pytest.raises(UserError, match="row 1: no column 'x'"):
+        site_with(gateways_csv='gateway,"survey\n2026\n"note,x,y,z\nG,1,2,3\n')

@@ -305,7 +305,7 @@ class Table:
             cure = f"; {how_to_set('header_row', 'headings')}" * bool(self._rank)
             raise UserError(f"{self.path} has no header row of two or more columns with {columns}{cure}")
         if not self._rank:
-            cells = _row(lines[number - 1 :], mark)[0]
+            cells = self._as_header(lines[number - 1 :], mark)[0]
             found = ", ".join(map(shown, cells[:8]))
             raise self.error(number, f"no column {self._lacking(cells)[0][0]!r}; the header has {found}")
         return number, mark
