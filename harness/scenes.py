@@ -54,6 +54,7 @@ def check(site, decision):
     assert covered.sum() == decision.covered
     saved = values_of(decision).values()
     assert all(covered[sensor] and steps[sensor] == value for sensor, value, _ in saved)
+    assert all(site.readings(sensors)(decision.round - 1)[s] == value for s, value in decision.earlier)
     for index, (channel, said) in enumerate(zip(site.channels, decision.channels, strict=True)):
         chosen = sensors[covered & (site.channel_of == index)]
         query = ChannelQuery(channel.k, channel.threshold_steps, channel.top)

@@ -8,11 +8,12 @@ them.
 **Cause.** Without a value from the round before, home was guessed to be the nearest crowd.
 
 **Fix and cost.** Home rests on an earlier value of up to 120 rounds, on a channel's only crowd, or on the one crowd
-whose count fell. Otherwise the alarm stands and says so. So in a large channel of several crowds, a mended gauge may
-need an operator's reset.
+whose count fell. Aggregators keep their readings for a round, and the station asks for a new outlier's, which costs
+one pass. Otherwise the alarm stands and says so, and a mended gauge needs an operator's reset.
 
 **Test.** `test_a_hanger_that_leaps_and_then_snaps_keeps_its_alarm_and_one_that_is_mended_clears_on_evidence` in
-`tests/alarms/test_proof.py`.
+`tests/alarms/test_proof.py`, and `tests/station/test_recall.py`.
 
 **Attempts that failed.** No rule of distance can work: a hanger that fell to beside the deck reads like a deck gauge
-that rose. Asking the sensor for its earlier value needs new firmware, and was not tried.
+that rose. Saved values and counts alone were not enough: from 300 sensors up relays cap their counts, and four of five
+mended gauges in a channel of two crowds kept their alarms.

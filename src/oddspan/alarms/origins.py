@@ -46,6 +46,11 @@ class Origins(Struct, omit_defaults=True):
             if due and self.plain.get(channel.name) is False and (counts := _full_counts(round, index)):
                 self.counts[channel.name] = [*counts.items()]
 
+    def recall(self, round: Judged, suspect: Container[int]) -> None:
+        for sensor, value in round.decision.earlier:
+            if sensor not in suspect and self.before(sensor, round) is None:
+                self.recent[sensor] = round.decision.round - 1, value
+
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
         before = self.counts.get(round.site.channels[channel].name)

@@ -87,6 +87,7 @@ class Outliers(Episodic, tag=4):
         self.valued |= bool(round.decision.values)
         self.homes = {sensor: home for sensor, home in self.homes.items() if sensor in timed}
         suspect = {*timed, *round.listed}
+        self.origins.recall(round, timed)
         self.origins.survey(round, suspect, {*round.listed, *(s for s, h in self.homes.items() if h.proved)})
 
         @cache

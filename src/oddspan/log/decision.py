@@ -5,7 +5,7 @@ from typing import Final, Literal, get_args
 
 from msgspec import Struct
 
-from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.detect.exact import Outlier
 from oddspan.detect.exact import Verdict as ChannelVerdict
 from oddspan.errors import DecodeError
@@ -34,6 +34,8 @@ _REVISION_BYTES: Final = 4
 _DATED: Final = 1
 _REVISED: Final = 2
 """These two are bits of the second byte. The time follows it, and then the revision, if they are set."""
+_RECALLS: Final = 4
+"""A third bit. Earlier readings follow the values."""
 
 Status = Literal["complete", "partial", "incomplete", "refused"]
 Fate = Literal["pruned", "refined", "pulled"]
@@ -89,12 +91,14 @@ class Decision(Struct, frozen=True):
     """Of the site, under which it was judged. `channels` are that revision's."""
     values: bytes = b""
     """Further exact readings, in the code of `values.py`. Few readers want them, so they stay encoded."""
+    earlier: list[tuple[int, int]] = []
+    """By rising sensor, what some of its new outliers read in the round before."""
 
     def encode(self) -> bytes:
         out = Writer()
         out.fixed(self.version, 8)
         if self.version > 1:
-            out.fixed(_REVISED * (self.revision > 0), 8)
+            out.fixed(_REVISED * (self.revision > 0) | _RECALLS * bool(self.earlier), 8)
             for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
                 out.fixed(byte, 8)
         out.number(self.round, 16)
@@ -113,6 +117,9 @@ class Decision(Struct, frozen=True):
             out.rising(sensor for sensor, _ in self.charges)
             out.rice([parts for _, parts in self.charges])
             out.blob(self.values)
+        if self.earlier:
+            out.rising(sensor for sensor, _ in self.earlier)
+            out.numbers([zigzag(value) for _, value in self.earlier])
         out.number(len(self.explanation.histograms))
         for bands in self.explanation.histograms:
             _write_bands(out, bands)
@@ -142,6 +149,10 @@ class Decision(Struct, frozen=True):
         reporting = source.rising() if version > 1 else []
         charges = list(zip(reporting, source.rice(len(reporting)), strict=True))
         values = source.blob() if version > 1 else b""
+        recalled = source.rising() if flags & _RECALLS else []
+        earlier = (
+            list(zip(recalled, map(unzigzag, source.numbers(len(recalled))), strict=True)) if recalled else []
+        )
         return Decision(
             number,
             status,
@@ -154,6 +165,7 @@ class Decision(Struct, frozen=True):
             charges,
             revision_of(data),
             values,
+            earlier,
         )
 
 

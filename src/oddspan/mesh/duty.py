@@ -319,7 +319,8 @@ class Duty:
         if report.contributors.sensors:
             asked = [relay.plan[1]] if queries is None and relay.plan else queries or []
             try:
-                report = report._replace(summaries=memory.digest.answer(asked, relay.kept, parts))
+                kept = relay.kept | relay.recalled(queries) if queries else relay.kept
+                report = report._replace(summaries=memory.digest.answer(asked, kept, parts))
             except (DecodeError, IndexError):
                 report = unanswered
         if sum(map(len, report.summaries)) > frames.MOST_BYTES // 2:

@@ -30,6 +30,7 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.station.audience import Audience
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluation, Evaluator, ParsedAnswer
+from oddspan.station.recall import recalled
 from oddspan.station.watcher import Watcher
 
 KEPT_ROUNDS: Final = 8
@@ -314,6 +315,7 @@ class Conductor:
             decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc)
             if self._strategy is CLASSIC:  # It watches nobody, so no alarm may wait for a value.
                 decision = structs.replace(decision, values=b"")
+            decision = structs.replace(decision, earlier=recalled(evaluation.scenes))
             if not self._inherit or self._adopt_plan(evaluation.queries):
                 self._planner.observe(evaluation.scenes, self._slow(evaluation))
                 if self.watcher:
@@ -407,7 +409,7 @@ class Conductor:
         return owing | able & ({g for g in {*evaluation.answers, *owing} if reports[g].owes(query)} or able)
 
     def _fetch_values(self, evaluation: Evaluation, audience: Audience) -> set[int]:
-        """The gateways that have a watched value which is due, and which no query has asked for.
+        """The gateways that have a watched value which no query asked for, or an outlier's earlier one.
 
         A pass can lose readings and so reopen the verdict. There must be time left to settle that.
         """
@@ -416,14 +418,18 @@ class Conductor:
             return set()
         absent = [*coverage.unreached, *coverage.no_reading]
         lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
-        homes = set(self._roster.home[lacking].tolist())
+        earlier = self.watcher.recall.wanted(this.number, evaluation.scenes, coverage.unreached)
+        homes = set(self._roster.home[[*lacking, *earlier]].tolist())
         holders = {
             gateway
             for gateway, answer in evaluation.answers.items()
-            if gateway in homes or any(each in answer.guests for each in lacking)
+            if gateway in homes or any(each in answer.guests for each in (*lacking, *earlier))
         } & audience.able
         if holders:
-            this.queries, this.fetched = [*this.queries, self.watcher.query_for(lacking).encode()], True
+            this.queries, this.fetched = (
+                [*this.queries, self.watcher.query_for(lacking, earlier).encode()],
+                True,
+            )
         return holders
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:

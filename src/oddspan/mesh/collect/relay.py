@@ -11,6 +11,7 @@ from typing import Final, Protocol
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
+from oddspan.detect.watch import EARLIER
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.messages import (
@@ -72,6 +73,7 @@ class Relay:
     __slots__ = (
         "calls",
         "current",
+        "earlier",
         "forgotten",
         "forwarded",
         "kept",
@@ -79,6 +81,7 @@ class Relay:
         "link",
         "listed",
         "named",
+        "opened",
         "plan",
         "reports",
     )
@@ -90,6 +93,10 @@ class Relay:
         """To be passed on."""
         self.kept: Values = {}
         """Counted here, in every pass of this round."""
+        self.earlier: Values = {}
+        """What it counted in the round before, which a station may ask for."""
+        self.opened = 0
+        """The last round that it began."""
         self.forwarded: dict[int, Values] = {}
         """What each child has named in this round, which says where to send an errand."""
         self.forgotten: dict[int, set[int]] = {}
@@ -105,6 +112,9 @@ class Relay:
 
     def open(self, own: Values) -> list[Feed]:
         """Begin a round. Returns the children to await."""
+        gateway, number = self.link.route.parent < 0, self.link.round
+        remembers = self.opened == number - 1 and (gateway or len(self.kept) <= MOST_PLANLESS)
+        self.earlier, self.opened = (self.named if gateway else self.kept) if remembers else {}, number
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
         self.current.clear()
         self.forgotten.clear()
@@ -200,6 +210,18 @@ class Relay:
         count, note = self.kinds.count, self.kinds.note
         self.kept = self.named
         self.named = {key: self.kept.pop(key) for key in list(self.kept) if key % count == note}
+
+    def recalled(self, queries: list[bytes]) -> Values:
+        """The earlier readings that these queries watch, under their numbers there."""
+        count, lanes = self.kinds.count, (lane for query in queries for lane in Query.decode(query).lanes)
+        wanted = (lane.watch for lane in lanes if lane.watch and lane.watch[-1][0] >= EARLIER)
+        keys = (
+            each * count + kind
+            for watch in wanted
+            for each, _ in watch
+            for kind in range(self.kinds.channels)
+        )
+        return {key: self.earlier[own] for key in keys if (own := key - EARLIER * count) in self.earlier}
 
     def merged(self, queries: list[bytes] | None) -> tuple[Report, list[list[bytes]]]:
         """Its report, less the summaries, and the children's summaries that belong in it.

@@ -337,7 +337,7 @@ class Gateway:
         link, files, own = self.link, self.files, self.absence.own
         file = files.best(queries)
         queries, heard = queries[: file.answered(queries)], files.heard(file) - files.outdated
-        summaries, blank = files.answer(file, queries)
+        summaries, blank = files.answer(file, queries, self.relay.recalled(queries))
         # A battery's charge holds under any revision, for as long as its sensor is in the roster.
         expected = self._post.edition.expected(files.outdated)
         charges = self.relay.kinds.charges(files.named)

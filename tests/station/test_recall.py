@@ -1,0 +1,51 @@
+"""A sensor that leaps out of one of several crowds is asked where it was, over a real mesh."""
+
+import numpy as np
+import pytest
+
+from harness.scenes import played
+from harness.sites import random_site
+from oddspan.alarms.rules import Tracker
+from oddspan.log.decision import Decision
+from oddspan.station.recall import BURST, REST_ROUNDS
+
+CHANNELS = {"strain": {"k": 5, "threshold": 200}}
+HANGER, DECK, MENDED, SNAPPED = 6000, 1500, 100, 200
+
+
+def crowds(sensors, rounds, deck=DECK):
+    dice = np.random.default_rng(0)
+    levels = np.where(np.arange(sensors) % 2, deck, HANGER) + dice.uniform(-400, 400, sensors)
+    return np.rint(levels + dice.normal(0, 5, (rounds, sensors)))
+
+
+def decisions_of(folder, rows):
+    site = random_site(folder, sensors=rows.shape[1], readings=rows, channels=CHANNELS)
+    return site, [Decision.decode(each.encode()) for each in played(site).decisions]
+
+
+@pytest.mark.parametrize("sensors", [300, 1200])
+def test_of_two_hangers_that_fall_to_beside_the_deck_the_mended_one_clears(tmp_path, sensors):
+    rows = crowds(sensors, 30)
+    rows[:, [MENDED, SNAPPED]] = HANGER
+    rows[8:15, [MENDED, SNAPPED]], rows[15:, SNAPPED] = [2500, 3000], DECK
+    (site, decisions), tracker = decisions_of(tmp_path, rows), Tracker()
+    cleared = [alarm.sensor for each in decisions for alarm in tracker.take(each, site).cleared]
+    assert (cleared, {s: each.hiding for s, each in tracker.outliers.remarks.items()}) == (
+        [MENDED],
+        {SNAPPED: "moved"},
+    )
+
+
+def test_nobody_is_asked_in_a_channel_of_one_narrow_crowd(tmp_path):
+    rows = crowds(600, 12, deck=HANGER)
+    rows[:, MENDED], rows[8:, MENDED] = HANGER, 2500
+    assert not any(each.earlier for each in decisions_of(tmp_path, rows)[1])
+
+
+def test_a_channel_whose_outliers_come_and_go_is_soon_asked_no_more(tmp_path):
+    rows = crowds(600, 4 * REST_ROUNDS)
+    for number in range(4, len(rows)):
+        rows[:, 2 * number], rows[number, 2 * number] = HANGER, 4000
+    asked = [each.round for each in decisions_of(tmp_path, rows)[1] if each.earlier]
+    assert 0 < len(asked) <= BURST and max(asked) < 2 * REST_ROUNDS
