@@ -10,6 +10,7 @@ from oddspan.alarms import indexer, webhook
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Numbering, encode_note
 from oddspan.api.watch import StatusWatch
+from oddspan.log.decision import LACKS_REVISION, refused
 from oddspan.web import stalls
 from tests.alarms.test_index import ALARM, busy_log, post
 from tests.web.receiver import changes, handled, receiving
@@ -138,6 +139,18 @@ def impatient(monkeypatch):
 
 
 @pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize(
+    ("reason", "kinds"), [(LACKS_REVISION, ["outlier"]), ("no gateway", ["unreached", "outlier"])]
+)
+def test_a_station_that_lacks_a_revision_does_not_tell_that_the_site_is_unreached(tmp_path, reason, kinds):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.pending += [refused(number, reason, 40, 2) for number in range(12)]
+        cluster.pending += [decide(cluster.site, number, [4]) for number in range(12, 15)]
+        cluster.saving = False
+        told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
+        assert [each["kind"] for each in told] == kinds
+
+
 def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_displacing_saved_ones(
     tmp_path, hook, impatient, restarted
 ):

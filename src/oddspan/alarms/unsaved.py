@@ -20,7 +20,7 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import DecodeError
-from oddspan.log.decision import Decision
+from oddspan.log.decision import LACKS_REVISION, Decision
 
 _BATCH: Final = 256
 RECENT_ROUNDS: Final = 1000
@@ -118,6 +118,9 @@ def _rises(
 ) -> list[Change]:
     changes, sites = [], backend.history().sites
     for decision in decisions:
+        if decision.reason == LACKS_REVISION:  # The stations that have it are most likely judging this round.
+            tracker.rounds = decision.round + 1
+            continue
         for rise in tracker.take(decision, site := sites[decision.revision]).raised:
             shelf, remarks = shelves.get(rise.alarm.tag), tracker.remarks_on(rise.alarm)
             shelved = shelf is not None and shelf.holds(tracker, site)

@@ -11,6 +11,7 @@ from oddspan.detect.exact import Verdict as ChannelVerdict
 from oddspan.errors import DecodeError
 
 __all__ = [
+    "LACKS_REVISION",
     "Band",
     "ChannelVerdict",
     "Decision",
@@ -36,6 +37,9 @@ _REVISED: Final = 2
 """These two are bits of the second byte. The time follows it, and then the revision, if they are set."""
 _RECALLS: Final = 4
 """A third bit. Earlier readings follow the values."""
+
+LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
+"""A reason for refusing that says nothing of the sensors."""
 
 Status = Literal["complete", "partial", "incomplete", "refused"]
 Fate = Literal["pruned", "refined", "pulled"]

@@ -10,7 +10,7 @@ from collections import defaultdict
 from msgspec import structs
 
 from oddspan.api.backend import Wanted
-from oddspan.log.decision import Decision, Explanation
+from oddspan.log.decision import LACKS_REVISION, Decision, Explanation
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer
 from oddspan.site.history import History
@@ -121,6 +121,8 @@ class Succession:
     def _published(self, decision: Decision) -> Decision:
         """A Conductor goes by lanes, and the log by the revision's channels."""
         site, explanation = self._site, decision.explanation
+        if decision.status == "refused" and decision.round in self._early:
+            decision = structs.replace(decision, reason=LACKS_REVISION)
         if not site.revision:
             return decision
         histograms = [explanation.histograms[lane] for lane in site.lanes if explanation.histograms]
