@@ -6,8 +6,16 @@ import pytest
 from harness.scenes import played
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
+from oddspan.detect.query import Lane, Query
+from oddspan.detect.summary import decode_summary
+from oddspan.detect.watch import EARLIER
+from oddspan.gateway import Port
 from oddspan.log.decision import Decision
+from oddspan.mesh.wire import Ask
 from oddspan.station.recall import BURST, REST_ROUNDS
+from tests.examples import test_wired
+
+cluster = test_wired.cluster
 
 CHANNELS = {"strain": {"k": 5, "threshold": 200}}
 HANGER, DECK, MENDED, SNAPPED = 6000, 1500, 100, 200
@@ -49,3 +57,15 @@ def test_a_channel_whose_outliers_come_and_go_is_soon_asked_no_more(tmp_path):
         rows[:, 2 * number], rows[number, 2 * number] = HANGER, 4000
     asked = [each.round for each in decisions_of(tmp_path, rows)[1] if each.earlier]
     assert 0 < len(asked) <= BURST and max(asked) < 2 * REST_ROUNDS
+
+
+def test_a_wired_gateway_tells_what_a_sensor_read_in_the_round_before_and_in_no_other(cluster):
+    port = Port(cluster)
+    query = Query((Lane(watch=((port.sensors["H1"] + EARLIER, 0),)),))
+
+    def recalled(round, value):
+        answer = port.answer(round, {"H1": value}, Ask(round, 1, [query.encode()]))
+        return [*decode_summary(query, answer.summaries[0])[0].watched.values()]
+
+    step = port.site.channels[0].resolution
+    assert [recalled(1, 600), recalled(2, 400), recalled(4, 300)] == [[], [round(600 / step)], []]

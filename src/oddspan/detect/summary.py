@@ -55,7 +55,7 @@ def summarize(query: Query, readings: Iterable[tuple[int, int, int]]) -> Summary
     for sensor, channel, value in readings:
         if channel >= len(by_channel):
             continue
-        if sensor < EARLIER:
+        if sensor // EARLIER != 1:
             by_channel[channel].append((sensor, value))
         elif sensor in query.lanes[channel].watched:
             earlier.append((sensor, channel, value))
@@ -103,7 +103,7 @@ def sensors_in(summary: Summary) -> set[int]:
     """Every sensor that it gives by number."""
     sensors: set[int] = set()
     for tallies, first, watched in summary:
-        sensors.update((sensor % EARLIER for sensor in watched), (sensor for sensor, _ in first))
+        sensors.update((sensor & ~EARLIER for sensor in watched), (sensor for sensor, _ in first))
         sensors.update(sensor for tally in tallies.values() for _, sensor in tally.names or ())
     return sensors
 

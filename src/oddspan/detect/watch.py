@@ -15,7 +15,9 @@ from typing import Final
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
 
-EARLIER: Final = 2**30
+EARLIER: Final = 2**28
+"""Beyond every sensor's number."""
+
 Watch = tuple[tuple[int, int], ...]
 """Sensors, rising, each with a guess at its reading. Round guesses are shorter, and 0 is the shortest."""
 

@@ -319,7 +319,8 @@ class Duty:
         if report.contributors.sensors:
             asked = [relay.plan[1]] if queries is None and relay.plan else queries or []
             try:
-                kept = relay.kept | relay.recalled(queries) if queries else relay.kept
+                recalled = relay.recalled(queries or [])
+                kept = relay.kept | recalled if recalled else relay.kept
                 report = report._replace(summaries=memory.digest.answer(asked, kept, parts))
             except (DecodeError, IndexError):
                 report = unanswered

@@ -107,6 +107,8 @@ class Conductor:
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
         self._planner = self._strategy.planner(self._channels)
         self.watcher = watcher
+        self._recalls = settings.protocol == "detector"
+        """No other firmware keeps earlier readings."""
         self._inherit = True
         self._standing = b""
         """The plan of the last Finish. A late gateway gets it too, even if a review has made another."""
@@ -418,7 +420,8 @@ class Conductor:
             return set()
         absent = [*coverage.unreached, *coverage.no_reading]
         lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
-        earlier = self.watcher.recall.wanted(this.number, evaluation.scenes, coverage.unreached)
+        recall = self.watcher.recall
+        earlier = recall.wanted(this.number, evaluation.scenes, coverage.unreached) if self._recalls else []
         homes = set(self._roster.home[[*lacking, *earlier]].tolist())
         holders = {
             gateway

@@ -11,9 +11,10 @@ from typing import Final
 import numpy as np
 
 from oddspan.alarms.origins import WIDEST
+from oddspan.alarms.warmth import LEAP
 from oddspan.detect.cost import Scene
 from oddspan.detect.watch import EARLIER
-from oddspan.log.decision import Decision, Ranges
+from oddspan.log.decision import Decision, Outlier, Ranges
 from oddspan.log.values import sensors_with_values
 
 REST_ROUNDS: Final = 8
@@ -33,14 +34,12 @@ class Recall:
         last = self._last
         if not last or last.round != number - 1:
             return []
-        # Where more sensors are missing, an outlier that is not certain has most likely not moved.
-        fresh = [
-            each.sensor
-            for lane, (scene, credit) in enumerate(zip(scenes, self._credits, strict=True))
-            if credit >= 1 and (new := self._new(lane, scene)) and _is_wide(scene)
-            for each in scene.finding.verdict.threshold
-            if each.sensor in new and (each.certain or unreached == last.unreached)
-        ]
+        fresh = []
+        for lane, scene in enumerate(scenes):
+            new = self._new(lane, scene)
+            if new and self._credits[lane] >= _price(new, scene) and _is_wide(scene):
+                # Where more sensors are missing, an outlier that is not certain has most likely not moved.
+                fresh += [each.sensor for each in new if each.certain or unreached == last.unreached]
         known = sensors_with_values(last) if fresh else set()
         absent = [*last.unreached, *last.no_reading]
         unknown = (s for s in fresh if s not in known and not any(a <= s < b for a, b in absent))
@@ -48,18 +47,23 @@ class Recall:
 
     def close(self, decision: Decision, scenes: Sequence[Scene]) -> None:
         for lane, scene in enumerate(scenes):
-            spent = bool(self._last and self._new(lane, scene))
+            spent = _price(self._new(lane, scene), scene)
             self._credits[lane] = min(max(self._credits[lane] - spent, 0) + 1 / REST_ROUNDS, BURST)
         self._last = decision
 
-    def _new(self, lane: int, scene: Scene) -> set[int]:
-        before = self._last.channels[lane].threshold if self._last else []
-        return {each.sensor for each in scene.finding.verdict.threshold} - {each.sensor for each in before}
+    def _new(self, lane: int, scene: Scene) -> list[Outlier]:
+        before = {each.sensor for each in self._last.channels[lane].threshold} if self._last else set()
+        return [each for each in scene.finding.verdict.threshold if each.sensor not in before]
 
 
 def recalled(scenes: Sequence[Scene]) -> list[tuple[int, int]]:
     watched = (pair for scene in scenes for pair in scene.finding.picture.watched.items())
     return sorted((sensor - EARLIER, value) for sensor, value in watched if sensor >= EARLIER)
+
+
+def _price(new: list[Outlier], scene: Scene) -> int:
+    """One for the round, or one for each that is only just out, as those show a noisy channel."""
+    return max(bool(new), sum(each.distance < LEAP * (scene.query.threshold or 1) for each in new))
 
 
 def _is_wide(scene: Scene) -> bool:

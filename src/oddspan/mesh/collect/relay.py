@@ -83,11 +83,13 @@ class Relay:
         "named",
         "opened",
         "plan",
+        "recalls",
         "reports",
     )
 
-    def __init__(self, link: Link, kinds: Kinds) -> None:
-        self.link, self.kinds = link, kinds
+    def __init__(self, link: Link, kinds: Kinds, recalls: bool = False) -> None:
+        """One that `recalls` keeps its readings for one more round."""
+        self.link, self.kinds, self.recalls = link, kinds, recalls
         self.plan: tuple[PlanId, bytes] | None = None
         self.named: Values = {}
         """To be passed on."""
@@ -113,7 +115,9 @@ class Relay:
     def open(self, own: Values) -> list[Feed]:
         """Begin a round. Returns the children to await."""
         gateway, number = self.link.route.parent < 0, self.link.round
-        remembers = self.opened == number - 1 and (gateway or len(self.kept) <= MOST_PLANLESS)
+        remembers = (
+            self.recalls and self.opened == number - 1 and (gateway or len(self.kept) <= MOST_PLANLESS)
+        )
         self.earlier, self.opened = (self.named if gateway else self.kept) if remembers else {}, number
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
         self.current.clear()
@@ -213,6 +217,8 @@ class Relay:
 
     def recalled(self, queries: list[bytes]) -> Values:
         """The earlier readings that these queries watch, under their numbers there."""
+        if not self.earlier:
+            return {}
         count, lanes = self.kinds.count, (lane for query in queries for lane in Query.decode(query).lanes)
         wanted = (lane.watch for lane in lanes if lane.watch and lane.watch[-1][0] >= EARLIER)
         keys = (

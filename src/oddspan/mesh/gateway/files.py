@@ -31,6 +31,8 @@ class Files:
         self.latest = self._files[0]
         """That of the last pass."""
         self.named: Values = {}
+        self.recalled: Values = {}
+        """As `Relay.recalled`, for the queries that it is about to answer."""
         self.excluded: frozenset[int] = frozenset()
         """Sensors that another gateway has counted, or that are outdated."""
         self.outdated: frozenset[int] = frozenset()
@@ -68,9 +70,7 @@ class Files:
         ]
         return files[ranks.index(max(ranks))]
 
-    def answer(
-        self, file: File, queries: list[bytes], recalled: Values | None = None
-    ) -> tuple[list[bytes], set[int]]:
+    def answer(self, file: File, queries: list[bytes]) -> tuple[list[bytes], set[int]]:
         """The summaries for the station, and the sensors without a reading."""
         count, counted = self._kinds.count, file.contributors.sensors
         named = {
@@ -78,7 +78,7 @@ class Files:
             for key, value in self.named.items()
             if key // count not in counted and key // count not in self.excluded
         }
-        readings, summaries = self._kinds.readings(named | recalled if recalled else named), []
+        readings, summaries = self._kinds.readings(named | self.recalled), []
         for raw in queries:
             query = Query.decode(raw)
             merged = merge(query, [summarize(query, readings), *file.summaries.get(raw, ())])
