@@ -138,7 +138,6 @@ def impatient(monkeypatch):
     monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
 
 
-@pytest.mark.parametrize("restarted", [False, True])
 @pytest.mark.parametrize(
     ("reason", "kinds"), [(LACKS_REVISION, ["outlier"]), ("no gateway", ["unreached", "outlier"])]
 )
@@ -151,6 +150,7 @@ def test_a_station_that_lacks_a_revision_does_not_tell_that_the_site_is_unreache
         assert [each["kind"] for each in told] == kinds
 
 
+@pytest.mark.parametrize("restarted", [False, True])
 def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_displacing_saved_ones(
     tmp_path, hook, impatient, restarted
 ):

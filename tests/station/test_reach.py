@@ -5,6 +5,7 @@ from msgspec import structs
 
 from harness.known import known_issue
 from harness.sites import edit_site, random_site
+from oddspan.log.decision import LACKS_REVISION
 from oddspan.net.config import Cluster, Station
 from oddspan.site.history import History
 from oddspan.station.pacing import gateway_desk
@@ -59,6 +60,14 @@ def test_a_lone_station_judges_under_a_revision_that_only_its_gateway_has(histor
     report(desk, 0, 0, 300, told=told, revision=1, digest=history.digests[1])
     (decision,) = report(desk, 0, 30, ROUND, revision=1, digest=history.digests[1])[1]
     assert decision.revision == 1
+
+
+def test_a_station_that_lacks_its_gateways_revision_says_so_as_it_refuses(history):
+    desk = wired(history.first(1), term=2)
+    told = [structs.replace(answer(0, 0), revision=1, digest=history.digests[1])]
+    report(desk, 0, 0, 300, told=told, revision=1, digest=history.digests[1])
+    (decision,) = report(desk, 0, 30, ROUND, revision=1, digest=history.digests[1])[1]
+    assert decision.reason == LACKS_REVISION
 
 
 def test_a_retired_gateway_s_program_ends_no_round_while_a_station_is_away(history):
