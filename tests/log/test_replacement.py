@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
-from harness.log.disk import RealDisk
-from harness.log.stations import Stations
+from harness.known import known_issue
+from harness.log.disk import FakeDisk, RealDisk
+from harness.log.stations import Machine, Stations
 from harness.log.workload import Rounds
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision
@@ -192,6 +193,24 @@ def test_a_station_that_was_only_paused_is_not_heard_beside_its_replacement(clus
     with pytest.raises(UserError, match="replace-station"):
         twin.step(1e7)
     twin.close()
+
+
+@known_issue("an empty folder gets no number, so a station's old machine can vote beside its new one")
+def test_a_station_that_was_only_paused_is_not_heard_beside_one_that_began_with_an_empty_folder():
+    stations = Stations()
+    rounds = Rounds(stations, 0.1)
+    stations.run(3, rounds)
+    twin, stations.machines["a"] = stations.machines["a"], Machine(FakeDisk())
+    stations.lost.add("a")
+    stations.start("a")
+    stations.run(3)
+    stations.isolate("b")
+    stations.run(4, rounds)
+    stations.machines["a"] = twin
+    stations.cuts = set()
+    stations.isolate("c")
+    stations.run(6)
+    assert not stations.status("b").saving
 
 
 def test_a_replacement_starts_whatever_its_site_folder_has_become(cluster, tmp_path):

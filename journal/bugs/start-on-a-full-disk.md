@@ -1,0 +1,14 @@
+# A station that started on a full disk handed nothing over
+
+**Found by.** A model reading the project's records.
+
+**How it showed.** If it alone held the last rounds, the others waited for it. It judged no rounds, and with `TMPDIR`
+full too it exited.
+
+**Cause.** SQLite needs to write an index file before anyone can share a store, so only the state was read, once.
+
+**Fix.** The connection that needs no such file stays open, and all readers share it. The station then acts like any
+whose disk is full. Scratch files stay in memory up to 16 MiB. A larger copy of the readings that is not cached still
+needs room; a station uses it only to count the rounds, but the reader cannot do that without making the copy.
+
+**Test.** `test_a_station_that_starts_on_a_full_disk_hands_over_the_rounds_that_it_alone_holds`.
