@@ -248,6 +248,9 @@ class FakeBackend:
             await asyncio.sleep(0.01)
         return self.log.tip.rounds
 
+    def clock_error_s(self):
+        return 0
+
     def health(self):
         return list(self.log.health)
 

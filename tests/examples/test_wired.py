@@ -9,6 +9,7 @@ import threading
 import time
 from contextlib import nullcontext, suppress
 from datetime import datetime
+from importlib.util import find_spec
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -182,6 +183,26 @@ def test_a_sensor_that_two_gateways_hear_counts_once_and_old_readings_in_the_sit
     round = await_round(processes, url, covered=6, after=0)
     assert_names_the_slack_hanger(round)
     assert not round["time"].startswith("2001")
+
+
+@pytest.mark.parametrize("wrong", ["a", "gateway"])
+def test_one_wrong_clock_dates_neither_rounds_nor_actions(processes, cluster, wrong):
+    def start(name, *argv, **options):
+        ahead = f"import time; wall = time.time; time.time = lambda: wall() + {3600 * (name == wrong)}"
+        run = "import runpy, sys; del sys.argv[0]; runpy.run_path(sys.argv[0], run_name='__main__')"
+        return processes.spawn([sys.executable, "-c", f"{ahead}; {run}", *argv], **options)
+
+    assert oddspan("keys", "--cluster", cluster).returncode == 0
+    assert oddspan("init", "--cluster", cluster, "--name", "a").returncode == 0
+    for name in "ab":
+        start(name, find_spec("oddspan.__main__").origin, "station", "--cluster", cluster, "--name", name)
+    start("gateway", EXAMPLE / "gateway.py", cluster, stdin=subprocess.DEVNULL)
+    url = load_cluster(cluster).stations[0].local_url
+    rounds = processes.rounds(url, at_least=4)
+    pin = {"name": "H1", "pinned": True, "operator": "Ann"}
+    watched, *_ = processes.http.post(f"{url}/api/sensor/pin", json=pin).raise_for_status().json()
+    times = [processes.status(url)["now"], watched["pin"]["time"], *(each["time"] for each in rounds)]
+    assert all(abs(datetime.fromisoformat(each).timestamp() - time.time()) < 600 for each in times)
 
 
 def test_a_gateway_stays_connected_and_reports_while_its_program_blocks(cluster):

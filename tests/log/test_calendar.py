@@ -156,3 +156,13 @@ def test_a_round_that_is_decided_at_once_waits_for_a_third_clock_if_two_disagree
     stations.decide("a", exact(0))
     stations.run(1)
     assert times_s(stations) == [-3600]
+
+
+def test_a_clock_is_known_to_be_wrong_while_it_keeps_being_outvoted():
+    calendar, known = Calendar(), []
+    for number, error_ms in enumerate([0, 9000, 0, 0, -60_000, -60_000, -60_000, -60_000, 0]):
+        for witness in "bac":
+            calendar.sight(witness, Sighting(number, 30_000 * number + error_ms * (witness == "a")))
+        known.append(calendar.errors_ms["a"])
+        assert calendar.errors_ms["b"] == 0
+    assert known == [0, 0, 0, 0, 0, 0, -60_000, -60_000, 0]

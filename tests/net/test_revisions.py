@@ -9,6 +9,7 @@ from msgspec import structs
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.log.election import Duty
 from oddspan.log.status import Status
+from oddspan.log.store import StoreError
 from oddspan.mesh.wire import Answer
 from oddspan.net import revisions
 from oddspan.net.config import Cluster, Station
@@ -18,6 +19,7 @@ from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 from oddspan.station import desk_thread
 from oddspan.station.pacing import gateway_desk
+from oddspan.station.revisions import Revisions
 
 
 @pytest.fixture
@@ -72,7 +74,7 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
     """Its status still says that it leads, while the other two go on and save a revision."""
     log, peer, replies = History.begin(site), history_of(site, 1), []
     node = SimpleNamespace(status=Status("a", pair=("a", "b"), duty=Duty(3, 0)))
-    known = SimpleNamespace(tend=lambda *_: log)
+    known = SimpleNamespace(tend=lambda *_: log, behind=False)
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=busy_s)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
     thread = desk_thread.DeskThread(cluster, site, pair)
@@ -81,6 +83,24 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
         thread.handler.message(cluster.peer_names[0], report_of(peer, 100 * now_s))
         thread._step()(SimpleNamespace(send=lambda _, reply: replies.append(reply)))
     assert {reply.kept for reply in replies} == kept
+
+
+def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, monkeypatch):
+    def unreadable(reader, first):
+        yield from History.begin(site).revisions[first:]
+        raise StoreError("disk I/O error")
+
+    monkeypatch.setattr("oddspan.station.revisions.read_revisions", unreadable)
+    node = SimpleNamespace(status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)), reader=None)
+    known, replies = Revisions(node, site), []
+    pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0)
+    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
+    thread = desk_thread.DeskThread(cluster, site, pair)
+    for now_s in range(6):
+        monkeypatch.setattr(desk_thread, "time", SimpleNamespace(monotonic=lambda now_s=now_s: now_s))
+        thread.handler.message(cluster.peer_names[0], report_of(history_of(site, 1), 100 * now_s))
+        thread._step()(SimpleNamespace(send=lambda _, reply: replies.append(reply)))
+    assert {reply.kept for reply in replies} == {None}
 
 
 def test_the_leader_sends_again_what_another_station_took_away(site):

@@ -85,6 +85,9 @@ class Backend(Protocol):
         It may need another station's answer. The caller cancels this when it has waited enough.
         """
 
+    def clock_error_s(self) -> float:
+        """How far ahead this machine's clock is, if the others have outvoted it. For any thread."""
+
     def health(self) -> Sequence[HostHealth]:
         """The latest report of each host."""
 

@@ -37,6 +37,10 @@ class Sighting(NamedTuple):
         return None if time_ms is None else cls(round, time_ms)
 
 
+def _middle(seen: list[int]) -> tuple[int, int]:
+    return seen[(len(seen) - 1) // 2], seen[len(seen) // 2]
+
+
 class Calendar:
     def __init__(
         self, round_ms: int = 30_000, readings_ms: Callable[[int], int | None] = lambda round: None
@@ -47,6 +51,8 @@ class Calendar:
         self._decided = Sighting(-1, 0)
         self.saved: Sighting | None = None
         """The last saved round, if that has a time."""
+        self.errors_ms: dict[str, int] = {}
+        """How far ahead each witness's clock is, if the others have outvoted it. Any thread may read it."""
 
     @classmethod
     def of(cls, site: Site, revised: Callable[[], Site] | None = None) -> Self:
@@ -59,9 +65,22 @@ class Calendar:
         return cls(round(site.round_seconds * 1000), readings_ms)
 
     def sight(self, witness: str, sighting: Sighting) -> None:
-        self._sightings[sighting.round][witness] = sighting.time_ms
-        if len(self._sightings) > KEPT_ROUNDS:
-            del self._sightings[min(self._sightings)]
+        seen = self._sightings[sighting.round]
+        if seen.get(witness) != sighting.time_ms:
+            seen[witness] = sighting.time_ms
+            if len(self._sightings) > KEPT_ROUNDS:
+                del self._sightings[min(self._sightings)]
+            self.errors_ms = {each: self._error_ms(each) for each in {*seen, *self.errors_ms}}
+
+    def _error_ms(self, witness: str) -> int:
+        """It must show in each of the last rounds, as a pause makes a right clock late for one."""
+        errors_ms = []
+        for number in sorted(self._sightings)[-3:]:
+            own_ms, seen = self._sightings[number].get(witness), self._seen(number)
+            if own_ms is not None and len(seen) > 2:
+                errors_ms.append(min((own_ms - ms for ms in _middle(seen)), key=abs))
+        error_ms = min(errors_ms, key=abs) if len(errors_ms) > 1 else 0
+        return error_ms if abs(error_ms) > AGREEMENT_MS else 0
 
     def disputed(self, round: int) -> bool:
         """Whether it was seen to begin, but no two clocks agree on when."""
@@ -76,9 +95,8 @@ class Calendar:
             return None
         known = max(self.saved or Sighting(0, start_ms), self._decided)
         expected_ms = self._after(known, round)
-        middle = seen[(len(seen) - 1) // 2], seen[len(seen) // 2]
         # Time can have stood still, but not gone back.
-        seen_ms = min(middle, key=lambda ms: (ms < expected_ms - AGREEMENT_MS, abs(ms - expected_ms)))
+        seen_ms = min(_middle(seen), key=lambda ms: (ms < expected_ms - AGREEMENT_MS, abs(ms - expected_ms)))
         # By whole seconds, so that whole times stay whole.
         gap_ms = 0 if abs(seen_ms - expected_ms) <= AGREEMENT_MS else (seen_ms - expected_ms) // 1000 * 1000
         time_ms = expected_ms + gap_ms

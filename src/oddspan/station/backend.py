@@ -145,6 +145,9 @@ class StationBackend:
         self._pair.wake()
         return await asyncio.wrap_future(bound)
 
+    def clock_error_s(self) -> float:
+        return self._desk.clock_error_s()
+
     def health(self) -> Sequence[HostHealth]:
         return list(self._desk.desk.health.values())
 

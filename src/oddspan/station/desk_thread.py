@@ -40,6 +40,8 @@ class DeskThread(Worker):
         self._followed = 0, 0
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (-1, False)
+        self._epoch_s = 0.0
+        """The wall clock's lead over the monotonic one, at the last sighting."""
         self._term: int | None = None
         self._reports: deque[tuple[int, GatewayToStation | None, float, float]] = deque()
         """Each with its peer and its arrival by both clocks. None stands for a lost connection."""
@@ -50,10 +52,17 @@ class DeskThread(Worker):
         if not self._batched:
             self.wake()
 
+    def clock_error_s(self) -> float:
+        """How far ahead this machine's clock is of the others', even if it was set a moment ago."""
+        if error_ms := self._pair.calendar.errors_ms.get(self._pair.replica_node.status.name):
+            return error_ms / 1000 + wall_s() - time.monotonic() - self._epoch_s
+        return 0
+
     def _sight(self, report: GatewayToStation, arrived_s: float) -> None:
         """The first peer to tell of a round speaks for all."""
         if report.began and (reached := stage(report.slot, self._round_slots)) > self._stage:
             self._stage, (age_ms, peers_ms) = reached, report.began
+            self._epoch_s = wall_s() - time.monotonic()
             own_ms = round(1000 * arrived_s) - age_ms
             self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], peers_ms)
             self._pair.wake()
@@ -87,7 +96,8 @@ class DeskThread(Worker):
             desk.follow_log(status.rounds, duty.next_round, status.absent)
         if identity := status.identity:
             desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s)
-        desk.saving, faults = bool(status.pair) and self._pair.busy_s < FRESH_S, []
+        current = self._pair.busy_s < FRESH_S and not self._pair.revisions.behind
+        desk.saving, faults = bool(status.pair) and current, []
         for _ in range(len(self._reports)):
             peer, report, arrived_s, arrived_wall_s = self._reports.popleft()
             try:

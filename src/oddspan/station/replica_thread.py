@@ -31,12 +31,13 @@ class ReplicaThread(Worker):
     def __init__(self, cluster: Cluster, name: str, folder: Path, site: Site) -> None:
         super().__init__("replica_node", TICK_S)
         self._store = Store(folder)
+        self.calendar = Calendar.of(site, lambda: self.revisions.known.site)
         self.replica_node = ReplicaNode(
             self._store,
             name,
             cluster.station_names,
             site=site.fingerprint,
-            calendar=Calendar.of(site, lambda: self.revisions.known.site),
+            calendar=self.calendar,
         )
         self.revisions = Revisions(self.replica_node, site, cluster)
         self.handler = Handler(Message, self._receive)

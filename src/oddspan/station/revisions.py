@@ -34,6 +34,8 @@ class Revisions:
         """As last read. Until the log's revision 0 is, the folder stands in for it."""
         self.saved = 0
         """How many revisions have been read from the log."""
+        self.behind = False
+        """When it was last tended, the log could not be read, and may have had more."""
         self.warning: str | None = None
         """That the folder has edits which no revision holds, or the cluster file too few gateways."""
         self._node, self._cluster = node, cluster
@@ -77,9 +79,9 @@ class Revisions:
         `horizon`. Every station proposes them, and the log keeps one. Raises UserError for a wrong folder.
         """
         try:
-            history = self.history()
+            history, self.behind = self.history(), False
         except StoreError:
-            history = self.known
+            history, self.behind = self.known, True
         else:
             if self._node.status.serving and not (self._own and not self._own.done()):
                 revision = self._next(history, horizon, folder_as)
