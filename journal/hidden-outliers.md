@@ -51,3 +51,24 @@ Reading each round's values slows a rebuild of `benchmarks.web_history`'s log fr
   remembers the fewest sensors that were missing while it was listed.
 - The first version stopped following an alarm's size once it was hidden. A hanger that lost 1,000 steps and then leapt 3,000 more
   into the deck kept severity 2.
+
+## From guesses to proof
+Testers then found seven ways in which these rules cleared a broken hanger's alarm, and three floods: see `bugs/`. Each guess at why a
+sensor was no longer listed had a counter-example. Home is now a closed span that rests on evidence, and an alarm without any stands and says so.
+
+`harness/damaged_sites.py` knows the truth, and crosses shapes of damage with outages, revisions and pins. The rules above fail 139 of its 200
+seeds from 6000. The new ones failed 6 of 5,400 fresh seeds while they were being mended, and those six are in the tests. On its sites about one
+mended hanger in six keeps its alarm, with a reason. Its stand-in for the mesh fetches no earlier values.
+
+These are from `oddspan run`, with 480 rounds of seed 22101:
+
+| `steady`, `drift` | alarms | raised again | called hidden | active in the end | of those, with no known home |
+|---|---|---|---|---|---|
+| The rules above | 324, 274 | 79, 68 | 73, 83 | 85, 81 | |
+| **Proof** | 279, 240 | 116, 100 | 122, 137 | 91, 99 | 12, 16 |
+
+Pages are 2% and 1% fewer, and 7% and 22% more alarms stand. The built-in bridge has its five alarms, and none is hidden.
+
+Asking for earlier values changed nothing that the radios sent on these two sites, nor the scores of `faults` and `decay`, as their channels are too
+noisy to be asked. At first every channel began with credit for three passes. That was enough to change the course of a run on `faults`, in which one
+round was then not exact.

@@ -16,4 +16,5 @@ one pass. Otherwise the alarm stands and says so, and a mended gauge needs an op
 
 **Attempts that failed.** No rule of distance can work: a hanger that fell to beside the deck reads like a deck gauge
 that rose. Saved values and counts alone were not enough: from 300 sensors up relays cap their counts, and four of five
-mended gauges in a channel of two crowds kept their alarms.
+mended gauges in a channel of two crowds kept their alarms. Counts also misled where a hidden hanger was mended in the very round in
+which another fell, and an old value where temperature had made up for the fall. Seeds 6830 and 7830 of the property test hold those.

@@ -21,7 +21,7 @@ HANGERS, DECK, SLACK = 30, 20, 8
 FIVE = [2, 5, 11, 14, 17]
 
 
-@pytest.mark.parametrize("seed", [*range(30), 1122, 2010, 2376, 2847, 3670])
+@pytest.mark.parametrize("seed", [*range(30), 1122, 2010, 2376, 2847, 3670, 6830, 7830])
 def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is_made_up(tmp_path, seed):
     assert list(DamagedSite(tmp_path, seed).play()) == []
 

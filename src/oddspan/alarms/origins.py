@@ -16,6 +16,8 @@ MEMORY_ROUNDS: Final = 120
 WIDEST: Final = 10
 """In thresholds. To lie somewhere in a wider crowd does not show that a sensor is back."""
 _RECOUNT_ROUNDS: Final = 8
+_FRESH_ROUNDS: Final = 8
+"""An older value cannot show that a sensor has not moved, as temperature may have made up for the move."""
 
 
 class Origins(Struct, omit_defaults=True):
@@ -76,6 +78,8 @@ class Origins(Struct, omit_defaults=True):
     def company(self, sensor: int, round: Judged) -> list[int]:
         """The sensors that read like it when its earlier value was saved."""
         (seen, value), threshold = self.recent[sensor], round.threshold(sensor)
+        if seen < round.decision.round - _FRESH_ROUNDS:
+            return []
         near = (
             s for s, known in self.recent.items() if known[0] >= seen and abs(known[1] - value) < threshold
         )

@@ -223,12 +223,21 @@ class Outliers(Episodic, tag=4):
         home = self.homes[sensor] = Home.at(
             first.value, first.distance, round.missing, round.threshold(sensor)
         )
-        left = self.origins.left(round, round.channel(sensor)) if before is None else None
+        telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
+        left = self.origins.left(round, round.channel(sensor)) if telling else None
         home.find(before, crowds, lone if proved else None, left if proved else None)
         home.sudden = self.origins.is_sudden(first, round)
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
+
+    def _hidden_one_leaps(self, round: Judged, channel: int) -> bool:
+        """Then it may be that one which a crowd has lost."""
+        return any(
+            abs(known.value - home.warmth.shift - home.place) >= LEAP * round.threshold(sensor)
+            for sensor, home in self.homes.items()
+            if home.unlisted and (known := round.values_by_channel[channel].get(sensor))
+        )
 
     def _see_value(self, known: Value, round: Judged, crowds: list[Span], lone: Span | None) -> list[Value]:
         """Of a sensor that is not listed. Returns those that are shown to have come to hide it."""
