@@ -25,7 +25,7 @@ start still takes time for each revision that changed a table.
 `tests/site/test_long_history.py` and `tests/mesh/test_many_revisions.py`. On 40 random histories, ports, letters, hosts
 and numbers came out as before.
 
-At 42ed63f, `up` played the built-in bridge through 1,100 revisions, of which 300 moved a sensor. Each of the dozen rounds that
+At 42ed63f, `up` played the built-in bridge through 1,100 revisions, of which 300 moved a sensor. Each of the 16 rounds that
 were sampled was `complete`. No station passed 203 MB, nor the host 394 MB. After a stop, rounds were complete again in 43 s, and
 `revise` saved one more in 8 s. The revisions came from `revisions/`, all of which `up` checks at every start: that took
 13 minutes, so the folder was moved away for the restart. The machine was busy.
