@@ -8,8 +8,9 @@ beside its replacement, under the same name.
 **Cause.** Stations knew each other only by name.
 
 **Fix.** `replace-station` numbers the new disk, and all stations store the number before that disk votes. An earlier
-disk is not heard, and its station exits. So it no longer catches up by itself, but must be emptied. Numbering every
-empty folder too was rejected: a disk that was merely not mounted could then never be put back.
+disk is not heard, and its station exits. So it no longer catches up by itself, but must be emptied. An empty folder
+cannot be treated so, as a disk that was merely not mounted could then never be put back. In the simulation such a twin
+forked the log. It now makes a weaker claim, which sends the other disk's station back to catching up. That costs a start
+with lost data one more exchange of beats, and each peer a sync.
 
-**Test.** `test_an_old_disk_with_rounds_whose_loss_was_accepted_is_refused_and_kept`,
-`test_a_station_that_was_only_paused_is_not_heard_beside_its_replacement`.
+**Test.** The tests of old disks and paused stations in `tests/log/test_replacement.py`.

@@ -8,8 +8,18 @@ import pytest
 from msgspec import structs
 
 from oddspan.log.decision import Decision
+from oddspan.log.record import Tip
 from oddspan.log.replica import State
-from oddspan.log.store import FILE, DisplacedStoreError, Reader, Store, StoreError, Write, initialise
+from oddspan.log.store import (
+    FILE,
+    BrokenStoreError,
+    DisplacedStoreError,
+    Reader,
+    Store,
+    StoreError,
+    Write,
+    initialise,
+)
 from oddspan.log.tools import backup, verify
 from tests.log.test_store import IDENTITY, all_sound, fill, no_file_may_grow, real_stations
 
@@ -83,8 +93,30 @@ def test_a_store_that_holds_less_than_it_confirmed_says_that_it_lost_data(tmp_pa
 def test_its_readers_serve_nothing_of_a_file_that_has_taken_its_place(tmp_path):
     fill(tmp_path / "a", 3)
     initialise(tmp_path / "other", structs.replace(IDENTITY, log="other"))
-    with closing(Store(tmp_path / "a")) as store:
+    with closing(Store(tmp_path / "a", single_log=True)) as store:
         store.open()
         swap(tmp_path / "a", tmp_path / "other")
         with pytest.raises(StoreError, match="replaced"):
             store.reader(lambda span: None).rounds(0, 3)
+        store.open()
+        with pytest.raises(StoreError, match="afresh"):
+            store.reader(lambda span: None).rounds(0, 3)
+
+
+def test_a_file_that_is_overwritten_by_another_log_s_of_the_same_size_is_broken_and_a_touched_one_is_not(
+    tmp_path,
+):
+    other = structs.replace(IDENTITY, start_s=1)
+    for name, identity in ("a", IDENTITY), ("other", other):
+        initialise(tmp_path / name, identity)
+        with closing(Store(tmp_path / name)) as store:
+            store.open()
+            entry = Tip.origin(identity).next_round(b"round")
+            store.write(Write(identity, State(3, Tip.origin(identity).after([entry])), [entry]))
+    with closing(Store(tmp_path / "a")) as store:
+        store.write(Write(*store.open()))
+        os.utime(store.path, (1, 1))
+        store.check_in_place()
+        shutil.copy(tmp_path / "other" / FILE, store.path)
+        with pytest.raises(BrokenStoreError, match="something else"):
+            store.check_in_place()

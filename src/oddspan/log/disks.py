@@ -1,15 +1,26 @@
-"""Which of a station's disks is the present one.
+"""Which of a station's disks is the present one, so that no two vote under one name.
 
-`replace-station` gives a station's new disk the next number. Every station stores the highest that it has
-heard of, and the new disk votes only once all have answered it. From then on an earlier disk is not heard.
-It could hold rounds whose loss was accepted, or vote beside its replacement under the same name.
+`replace-station` gives a station's new disk the next *number*. A disk with an earlier one is never heard
+again, as it could hold rounds whose loss was accepted.
+
+A station that starts with lost data may also have left a disk behind, in a machine that will wake up. But
+that disk may be put back, too. So it only makes the next *claim*, and a station with an earlier claim has no
+vote until it has made a later one, and caught up.
+
+Every station keeps the highest that it has heard of, and a new disk votes only once all have answered it so.
 """
 
-from collections.abc import Iterable
+from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from oddspan.log.record import Count
+
+
+class Claim(NamedTuple):
+    turn: Count = 0
+    start: int = 0
+    """Two machines may take the same turn."""
 
 
 class Disks(Struct, frozen=True, array_like=True):
@@ -17,20 +28,36 @@ class Disks(Struct, frozen=True, array_like=True):
     """The number of this disk."""
     latest: dict[str, Count] = {}
     """By station, where it is not 0."""
+    claim: Claim = Claim()
+    claims: dict[str, Claim] = {}
 
     def outdates(self, name: str, theirs: "Disks") -> bool:
         """Whether that disk of this station is known to have been replaced."""
         return theirs.own < self.latest.get(name, 0)
 
-    def merged(self, others: Iterable["Disks"]) -> "Disks":
-        latest = dict(self.latest)
+    def outbids(self, name: str, theirs: "Disks") -> bool:
+        """Whether another disk of this station is known to have made a later claim than that one."""
+        return theirs.claim < self.claims.get(name, Claim())
+
+    def confirms(self, name: str, theirs: "Disks") -> bool:
+        return theirs.claim == self.claims.get(name, Claim())
+
+    def merged(self, *others: "Disks") -> "Disks":
+        latest, claims = dict(self.latest), dict(self.claims)
         for other in others:
-            latest |= {name: number for name, number in other.latest.items() if number > latest.get(name, 0)}
-        return Disks(self.own, latest)
+            latest |= {name: max(each, latest.get(name, each)) for name, each in other.latest.items()}
+            claims |= {name: max(each, claims.get(name, each)) for name, each in other.claims.items()}
+        return structs.replace(self, latest=latest, claims=claims)
 
     def adopted_by(self, name: str) -> "Disks":
         """An empty disk or a backup says that it has lost data, so it may be any station's present one."""
-        return Disks(self.latest.get(name, 0), self.latest)
+        return structs.replace(self, own=self.latest.get(name, 0))
 
-    def replacing(self, names: Iterable[str]) -> "Disks":
-        return Disks(self.own, self.latest | {name: self.latest.get(name, 0) + 1 for name in names})
+    def claimed_by(self, name: str, start: int) -> "Disks":
+        claim = Claim(self.claims.get(name, Claim()).turn + 1, start)
+        return structs.replace(self, claim=claim, claims=self.claims | {name: claim})
+
+    def replacing(self, *names: str) -> "Disks":
+        return structs.replace(
+            self, latest=self.latest | {name: self.latest.get(name, 0) + 1 for name in names}
+        )

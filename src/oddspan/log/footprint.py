@@ -49,6 +49,11 @@ class Footprint:
         with open(name, "rb", buffering=0) as file:
             return file.read(4) == bytes(4)
 
+    def touched(self, since: "Footprint") -> bool:
+        """Whether the main file may have been written to."""
+        now, then = self._files[self._main], since._files[self._main]
+        return bool(now and then and now.st_mtime_ns != then.st_mtime_ns)
+
     def holds(self, path: Path) -> bool:
         then = self._files[str(path)]
         return then is not None and os.path.samestat(then, path.stat())

@@ -336,17 +336,18 @@ class ReplicaNode:
         if self._identity is None:
             self._choose_log(peer, beat, now_s)
         if beat.identity and beat.identity == self._identity and not self._is_replaced(peer, beat):
-            self._disks = self._disks.merged([beat.disks])
-            if replica.state.lost:
-                self._disks = self._disks.adopted_by(self.status.name)
+            self._compare_disks(beat.disks)
         if fault := self._strangeness(peer, beat):
             self._strangers[peer] = fault
             self._election.beats.pop(peer, None)
             replica.answers.pop(peer, None)
             return
         self._strangers.pop(peer, None)
+        if beat.report.role is not Role.RECOVERING and self._disks.outbids(self._names[peer], beat.disks):
+            return
         self._election.hear(peer, self._intake.vetted(beat, replica.state.saved.rounds), now_s)
-        replica.receive(peer, beat.report)
+        answers = beat.disks.confirms(self.status.name, self._disks)
+        replica.receive(peer, beat.report if answers else structs.replace(beat.report, echo=None))
         if beat.sighting:
             self._calendar.sight(self._names[peer], beat.sighting)
         for note_id, body in beat.notes:
@@ -360,6 +361,19 @@ class ReplicaNode:
         if heard and len(logs) == 1:
             (self._identity,) = logs
             self._replica.state = structs.replace(self._replica.state, saved=Tip.origin(self._identity))
+
+    def _compare_disks(self, theirs: Disks) -> None:
+        replica, name, disks = self._replica, self.status.name, self._disks.merged(theirs)
+        if replica.state.lost:
+            disks = disks.adopted_by(name)
+        unclaimed = disks.outbids(name, disks) or (replica.state.lost and disks.claim.start != replica.start)
+        if unclaimed and not disks.outdates(name, disks):
+            if replica.role is not Role.RECOVERING:
+                log.error("this station has since been started on another folder; it must catch up again")
+            # This is as good as a start, as only answers that confirm the new claim count.
+            disks = disks.claimed_by(name, replica.start)
+            replica.role, replica.answers = Role.RECOVERING, {}
+        self._disks = disks
 
     def _is_replaced(self, peer: int, beat: Beat) -> bool:
         return not beat.report.state.lost and self._disks.outdates(self._names[peer], beat.disks)
@@ -458,6 +472,8 @@ class ReplicaNode:
             peer, message = self._messages.popleft()
             if isinstance(message, Beat):
                 replica.echoes[peer] = message.report.stamp
+                if message.identity == self._synced.identity and not self._is_replaced(peer, message):
+                    self._disks = self._disks.merged(message.disks)
                 if self._stand_in and not self._strangeness(peer, message):
                     self._stand_in.hear(peer, message, now_s)
             elif (
@@ -474,7 +490,7 @@ class ReplicaNode:
                 self._synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer)
             )
             stalled = Beat(self._synced.identity, report, True, reach=reach, frontier=frontier, stalled=True)
-            stalled = structs.replace(stalled, disks=self._synced.disks or self._disks)
+            stalled = structs.replace(stalled, disks=self._disks)
             if self._stand_in is None:
                 return stalled
             beats = self._stand_in.beats(now_s)

@@ -56,6 +56,9 @@ _TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
     "round": ("rounds", Entry),
     "note": ("notes", Note),
 }
+_MIXED_ROWS: Final = 2000
+"""Only the write-ahead log outlasts an overwritten main file, and it holds the last rows, not the first."""
+_OVERWRITTEN: Final = "something else has written to it"
 _LATE: Final = "late"
 """In place of a chain, in the table `damaged`."""
 _BROKEN: Final = (
@@ -208,6 +211,8 @@ class _WritersReader(Reader):
     @contextmanager
     def _snapshot(self) -> Iterator[sqlite3.Connection]:
         writer = self._writer
+        if writer.exchanged and writer.single_log:
+            raise DisplacedStoreError("this station is starting afresh")
         if writer._peeked:
             with writer._turn, writer._snapshot() as db:
                 yield db
@@ -234,8 +239,10 @@ class Store(Reader):
     _peeked: tuple[Identity | None, State] | None = None
     """What it holds, while it is open only for reading. Its readers then share its connection."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, single_log: bool = False) -> None:
+        """With `single_log`, its readers read nothing more once it is `exchanged`."""
         super().__init__(folder)
+        self.single_log = single_log
         self._turn = threading.RLock()
 
     def open(self) -> tuple[Identity | None, State]:
@@ -261,8 +268,10 @@ class Store(Reader):
                 sync(self.path.parent)
                 sync(self.path.parent.parent)
             found = self._durable_head(db)
-            if self._suspect and db.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
-                raise BrokenStoreError("something else has written to it")
+            if self._suspect and (
+                db.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)] or _is_mixed(db, found[0])
+            ):
+                raise BrokenStoreError(_OVERWRITTEN)
             self._check_writable()
             identity, state = self._compared(*found)
             if (identity, state) != found:
@@ -301,7 +310,9 @@ class Store(Reader):
         with translated():
             now = Footprint(self.path)
             if not (changes := now.changes(self._left, written)):
-                self._left = now
+                touched, self._left = not written and now.touched(self._left), now
+                if touched and self._reads_mixed():
+                    raise BrokenStoreError(_OVERWRITTEN)
                 return
             self._suspect = any(change.in_place for change in changes)
             # A deleted write-ahead log lasts while it is open, so it stays open until the main file has all.
@@ -309,6 +320,12 @@ class Store(Reader):
             if rescuing and self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
                 raise StoreError(f"{changes[0]}, and a reader is in the way")
         raise DisplacedStoreError(f"{changes[0]} while it was in use")
+
+    def _reads_mixed(self) -> bool:
+        """The writer's own connection remembers the pages as they were. Mere damage is found elsewhere."""
+        with suppress(StoreError), self._snapshot() as db:
+            return _is_mixed(db, self._confirmed.identity)
+        return False
 
     def _open_after_peeking(self, peeked: tuple[Identity | None, State]) -> None:
         with self._turn:
@@ -495,6 +512,19 @@ def translated() -> Iterator[None]:
     except sqlite3.DatabaseError as error:
         broken = getattr(error, "sqlite_errorcode", 0) & 0xFF in _BROKEN
         raise (BrokenStoreError if broken else StoreError)(str(error)) from error
+
+
+def _is_mixed(db: sqlite3.Connection, identity: Identity | None) -> bool:
+    """Whether sound rows of another log show through its own, as when its main file was overwritten."""
+    for table, make in _TABLES.values() if identity else ():
+        assert identity is not None
+        links = {0: Tip.origin(identity).round_digest}
+        for row in db.execute(f"SELECT * FROM {table} ORDER BY number LIMIT {_MIXED_ROWS}").fetchall():
+            if (record := make(*row)).intact:
+                if links.get(record.number, record.previous) != record.previous:
+                    return True
+                links[record.number + 1] = record.digest
+    return False
 
 
 def _progress(state: State) -> tuple[int, int, int]:

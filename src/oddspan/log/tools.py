@@ -170,7 +170,7 @@ def prepare_replacement(
                 )
         logs = {str(folder): own} | {name: beat.identity for name, beat in survivors.items()}
         identity = _agreed(logs, stations)
-        disks = store.disks().merged(beat.disks for beat in survivors.values())
+        disks = store.disks().merged(*(beat.disks for beat in survivors.values()))
         lost = [name for name, beat in survivors.items() if beat.report.state.lost]
         found = [f"{name} has lost data too" for name in lost]
         if found and not accept_loss:
@@ -186,7 +186,7 @@ def prepare_replacement(
             found += _salvaged(salvage, store, accept_loss)
             state = salvage.state
         (name,) = set(stations).difference(survivors)
-        disks = disks.replacing([name, *lost]).adopted_by(name)
+        disks = disks.replacing(name, *lost).adopted_by(name).claimed_by(name, 0)
         store.write(Write(identity, structs.replace(state, lost=not lost), disks=disks))
         return found
 

@@ -94,9 +94,11 @@ class Transfer:
             self._mended_s = float("-inf")
 
     def requests(self, saved: Tip, beats: dict[int, Beat], now_s: float) -> Iterator[tuple[int, Message]]:
-        # Followers come first, to leave the leader to its saving.
+        # Sound copies come first, and of those the followers', to leave the leader to its saving.
         hearing = (peer for peer, beat in beats.items() if beat.hears)
-        peers = sorted(hearing, key=lambda peer: beats[peer].report.role is Role.LEADER)
+        peers = sorted(
+            hearing, key=lambda peer: (not beats[peer].sound, beats[peer].report.role is Role.LEADER)
+        )
         ahead = [peer for peer in peers if beats[peer].report.state.saved.size > saved.size]
         if ahead and (saved != self._asked or now_s - self._asked_s >= RETRY_S):
             self._turn += saved == self._asked
