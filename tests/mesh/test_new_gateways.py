@@ -2,8 +2,9 @@
 
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import power
-from harness.sites import edit_site, random_site
+from harness.sites import edit_site, random_readings, random_site, write_site
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 
@@ -49,3 +50,34 @@ def test_the_only_gateway_is_joined_again_at_the_other_end_of_the_deck(tmp_path)
 @pytest.mark.parametrize("where", [".", "revisions/2", "revisions/8"])
 def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path, where):
     assert_back_for_good(statuses(tmp_path, "strip", 60, where, True, gateways=twinned, links=twinned))
+
+
+def grid(folder, places, rounds, *gateways):
+    """Each hears those within 25 m."""
+    write_site(
+        folder,
+        random_readings(len(places), rounds),
+        [],
+        gateways=len(gateways),
+        positions=[*places, *gateways],
+    )
+    (folder / "links.csv").unlink()
+    edit_site(folder, folder, toml={"[channels": "[radio]\nrange_m = 25\nloss = 0.02\n[channels"})
+
+
+@pytest.mark.parametrize("second", [75, 77, 85])
+def test_a_gateway_that_is_moved_again_before_a_new_tree_has_grown_is_joined(tmp_path, second):
+    """Those who joined it kept their slots, so most have their turn in a wave before their parents'."""
+    grid(tmp_path, [(n // 6 * 12, n % 6 * 10, 0) for n in range(90)], second + 40, (140, 25, 0))
+    for number, place in {47: {"x": 32, "y": 40}, second: {"x": 78, "y": 1}}.items():
+        edit_site(tmp_path, tmp_path / f"revisions/{number}", gateways=lambda rows, to=place: [rows[0] | to])
+    assert play(load_site(tmp_path)).decisions[-1].status == "complete"
+
+
+@known_issue("far more ask to join than there are join slots, and the same ones collide each time")
+def test_many_close_sensors_that_one_revision_adds_join_within_40_rounds(tmp_path):
+    old = [(n // 4 * 10, n % 4 * 10, 0) for n in range(40)]
+    grid(tmp_path, [*old, *((n // 20 * 8, n % 20 * 2, 0) for n in range(160))], 45, (20, 15, 0), (70, 15, 0))
+    edit_site(tmp_path, tmp_path / "revisions/5")
+    edit_site(tmp_path, tmp_path, sensors=lambda rows: rows[:40])
+    assert play(load_site(tmp_path)).decisions[-1].status == "complete"

@@ -348,9 +348,11 @@ class Duty:
                     continue
                 wave = yield from self._wave_of_calls(window, start)
             else:
-                # A sensor that kept its slot in a rescue may have its turn before its parent's.
-                early = timeline.lag(link.route.slot) <= timeline.lag(link.route.parent_slot)
-                if early and (link.keeps or late) and link.route.children and self.reach == Reach.OPEN:
+                early = link.is_early
+                # Its children would never learn that they are cut off, and would look for no other way.
+                if early and self._memory.stranded and (not window or self.reach != Reach.OPEN):
+                    yield from waves.send(link, start, Wave(Way.CUT), int(bool(link.route.children)))
+                elif early and (link.keeps or late) and link.route.children and self.reach == Reach.OPEN:
                     yield from waves.send(link, start, late or Wave(Way.OPEN), 1)
                     link.post = late.post if late else link.post
                 wave = yield from self._wave_of_parent(start, wave)

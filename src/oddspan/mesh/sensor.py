@@ -213,6 +213,7 @@ class Sensor:
         link, relay, memory = self.link, self.relay, self.memory
         memory.note(receipt)
         busy = self._ringing >= link.round or link.timeline.crowded or link.keeps or bool(memory.late)
+        busy |= memory.stranded > 0 and link.is_early
         busy |= link.timeline.sweeps > 0 and memory.relays_detours
         if not receipt.confirmed or memory.wave_listens(link.route) > 1 or busy:
             doubt = Reach.ADRIFT if memory.stranded > (len(relay.named) < WEIGHTY_VALUES) else Reach.UNSURE

@@ -134,6 +134,11 @@ class Link:
         if self.detours:
             self.detours.close()
 
+    @property
+    def is_early(self) -> bool:
+        """A sensor that kept its slot in a rescue may have its turn in a wave before its parent's."""
+        return self.timeline.lag(self.route.slot) <= self.timeline.lag(self.route.parent_slot)
+
     def next_cell(self, first: int, stride: int) -> int:
         """The earliest of `first`, `first + stride`... that has not passed."""
         return first if first >= self.now else self.now + (first - self.now) % stride
