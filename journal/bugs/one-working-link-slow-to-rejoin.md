@@ -1,14 +1,19 @@
-# A rebooted sensor with one working link can take hours to rejoin (open)
+# A rebooted sensor with one working link could take hours to rejoin
 
 **Found by** the fault simulation, in seed 50740.
 
-**How it shows.** Sensor 2 is still unreached 150 rounds after the last fault.
+**How it showed.** Sensor 2 was still unreached 150 rounds after the last fault.
 
-**Cause.** Seven of its eight links have died for good, and it has rebooted. The gateway asks one neighbour in every four
-rounds for a train, and picks it by lot, so one train in eight can be heard. The sensor meanwhile searches for four rounds at a
-time, and rests one round longer after each search. In the 150 rounds, one such train fell within a search.
+**Cause.** Seven of its eight links had died for good, and it had rebooted. The gateway asks one neighbour in every four
+rounds for a train, and picks it by lot, so one train in eight could be heard. The sensor meanwhile searches for four rounds at a
+time, and rests one round longer after each search.
 
-**No fix yet.** Trains from several neighbours at once were weighed, and not built. A gateway cannot tell this sensor
-from a dead one, so each neighbour of every dead sensor would pay about 270 µC a round for good, in place of 72.
+**Fix.** In the other three rounds, one sensor that has been missing for 10 to 240 rounds gets a train too. In 16 such scenes the
+sensor was back after a median of 11 rounds and at most 88. Before, the median was over 100, and five were not back in 140.
 
-**Test.** `test_the_mesh_recovers_from_faults_that_once_kept_sensors_out[50740]`, which is expected to fail.
+**Cost.** At most one more train a round in a whole mesh, which is 2,300 µC. If one sensor dies, its neighbours share about 400,000 µC over two hours.
+
+**Tests.** `test_a_rebooted_sensor_with_one_working_link_rejoins`, and `..._is_back_within_a_hundred_rounds`.
+
+**What failed.** Where three gateways all sent such trains, they jammed each other for good. So a sensor that another gateway's helpers can
+reach gets none. It is as slow as before, and so is one that is first able to rejoin after 240 rounds.

@@ -3,6 +3,7 @@
 from unittest.mock import patch
 
 import numpy as np
+import pytest
 
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_site, write_site
@@ -27,6 +28,19 @@ def test_sensors_that_have_searched_blindly_for_forty_rounds_are_back_within_thi
         events += [event(site, number, 1, "link_loss", sensor, value=loss) for sensor in sensors]
     decisions = played(site, *events).decisions
     assert (unreached(decisions[41]), unreached(decisions[-1])) == (sensors, set())
+
+
+@pytest.mark.parametrize("place", range(4))
+def test_a_rebooted_sensor_with_one_working_link_is_back_within_a_hundred_rounds(tmp_path, place):
+    site = random_site(tmp_path, "disc", 40, rounds=110, seed=place, degree=10)
+    routes = routes_of(site)
+    leaf = next(node for node in range(40) if not routes[node].children and routes[node].parent < 40)
+    links = site.links([leaf])
+    peers = {*links.a.tolist(), *links.b.tolist()} - {leaf}
+    dead = peers - {sorted(peers - {routes[leaf].parent, 40})[place]}
+    events = [event(site, 4, 0, "link_loss", leaf, peer, 1.0) for peer in sorted(dead)]
+    events += power(site, [leaf], 4, 1, "off") + power(site, [leaf], 9, 1, "on")
+    assert played(site, *events).decisions[-1].status == "complete"
 
 
 def test_a_gateway_that_reboots_while_a_tree_grows_joins_no_sensor(tmp_path):

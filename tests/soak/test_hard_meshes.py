@@ -2,8 +2,6 @@
 
 import pytest
 
-from harness.known import known_issue
-from harness.log.stations import BrokenPromise
 from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
@@ -30,7 +28,6 @@ def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
     assert simulate(seed).statuses["complete"]
 
 
-@known_issue("beacons seldom come by a rebooted sensor's one working link", BrokenPromise)
 def test_a_rebooted_sensor_with_one_working_link_rejoins():
     """Without the cluster's faults, whose draws shift with every message between stations."""
     assert simulate(50740, process_faults=0).statuses["complete"]

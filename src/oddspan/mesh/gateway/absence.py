@@ -34,6 +34,8 @@ _PARENTS_ROUNDS: Final = 10
 _MOST_TRAINS: Final = 16
 """From helpers in one round: for those missing for less than _RECENT_ROUNDS, and as many for the rest."""
 _RECENT_ROUNDS: Final = 24
+_HOPEFUL_ROUNDS: Final = 240
+"""It may have only one link left that works. So until then, one such sensor gets a train in each round."""
 _WAKING_SENSORS: Final = 4
 """So many that come back together, after more than a round away, mean that an outage has ended."""
 
@@ -198,10 +200,11 @@ class Absence:
         """
         graph, nodes, gateway = self._graph, self._nodes, int(self._nodes[-1])
         turn = draw(HELPED_ROUNDS, gateway, number // HELPED_ROUNDS)
-        if number % HELPED_ROUNDS != turn and number > self._waking:
-            return {}
         rng, helpers, served, barred = Random(number), dict[int, int](), set[int](), set[int]()
         due = [each for each, since in self._since.items() if since < number and each not in heard]
+        if number % HELPED_ROUNDS != turn and number > self._waking:
+            sought = [each for each in due if _PARENTS_ROUNDS <= number - self._since[each] < _HOPEFUL_ROUNDS]
+            due = [each for each in rng.sample(sought, min(1, len(sought))) if self._is_inland(each)]
         calling = set(self._parents.values())  # They have trains of their own to send.
         for recent in True, False:
             targets = [each for each in due if (number - self._since[each] < _RECENT_ROUNDS) == recent]
@@ -217,6 +220,13 @@ class Absence:
                     served.update(graph.peers(helper).tolist())
                     barred.update(peers)
         return helpers
+
+    def _is_inland(self, sensor: int) -> bool:
+        """Other gateways' helpers cannot reach it, so a train for it jams none of theirs."""
+        survey, at = self._graph.survey, self._graph.survey.position(sensor)
+        return sensor in self.own and all(
+            survey.own[peer] or peer == self._graph.root for peer in self._graph.peers(at)
+        )
 
     def _helpers(self, targets: list[int], heard: Set[int], rng: Random) -> dict[int, list[int]]:
         """For each target that has any, its neighbours that the gateway can reach. The best come last."""
