@@ -38,6 +38,19 @@ def power(site, nodes, number, second, state):
     return [event(site, number, second, f"{kind}_{state}", node) for node, kind in kinds]
 
 
+def wrong_survey(site):
+    """Half of the links have a bad band. A tenth are dead, and nearly as many are poor or one-way."""
+    rng, events, links = np.random.default_rng(0), [], site.links(np.arange(site.sensors))
+    for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True):
+        if rng.random() < 0.5:
+            band = tuple(((rng.integers(16) + np.arange(rng.integers(1, 7))) % 16).tolist())
+            events.append(Event(0, "frequency_loss", a, b, rng.uniform(0.3, 0.9), band))
+        if b < site.sensors and (fate := rng.random()) < 0.18:
+            action, loss = ("link_loss", 1.0 if fate < 0.1 else 0.6) if fate < 0.15 else ("one_way_loss", 0.9)
+            events.append(Event(0, action, a, b, loss))
+    return events
+
+
 def unreached(decision):
     return set(members(decision.unreached))
 

@@ -3,8 +3,10 @@
 import numpy as np
 
 from harness.known import known_issue
-from harness.scenes import event, played, power, routes_of, unreached
-from harness.sites import random_site, site_with_hubs
+from harness.scenes import event, played, power, routes_of, unreached, wrong_survey
+from harness.sites import edit_site, random_site, site_with_hubs
+from harness.workloads import WORKLOADS
+from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -77,3 +79,49 @@ def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path):
     ends = zip(links.a.tolist(), links.b.tolist(), losses, strict=True)
     events = [event(site, 0, 0, "link_loss", a, b, loss) for a, b, loss in ends]
     assert coverage(site, played(site, *events).decisions[8:]) >= 0.99
+
+
+@known_issue("on poor links a search costs up to a tenth of raw")
+def test_no_round_passes_a_fifth_of_raw_on_a_wrong_survey_while_relays_reboot(tmp_path):
+    site = bridge(tmp_path, 2000, 19)
+    events = wrong_survey(site)
+    for place, node in enumerate(sorted(routes_of(site)[site.sensors].children)[:3]):
+        events += power(site, [node], 10 + 3 * place, 9, "off") + power(site, [node], 12 + 3 * place, 9, "on")
+    assert max(share_of_raw([row]) for row in played(site, *events).radio[10:]) < 0.2
+
+
+@known_issue("every sensor is heard in every round, which is most of raw where each is one hop away")
+def test_a_star_stays_under_a_fifth_of_raw(tmp_path):
+    assert share_of_raw(played(random_site(tmp_path, "star", 200, rounds=8)).radio[4:]) < 0.2
+
+
+@known_issue("the absent gateway's sensors are sought, and then forwarded along chains")
+def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
+    site = random_site(tmp_path, "strip", 800, gateways=2, rounds=20, degree=14)
+    assert share_of_raw(played(site, *power(site, [800], 5, 7, "off")).radio[10:]) < 0.2
+
+
+@known_issue("on poor links, searches for guests disturb the neighbour's own tree")
+def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(tmp_path):
+    site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=14, degree=16, seed=2)
+    decisions = played(site, *wrong_survey(site), *power(site, [1201], 10, 3, "off")).decisions
+    others = set(range(1200)) - set(site.share(3, 1).tolist())
+    assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
+
+
+@known_issue("the further pass leaves less time for rescues")
+def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path):
+    channels = {"a": {"k": 3, "top": 5}, "b": {"k": 3, "top": 5, "resolution": 2}}
+    random_site(tmp_path, "strip", 1000, rounds=24, degree=16, channels=channels)
+    edit_site(tmp_path, tmp_path / "revisions/14", toml={"resolution = 2": "resolution = 4"})
+    site = load_site(tmp_path)
+    decisions = play(site, events=wrong_survey(site)).decisions[14:]
+    assert not any(sensor % 2 == 0 for each in decisions for sensor in unreached(each))
+
+
+@known_issue("a pass that waits for one lost frame runs out of time")
+def test_a_chain_of_100_hops_loses_no_reading_without_a_fault(tmp_path):
+    readings = WORKLOADS["4 modes"](np.random.default_rng(201), 400, 78)[2][:12]
+    channels = {"c0": {"k": 10, "threshold": 60, "top": 20}}
+    site = random_site(tmp_path, "chain", 400, readings=readings, channels=channels)
+    assert {decision.status for decision in played(site, seed=201).decisions} == {"complete"}

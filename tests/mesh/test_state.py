@@ -1,21 +1,29 @@
 """A sensor's whole state, packed, at its peak within a round."""
 
 import tomllib
+from collections import deque
+from enum import Enum
 from functools import lru_cache
 from types import FunctionType, GeneratorType, MethodType
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
-from harness.scenes import event, played, routes_of, subtree
-from harness.sites import edit_site
+from harness.known import known_issue
+from harness.scenes import event, played, routes_of, subtree, wrong_survey
+from harness.sites import edit_site, site_with_hubs
 from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import messages, values
+from oddspan.mesh.planned import downlink
+from oddspan.mesh.planned.collect import cargo
+from oddspan.mesh.planned.mac import link
+from oddspan.mesh.planned.sensor import Sensor as PlannedSensor
+from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.radio import SEND
 from oddspan.mesh.timeline import Timeline
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from oddspan.site.model import Event
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated, write_tables
 from tests.mesh.patches import booted
@@ -38,12 +46,12 @@ def packed_bytes(thing, seen):
     """
     if thing is None or isinstance(thing, int | float):
         return 1 + thing.bit_length() // 8 if isinstance(thing, int) else 4 * (thing is not None)
-    if id(thing) in seen or isinstance(thing, FunctionType | MethodType | type | Timeline):
+    if id(thing) in seen or isinstance(thing, FunctionType | MethodType | type | Enum | Timeline | Timetable):
         return 0
     seen[id(thing)] = thing
-    if isinstance(thing, bytes):
+    if isinstance(thing, bytes | bytearray):
         return 2 + len(thing)
-    if isinstance(thing, set | frozenset) and thing:
+    if isinstance(thing, set | frozenset) and thing and all(type(each) is int for each in thing):
         return _set_bytes(frozenset(thing))
     if isinstance(thing, dict) and thing and all(type(each) is int for each in (*thing, *thing.values())):
         return 2 + len(values.encode(thing, min(thing)))
@@ -55,7 +63,7 @@ def _parts(thing):
         return [*thing.gi_frame.f_locals.values(), thing.gi_yieldfrom] if thing.gi_frame else []
     if isinstance(thing, dict):
         return [*thing, *thing.values()]
-    if isinstance(thing, list | tuple):
+    if isinstance(thing, list | tuple | set | frozenset | deque):
         return thing
     slots = [name for kind in type(thing).__mro__ for name in getattr(kind, "__slots__", ())]
     fields = [value for name, value in getattr(thing, "__dict__", {}).items() if not name.endswith("_")]
@@ -117,16 +125,8 @@ def test_a_sensors_state_fits_while_the_busiest_relays_reboot(tmp_path):
 
 
 def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
-    """Half of the links have a bad band. A tenth are dead, and nearly as many are poor or one-way."""
-    site, rng, events = bridge(tmp_path / "site"), np.random.default_rng(0), []
-    links = site.links(np.arange(site.sensors))
-    for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True):
-        if rng.random() < 0.5:
-            band = tuple(((rng.integers(16) + np.arange(rng.integers(1, 7))) % 16).tolist())
-            events.append(Event(0, "frequency_loss", a, b, rng.uniform(0.3, 0.9), band))
-        if b < site.sensors and (fate := rng.random()) < 0.18:
-            action, loss = ("link_loss", 1.0 if fate < 0.1 else 0.6) if fate < 0.15 else ("one_way_loss", 0.9)
-            events.append(Event(0, action, a, b, loss))
+    site = bridge(tmp_path / "site")
+    events = wrong_survey(site)
     assert 2000 < peak_bytes(site, *events, rounds=4) < LIMIT_BYTES
 
 
@@ -156,3 +156,24 @@ def test_a_sensors_state_fits_while_every_sensor_gets_a_new_zero(tmp_path):
         covered = [decision.covered for decision in play(load_site(folder)).decisions]
     assert covered[2] == 0 and covered[-1] > 2000
     assert max(sizes) < LIMIT_BYTES
+
+
+@known_issue("each buffer has its own bound, and nothing bounds their sum")
+def test_the_planned_meshs_buffers_fit_even_when_all_are_full():
+    held = cargo.MOST_NOTE_BYTES + cargo.MOST_REPORT_BYTES + downlink.MOST_HELD_BYTES
+    assert held + link.MOST_BUFFERED_FRAGMENTS * link.FRAGMENT_BYTES < LIMIT_BYTES
+
+
+def test_a_hubs_state_fits_on_the_planned_mesh_through_a_census_and_a_schedule(tmp_path):
+    def measured(sensor, steps):
+        result = None
+        while True:
+            step = steps.send(result)
+            if step[0] == SEND and sensor.held.route.role:
+                sizes.append(packed_bytes([sensor, steps], {}))
+            result = yield step
+
+    sizes, run = [], PlannedSensor.run
+    with patch.object(PlannedSensor, "run", lambda sensor, slot: measured(sensor, run(sensor, slot))):
+        played(site_with_hubs(tmp_path, 1200, 16))
+    assert 2000 < max(sizes) < LIMIT_BYTES

@@ -60,6 +60,11 @@ def test_check_warns_of_a_shallow_mesh_and_of_dear_sampling_before_there_are_rea
     assert "over 20% of raw" in said
 
 
+def test_check_warns_of_a_mesh_that_is_too_lossy_for_its_depth(tmp_path):
+    said = " ".join(trial_of(random_site(tmp_path, "chain", 100, degree=4, loss=0.4)).warnings())
+    assert "will not last 3 years" in said and "exact verdicts covered only" in said
+
+
 def test_the_trial_takes_the_gateway_whose_neighbours_have_most_to_carry(tmp_path, monkeypatch):
     """G0 hears its five sensors itself. One sensor carries G1's three, and S8 has no path."""
     monkeypatch.setattr(trials, "_MOST_READINGS", 1)
