@@ -103,6 +103,14 @@ def test_settings_that_need_other_rounds_are_refused(folder, tmp_path, line, com
         )
 
 
+def test_a_revision_is_refused_if_the_file_now_lies_wholly_outside_the_rounds(folder, tmp_path):
+    history = History.begin(load_site(folder, lenient=True))
+    history.site.readings([0])
+    (folder / "readings.csv").write_text((folder / "readings.csv").read_text().replace("03-02", "04-02"))
+    with pytest.raises(UserError, match="fall outside the log's rounds"):
+        history.draft(files_of(added(folder, tmp_path / "new")))
+
+
 def revised_by(history, folder):
     return history.then(history.draft(files_of(folder)))
 
