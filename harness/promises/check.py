@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from harness.promises import alarms, events, revisions, webhook
+from harness.promises import alarms, events, pending, restores, revisions, times, webhook
 from harness.promises import history as rules
 from harness.promises.history import History
 from harness.promises.outages import MOST_OF_RAW, outages, steady_shares
@@ -23,13 +23,13 @@ PROMISES = {
     "unchanged": "a round is the same on every station, for ever",
     "in order": "clients get each round once, in order, without gaps",
     "chain": "digests and times chain",
-    "time": "in real time a round bears the true time",
+    "time": "times rise, and in real time they are true and never lie ahead",
     "caught up": "a station answers 503 until it has caught up",
     "nothing lost": "nothing served or confirmed is lost",
     "answers": "only documented answers, and a reason for waiting",
     "failover": "saving resumes within 5 s, with at most one round not exact",
     "pair": "nothing is saved without a pair",
-    "pending": "a lone station keeps detecting, and its rounds are saved later",
+    "pending": "a lone station keeps detecting, and a pending round is saved as nothing worse",
     "refused": "rounds with no station up are refused",
     "host": "a lost host's sensors are listed, and the others' rounds go on in time",
     "rejoin": "a host that returns rejoins",
@@ -40,28 +40,39 @@ PROMISES = {
     "once": "a confirmed action is saved once, however often it is sent under its key",
     "revised": "a confirmed revision is saved once and kept, and of two on one base the other is told",
     "in force": "each round names its revision, which comes into force in time and never goes back",
+    "letters": "the sensors that a revision adds or changes are covered within 10 rounds",
+    "restored": "a restored log holds all that its backup did, and the webhook is told what is new",
     "radio": "steady rounds send under 20% of raw collection's bytes",
     "evidence": "the record holds exact rounds, stream events and confirmed acknowledgements",
 }
 
 
-def judge(truth, history, faults, speed):
-    """Returns the breaches of each broken promise, and each fault with its figures."""
+def judge(truth, history, faults, speed, before=None):
+    """Returns the breaches of each broken promise, and each fault with its figures.
+
+    If the log was restored from a backup as the record began, `before` is the record up to the loss.
+    """
+    if before:
+        restores.carry_over(before, history)
     episodes, rounds = alarms.episodes(history, truth)
     found = [
         *rules.verdicts(history, truth),
         *rules.one_log(history, truth.round_seconds, faults, speed),
-        *rules.true_times(history, truth.round_seconds, faults, speed),
+        *times.breaches(history, truth.round_seconds, faults, speed),
         *rules.order(history),
         *rules.caught_up(history, faults),
         *rules.answers(history),
         *rules.nothing_lost(history),
         *alarms.listings(history, episodes, rounds),
         *alarms.refusals(history, episodes),
-        *webhook.breaches(history, episodes, speed),
+        *pending.breaches(history, faults),
         *events.breaches(history),
-        *revisions.breaches(history),
+        *revisions.breaches(history, truth, faults),
     ]
+    if before:
+        found += restores.breaches(before, history, faults[0]["backup"])
+    else:
+        found += [*webhook.breaches(history, episodes, speed), *events.delivered(history)]
     for number, share in steady_shares(faults, history, truth).items():
         if share >= MOST_OF_RAW:
             found.append(("radio", f"round {number} sent {share:.1%} of raw"))
@@ -81,17 +92,15 @@ def judge(truth, history, faults, speed):
 def load(site, record, control=None, drafts=None):
     """`drafts` is the folder in which reviser.py kept what it proposed."""
     proposals = (drafts / "proposals.jsonl").read_text().splitlines() if drafts else ()
-    truth, history = Truth(site, control), History.load(record, proposals)
-    for proposal in history.events["proposal"]:
-        if proposal["code"] == 200:
-            truth.revise(proposal["revision"], drafts / proposal["comment"])
-    return truth, history
+    history = History.load(record, proposals)
+    saved = {each["revision"]: each["comment"] for each in history.events["proposal"] if each["code"] == 200}
+    return Truth(site, control, [drafts / comment for _, comment in sorted(saved.items())]), history
 
 
-def report(site, record, faults_file, speed, control=None, drafts=None):
+def report(site, record, faults_file, speed, control=None, drafts=None, before=None):
     truth, history = load(site, record, control, drafts)
     faults = [json.loads(line) for line in faults_file.read_text().splitlines()] if faults_file else []
-    broken, costs = judge(truth, history, faults, speed)
+    broken, costs = judge(truth, history, faults, speed, before and History.load(before))
     statuses = Counter(round["status"] for round in history.rounds.values())
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
     print(f"{len(history.rounds)} rounds {dict(statuses)}, served {len(history.served):,} times")
@@ -118,8 +127,9 @@ def report(site, record, faults_file, speed, control=None, drafts=None):
     for outage in costs:
         figures = (f"{k}={v:.2f}" if isinstance(v, float) else f"{k}={v}" for k, v in outage.figures.items())
         print(f"  after round {outage.before:3}, {outage.fault['what']}:", *figures)
-    judged = {"alarms": history.events["alarms"], "webhook": deliveries, "radio": shares}
-    judged |= {"time": speed == 1, "events": history.events["events"], "once": tries, "revised": proposals}
+    judged = {"alarms": history.events["alarms"], "webhook": deliveries and not before, "radio": shares}
+    judged |= {"events": history.events["events"], "once": tries, "restored": before}
+    judged |= {"revised": proposals, "letters": proposals and not truth.eventful}
     for promise, text in PROMISES.items():
         breaches = broken.get(promise, [])
         clear = "no breach " if judged.get(promise, True) else "not judged"
@@ -137,9 +147,10 @@ def main():
     parser.add_argument("--speed", type=float, default=1, help="the cluster's; deadlines are judged at 1")
     parser.add_argument("--control", type=Path, help="rounds.jsonl of `oddspan run`, for a site with events")
     parser.add_argument("--drafts", type=Path, help="the driver's folder of proposed revisions")
+    parser.add_argument("--before", type=Path, help="after a restore: the record up to the loss")
     options = parser.parse_args()
     paths = options.site, options.record, options.faults
-    sys.exit(report(*paths, options.speed, options.control, options.drafts))
+    sys.exit(report(*paths, options.speed, options.control, options.drafts, options.before))
 
 
 if __name__ == "__main__":

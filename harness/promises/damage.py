@@ -19,7 +19,9 @@ BLANK = range(40, 70)
 CLEARING_ROUNDS = 40
 """`off_rounds`, the 24 that the watch list may wait, and a few to spare."""
 UNKNOWN_HOME = "no earlier value shows whether it belongs there"
-"""A mended sensor's alarm may stand with this reason, and with no other."""
+"""A mended sensor's alarm may stand with this reason alone, unless a sound value was saved just before."""
+HOME_ROUNDS = 60
+"""Half of the 120 for which a value is remembered, as the alarm may rise well after the damage."""
 
 
 class Damage:
@@ -50,8 +52,11 @@ class Damage:
         site = {"gateways": gateways, "seed": seed, "channels": CHANNELS, "channel_of": self.channel_of}
         random_site(folder, sensors=SENSORS, readings=self.readings, **site)
 
-    def breaches(self, events, rounds, truth):
-        """`events` are as `/api/events` gives them. A sensor whose zero was revised is left out."""
+    def breaches(self, events, rounds, truth, valued=()):
+        """`events` are as `/api/events` gives them, and `valued` has (round, name) for each saved value.
+
+        A sensor whose zero was revised is left out.
+        """
         kept = np.all([terms.zero == 0 for terms in truth.under.values()], axis=0)
         last, active, changes, reasons = max(rounds), {}, defaultdict(list), {}
         for event in events:
@@ -67,7 +72,9 @@ class Damage:
         for sensor, alarm in active.items():
             back = max(np.flatnonzero(self.offsets[: last + 1, sensor]), default=-1) + 1
             heard = (_covers(rounds[number], f"S{sensor}") for number in range(back, last + 1))
-            if sum(heard) > CLEARING_ROUNDS and UNKNOWN_HOME not in reasons[sensor]:
+            began = min(np.flatnonzero(self.offsets[:, sensor]), default=0)
+            homed = any((number, f"S{sensor}") in valued for number in range(began - HOME_ROUNDS, began))
+            if sum(heard) > CLEARING_ROUNDS and (homed or UNKNOWN_HOME not in reasons[sensor]):
                 yield "clears", f"{alarm} stands, though its sensor is sound since round {back}"
         *hidden, hider = self.slack
         if all("hidden" in changes[sensor] for sensor in hidden) and kept[hider] and not changes[hider]:

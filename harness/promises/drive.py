@@ -1,6 +1,7 @@
 """Start `oddspan up` on this machine, record its clients, throw faults at its processes, and check it all.
 
-Everything goes into one folder: the cluster's data, its logs, `record.jsonl.gz` and `faults.jsonl`.
+Everything goes into one folder: a copy of the site, the cluster's data, its logs,
+`record.jsonl.gz` and `faults.jsonl`.
 """
 
 import argparse
@@ -15,7 +16,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -26,6 +27,7 @@ import numpy as np
 from harness.promises import check, reviser
 from harness.promises.history import History
 from harness.promises.outages import REJOIN_ROUNDS
+from harness.promises.wires import Wires
 from oddspan.launch.ports import Ports
 from oddspan.site.load import load_site
 
@@ -58,8 +60,9 @@ def _wait(failure, condition):
 class Driver:
     """Stations and hosts go by their place in cluster.json: stations first."""
 
-    def __init__(self, options, log, faults):
-        self.folder, self.log, self.faults = options.out, log, faults
+    def __init__(self, options, log, webhook):
+        self.folder, self.log, self.webhook, self.clients = options.out, log, webhook, options.clients
+        self.recorder = self.faults = self.wires = None
         self.dice = random.Random(options.seed)
         self.site = load_site(options.site)
         self.pace_s = self.site.round_seconds / options.speed
@@ -69,7 +72,29 @@ class Driver:
         self.hosts = list(range(len(self.urls), len(self.processes)))
         self.shares = dict(zip(self.hosts, host_faults(options.site, len(self.hosts)), strict=True))
         self.restarted = {}
-        self.reviser = reviser.Reviser(options.site, self.folder / "drafts", self.urls, self.dice)
+        self.reviser = reviser.Reviser(self.folder / "site", self.folder / "drafts", self.urls, self.dice)
+
+    def record(self, folder):
+        """Starts a recorder, and a list of faults beside its record."""
+        folder.mkdir(exist_ok=True)
+        self.faults = folder / "faults.jsonl"
+        self.faults.touch()
+        argv = [sys.executable, "-m", "harness.promises.record", *self.urls, "--webhook", self.webhook]
+        argv += ["--out", folder / "record.jsonl.gz", "--clients", self.clients, "--seconds", 86400]
+        self.recorder = subprocess.Popen([str(word) for word in argv], stdout=self.log, stderr=self.log)
+
+    def end_record(self):
+        if self.recorder:
+            self.recorder.terminate()
+            self.recorder.wait()
+
+    def lay_wires(self):
+        """Starts every process again, so that it reaches the stations through proxies."""
+        self.wires, everything = Wires(self.processes), self.stations + self.hosts
+        for target in everything:
+            self.stop(target)
+            self.wires.lay(target)
+        self.start(*everything)
 
     def signal(self, number, *targets):
         for target in targets:
@@ -93,8 +118,11 @@ class Driver:
             child = subprocess.Popen(self.processes[target]["argv"], stdout=self.log, stderr=self.log)
             self.restarted[target], self.processes[target]["pid"] = child, child.pid
 
-    def stop_restarted(self):
+    def close(self):
+        self.end_record()
         self.kill(*self.restarted)
+        if self.wires:
+            self.wires.close()
 
     def disk(self, station):
         return Path(self.processes[station]["data"])
@@ -112,6 +140,9 @@ class Driver:
 
     def all_save(self):
         return all(status["saving"] and status["serving"] for status in self.statuses())
+
+    def says(self, station, words):
+        return words in (self.get(station, "status")["reason"] or "")
 
     def is_whole(self, station):
         """Whether it serves all its rounds and events, and knows of no damage."""
@@ -137,7 +168,8 @@ class Driver:
         start = time.time()
         yield
         entry = {"what": what, "start": start, "end": time.time(), "stations": stations, "hosts": hosts}
-        print(json.dumps(entry | fields), file=self.faults, flush=True)
+        with self.faults.open("a") as out:
+            print(json.dumps(entry | fields), file=out)
 
     def crash(self, what, targets, seconds=OUTAGE_S, meanwhile=None):
         with self.fault(what, targets, restart=True):
@@ -154,6 +186,10 @@ class Driver:
                 time.sleep(seconds)
             finally:
                 self.signal(signal.SIGCONT, *targets)
+
+    def cut(self, what, lost, ways, seconds=OUTAGE_S, **fields):
+        with self.fault(what, lost, **fields), self.wires.cut(ways):
+            time.sleep(seconds)
 
     def forbid_writes(self, what, station):
         pid, unlimited = self.processes[station]["pid"], resource.RLIM_INFINITY
@@ -174,7 +210,10 @@ class Driver:
 
     def replace(self, station):
         self.empty(station)
-        command = "replace-station", self.processes[station]["name"]
+        self.replace_station(station)
+
+    def replace_station(self, station, *options):
+        command = "replace-station", self.processes[station]["name"], *options
         subprocess.run([*ODDSPAN, *command, "--cluster", self.folder / "data/cluster.toml"], check=True)
 
     def corrupt(self, station):
@@ -278,6 +317,78 @@ def runbook(d):
     d.settle()
 
 
+def restore(d):
+    """Every disk is lost, with a revision that the backup lacks, while the hosts run on. Once in a run."""
+    d.reviser.propose(0, *d.reviser.draft(reviser.zeros))
+    d.settle(4)
+    leader, kept, backup_s = d.roles()["leader"], max(d.reviser.saved), time.time()
+    subprocess.run([*ODDSPAN, "backup", d.disk(leader), d.folder / f"last-backup-{leader}"], check=True)
+    d.reviser.propose(0, *d.reviser.draft(reviser.zeros, d.reviser.add_sensors))
+    d.settle(6)
+    d.end_record()
+    # The hosts install their nodes afresh, so this costs what their loss does.
+    with d.fault("lose every disk; restore a backup", d.stations + d.hosts, free=True, backup=backup_s):
+        d.kill(*d.stations)
+        for station in d.stations:
+            d.old(station, "last-backup") if station == leader else d.empty(station)
+        d.record(d.folder / "restored")
+        d.reviser.go_back(kept, d.folder / "restored/drafts")
+        d.start(*d.stations)
+        for station in sorted(d.stations, key=lambda station: station != leader)[:-1]:
+            _wait("the station did not say that data is lost", partial(d.says, station, "have lost data"))
+            d.kill(station)
+            d.replace_station(station, "--accept-loss")
+            d.start(station)
+        _wait("the stations did not all save again", d.all_save)
+    d.settle(5)
+    d.reviser.propose(0, *d.reviser.draft(reviser.threshold, d.reviser.add_sensors))
+    d.settle(12)
+
+
+def _between(some, others):
+    return [*product(some, others), *product(others, some)]
+
+
+def partitions(d):
+    """The leader is cut off: wholly, each way alone, from the hosts, and from one or both stations."""
+    for what, in_part, ways in (
+        ("off", False, lambda leader, others: _between([leader], others + d.hosts)),
+        (
+            "off one way, so that it is deaf",
+            False,
+            lambda leader, others: product(others + d.hosts, [leader]),
+        ),
+        (
+            "off one way, so that it is mute",
+            False,
+            lambda leader, others: product([leader], others + d.hosts),
+        ),
+        ("from the stations", False, lambda leader, others: _between([leader], others)),
+        ("from its partner", len(d.stations) > 2, lambda leader, others: _between([leader], others[:1])),
+        ("from the hosts", True, lambda leader, others: _between([leader], d.hosts)),
+    ):
+        leader, *others = d.roles().values()
+        d.cut(f"cut the leader {what}", [leader], ways(leader, others), in_part=in_part)
+        d.settle()
+
+
+def long_partitions(d):
+    """For 4 rounds: no two stations meet, one has the hosts to itself, or none has them."""
+    seconds = 4 * d.pace_s
+    d.cut("cut all stations apart", d.stations[1:], _between(d.stations, d.stations), seconds)
+    d.settle(2)
+    for role in "leader", "partner":
+        alone = d.roles()[role]
+        others = [station for station in d.stations if station != alone]
+        # The others count as lost, so whatever the lone one decides must be saved.
+        d.cut(
+            f"leave the hosts to the {role}", others, _between(others, [alone, *d.hosts]), seconds, free=True
+        )
+        d.settle(2)
+    d.cut("cut the hosts from all stations", d.stations, _between(d.stations, d.hosts), seconds, free=True)
+    d.settle(3)
+
+
 def _revise_at_once(d, *edits):
     """Operators at different stations propose one edit each, on the same base."""
     drafts = [d.reviser.draft(edit) for edit in edits]
@@ -302,6 +413,26 @@ def revisions(d):
     d.settle(5)
     d.reviser.propose(0, *d.reviser.draft(reviser.resolution))
     d.settle(12)
+
+
+def growth(d):
+    """Sensors are added, change channels, and are added while the leader is dead."""
+    for edits in (d.reviser.add_sensors, reviser.order), (reviser.new_channel, reviser.swap_channels):
+        d.reviser.propose(d.dice.choice(d.stations), *d.reviser.draft(*edits))
+        d.settle(14)
+    leader, partner, *spare = d.roles().values()
+    draft = d.reviser.draft(d.reviser.add_sensors, reviser.retire)
+    revise = partial(d.reviser.propose, partner, *draft)
+    d.crash("kill the leader, and add sensors", [leader], meanwhile=lambda _: spare and revise())
+    revise()
+    d.settle(14)
+
+
+def gateways(d):
+    """A gateway is added, the order is reversed, and the one that was first is retired."""
+    for edit in reviser.add_gateway, reviser.gateway_order, reviser.retire_gateway:
+        d.reviser.propose(d.dice.choice(d.stations), *d.reviser.draft(edit))
+        d.settle(14)
 
 
 def lost_revisions(d):
@@ -400,11 +531,13 @@ def after_long_kill(d):
     _return_then_lose_a_neighbour(d, "kill", d.crash, 10)
 
 
+WIRED = partitions, long_partitions
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
         *(failover, disks, sectors, standstill, outages, runbook, one_host, during_loss, hosts, middle_host),
         *(after_pause, after_long_pause, after_kill, after_long_kill, revisions, lost_revisions),
+        *(growth, gateways, partitions, long_partitions, restore),
     )
 }
 
@@ -412,29 +545,39 @@ SCENARIOS = {
 def play(options, scenarios):
     """Leaves the record and the faults in `options.out`. Returns the stations that fail `oddspan verify`."""
     options.out.mkdir(parents=True)
-    up = [*ODDSPAN, "up", options.site, "--data", options.out / "data", "--hosts", options.hosts]
+    site = reviser.copy_site(options.site, options.out / "site")
+    up = [
+        *ODDSPAN,
+        "up",
+        site,
+        "--data",
+        options.out / "data",
+        "--hosts",
+        options.hosts,
+        "--port",
+        options.port,
+    ]
     up += ["--speed", options.speed, "--seed", options.seed, *["--no-spare"] * options.no_spare]
     with ExitStack() as stack:
-
-        def spawn(*argv):
-            child = subprocess.Popen([str(word) for word in argv], stdout=log, stderr=log)
-            stack.callback(child.wait)
-            stack.callback(child.terminate)
-            return child
-
         log = stack.enter_context((options.out / "driver.log").open("a"))
         webhook = stack.enter_context(Ports()).prefer("127.0.0.1")
-        launcher = spawn(*up, "--webhook", f"http://{webhook}/")
+        up += ["--webhook", f"http://{webhook}/"]
+        launcher = subprocess.Popen([str(word) for word in up], stdout=log, stderr=log)
+        stack.callback(launcher.wait)
+        stack.callback(launcher.terminate)
         while not (options.out / "data/cluster.json").exists():
             if launcher.poll() is not None:
                 sys.exit(f"`oddspan up` ended; see {log.name}")
             time.sleep(0.2)
-        driver = Driver(options, log, stack.enter_context((options.out / "faults.jsonl").open("w")))
-        stack.callback(driver.stop_restarted)
-        record = ["--out", options.out / "record.jsonl.gz", "--clients", options.clients, "--seconds", 86400]
-        spawn(sys.executable, "-m", "harness.promises.record", *driver.urls, *record, "--webhook", webhook)
+        driver = stack.enter_context(closing(Driver(options, log, webhook)))
+        with_wires = set(WIRED) & set(scenarios)
+        driver.record(options.out)
+        if with_wires:
+            with driver.fault("restart everything behind proxies", driver.stations + driver.hosts, free=True):
+                driver.lay_wires()
+                _wait("the stations did not all save again", driver.all_save)
         # The recorder times saving by acknowledging alarms, and the first ones rise in the third round.
-        driver.settle(3)
+        driver.settle(3 + 2 * bool(with_wires))
         for scenario in scenarios:
             scenario(driver)
     return [s for s in driver.stations if subprocess.run([*ODDSPAN, "verify", driver.disk(s)]).returncode]
@@ -450,19 +593,28 @@ def main():
     parser.add_argument("--speed", type=float, default=1)
     parser.add_argument("--clients", type=int, default=50)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--port", type=int, default=8400, help="as for `oddspan up`")
     parser.add_argument("--no-spare", action="store_true")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = parser.parse_args()
-    damaged = play(options, [SCENARIOS[name] for name in options.scenarios])
-    paths = options.out / "record.jsonl.gz", options.out / "faults.jsonl"
+    broken = bool(play(options, [SCENARIOS[name] for name in options.scenarios]))
     control = None
     if during_loss.__name__ in options.scenarios:
         run = [*ODDSPAN, "run", options.site, "--out", options.out / "control", "--seed", options.seed]
-        rounds = ["--rounds", len(History.load(paths[0]).rounds)]
+        rounds = ["--rounds", len(History.load(options.out / "record.jsonl.gz").rounds)]
         subprocess.run([str(word) for word in run + rounds], check=True, stdout=subprocess.DEVNULL)
         control = options.out / "control" / "rounds.jsonl"
-    drafts = options.out / "drafts" if (options.out / "drafts").exists() else None
-    sys.exit(check.report(options.site, *paths, options.speed, control, drafts) or bool(damaged))
+    before = None
+    for folder in options.out, options.out / "restored":
+        if folder.exists():
+            record, drafts = folder / "record.jsonl.gz", folder / "drafts"
+            paths = options.out / "site", record, folder / "faults.jsonl"
+            print(record)
+            broken |= check.report(
+                *paths, options.speed, control, drafts if drafts.exists() else None, before
+            )
+            before = record
+    sys.exit(broken)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """The promises of `/api/events`: one record for all stations and the webhook, with each action once."""
 
+import math
 from collections import Counter
 
 from harness.promises.webhook import handled
@@ -7,10 +8,16 @@ from harness.promises.webhook import handled
 SHARED = ("change", "alarm", "round")
 
 
+def as_served(history, until_s=math.inf):
+    """By number, each event as it was first served."""
+    pages = (page for page in reversed(history.events["events"]) if page["t"] < until_s)
+    return {event["number"]: event for page in pages for event in page["events"]}
+
+
 def breaches(history):
     if history.events["events"]:
         record = {}
-        for text in (*_one_record(history, record), *_whole(history, record), *_delivered(history, record)):
+        for text in (*_one_record(history, record), *_whole(history, record)):
             yield "events", text
         yield from (("once", text) for text in _once(history, record))
 
@@ -43,12 +50,13 @@ def _whole(history, record):
             yield f"in the end station {station} served {read} of {last} events"
 
 
-def _delivered(history, record):
+def delivered(history):
+    record = as_served(history)
     changes = (change for body in handled(history) for change in body["changes"])
     for number, change in enumerate(changes, 1):
         given = [change[key] for key in SHARED] + [change["action"] and change["action"]["comment"]]
         if number in record and given != [record[number][key] for key in (*SHARED, "comment")]:
-            yield f"the webhook's change {number} is {given}, but that event is {record[number]}"
+            yield "events", f"the webhook's change {number} is {given}, but that event is {record[number]}"
             return
 
 
@@ -58,3 +66,6 @@ def _once(history, record):
     for comment in sorted(saved.keys() | _confirmed(history)):
         if saved[comment] != 1:
             yield f"action {comment} is saved {saved[comment]} times"
+    answers = history.events["ack"] + history.events["try"] + history.events["shelved"]
+    for comment in sorted({answer["comment"] for answer in answers if answer["code"] == 409} & saved.keys()):
+        yield f"action {comment} was refused with 409, and is saved"

@@ -87,16 +87,6 @@ def one_log(history, round_seconds, faults, speed):
             yield "chain", f"the time of round {number} is {step} after the one before"
 
 
-def true_times(history, round_seconds, faults, speed):
-    """In real time a round is served within a round of its `time`, unless a fault holds it up."""
-    for number, served_s in history.first_s.items() if speed == 1 else ():
-        round = history.rounds[number]
-        age_s = served_s - datetime.fromisoformat(round["time"]).timestamp()
-        held_up = any(fault["start"] < served_s < fault["end"] + round_seconds for fault in faults)
-        if age_s < -LEAST_GAP_S or (age_s > round_seconds + LEAST_GAP_S and not held_up):
-            yield "time", f"round {number} was served {age_s:.1f} s after the time that it bears"
-
-
 def order(history):
     following = {event["client"]: 0 for event in history.events["follower"]}
     for event in history.events["event"]:

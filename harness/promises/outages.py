@@ -7,6 +7,7 @@ A fault is an object with `what`, `start` and `end` (Unix time, by the recorder'
     in_part           the stations could still reach each other
     sensors           the roster numbers of a lone lost host's sensors
     whole_meshes      no other host's sensor needs that host
+    backup            when the backup was begun from which the log was restored; in the first fault only
     free              it overlaps another fault, so nothing is promised about its cost
 """
 
@@ -15,6 +16,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from harness.promises.pending import RANK
 from harness.promises.truth import EXACT
 
 FAILOVER_S = 5.0
@@ -25,7 +27,6 @@ IN_FLIGHT_S = 2.0
 """What was saved just before a fault may reach a client this much later."""
 WARMUP_ROUNDS = 20
 MOST_OF_RAW = 0.2
-RANK = {"refused": 0, "incomplete": 1, "partial": 2, "complete": 2}
 
 
 class Outage:
@@ -156,7 +157,7 @@ class Outage:
                 yield "host", f"round {number} lacks {lacking} sensors of other hosts"
 
     def _rejoin(self):
-        own = self.fault.get("sensors", slice(None))
+        own = self.fault.get("sensors", self.truth.in_use)
         shares = [self._reached(number)[own].mean() for number in self._served(self.end, self.until)]
         back = next((count for count, share in enumerate(shares, 1) if share >= ENOUGH), None)
         self.figures["rejoined_rounds"] = back or f"over {len(shares)}"
@@ -182,7 +183,7 @@ class Outage:
 
     def _stay(self):
         """docs/guarantees.md allows "a few dozen" unreached sensors while a host is taken back in."""
-        most = (1 - ENOUGH) * len(self.truth.names)
+        most = (1 - ENOUGH) * self.truth.in_use.sum()
         for number in self._served(self.end, self.calm_s):
             if number - 1 not in self.history.rounds:
                 continue
@@ -199,7 +200,7 @@ class Outage:
         return borne and self._began_s(number + 1) > self.end
 
 
-def _blinding(faults, history):
+def blinding(faults, history):
     return [f for f in faults if f.get("hosts") or len(f.get("stations", ())) == history.stations]
 
 
@@ -211,7 +212,7 @@ def steady_shares(faults, history, truth):
             shares[number][event["station"]] = share
     unsteady = [
         range(history.newest_before(f["start"]), history.newest_before(f["end"]) + REJOIN_ROUNDS)
-        for f in _blinding(faults, history)
+        for f in blinding(faults, history)
     ]
     revised = (history.newest_before(proposal["t"]) for proposal in history.events["proposal"])
     unsteady += [range(number, number + REJOIN_ROUNDS) for number in revised]
@@ -224,7 +225,7 @@ def steady_shares(faults, history, truth):
 
 
 def outages(faults, history, truth, speed):
-    blinding_s = [fault["start"] for fault in _blinding(faults, history)]
+    blinding_s = [fault["start"] for fault in blinding(faults, history)]
     for fault in sorted(faults, key=lambda fault: fault["start"]):
         until_s = min((t for t in blinding_s if t > fault["start"]), default=np.inf)
         calm_s = min((other["start"] for other in faults if other["start"] > fault["start"]), default=np.inf)

@@ -35,6 +35,11 @@ SETTLE_S = 60.0
 """How long, at the end, the stations and followers have to reach the last round that anyone was served."""
 
 
+def _turns():
+    """Numbers for comments. They start at the time, so no later recorder of one log repeats them."""
+    return count(time.time_ns() // 10**6)
+
+
 class Recorder:
     def __init__(self, urls, out, http):
         self.urls, self.out, self.http = urls, out, http
@@ -140,7 +145,7 @@ class Recorder:
     async def operate(self, station):
         """Acknowledges without pause, the same alarm again if none is new. This also times saving."""
         listed = None
-        for turn in count():
+        for turn in _turns():
             await asyncio.sleep(OPERATOR_S)
             if not listed or not listed["alarms"]:
                 _, listed = await self.ask(station, "/api/alarms")
@@ -159,7 +164,7 @@ class Recorder:
     async def insist(self, station):
         """Sends each action under one key to station after station until it is answered, and once more."""
         async with asyncio.TaskGroup() as group:
-            for turn in count():
+            for turn in _turns():
                 await asyncio.sleep(OPERATOR_S)
                 if not (alarm := self.last_alarm):
                     continue
@@ -216,7 +221,7 @@ class Recorder:
     async def watch(self, station):
         """Reads all alarms and the radio's figures, and now and then shelves an alarm for a few rounds."""
         dice = random.Random(station)
-        for turn in count():
+        for turn in _turns():
             await asyncio.sleep(WATCH_S)
             await self.read_revisions(station)
             fields, health = await self.ask(station, "/api/health")
@@ -244,7 +249,7 @@ class Recorder:
         The operators can outrun the dawdling receiver, so a backlog is waited for as long as it shrinks.
         """
         last, came = None, len(receiver.comments)
-        for turn in count():
+        for turn in _turns():
             if came < len(receiver.comments):
                 came, until_s = len(receiver.comments), time.time() + SETTLE_S
             if not self.last_alarm or last in receiver.comments or time.time() > until_s:

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import time
+import tomllib
 import zlib
 from decimal import Decimal
 from itertools import count
@@ -15,7 +16,7 @@ from itertools import count
 import httpx
 import polars as pl
 
-from harness.promises.truth import FILES
+from harness.promises.truth import FILES, readings
 
 PATIENCE_S = 120.0
 
@@ -64,6 +65,84 @@ def retire(folder, dice):
     links.filter(~pl.col("a").is_in(gone), ~pl.col("b").is_in(gone)).write_csv(folder / "links.csv")
 
 
+def _twins(folder, table, of):
+    """Adds a node beside each sensor in `of`, by its new name, with that one's links and one to it."""
+    roster, nodes, links = (_table(folder / name) for name in ("sensors.csv", table, "links.csv"))
+    for name, old in of.items():
+        row = roster.filter(sensor=old).with_columns(sensor=pl.lit(name), gateway=pl.lit(name))
+        nodes = pl.concat([nodes, row.select(nodes.columns)])
+        own = links.filter((pl.col("a") == old) | (pl.col("b") == old))
+        copied = own.with_columns(pl.col("a", "b").replace(old, name))
+        links = pl.concat([links, copied, own[:1].with_columns(a=pl.lit(name), b=pl.lit(old))])
+    nodes.write_csv(folder / table)
+    links.write_csv(folder / "links.csv")
+
+
+def _inner(folder, dice, count):
+    """Sensors that have no link to a gateway, as two gateways may not have one."""
+    links, gateways = _table(folder / "links.csv"), _table(folder / "gateways.csv")["gateway"].to_list()
+    near = links.filter(pl.col("a").is_in(gateways) | pl.col("b").is_in(gateways))
+    return dice.sample(
+        sorted(set(_table(folder / "sensors.csv")["sensor"]) - {*near["a"], *near["b"]}), count
+    )
+
+
+def _add_sensors(site, folder, dice):
+    """Three. Their readings go into `site` first: a neighbour's, but for the last one, which is far out."""
+    of = {f"added-{dice.getrandbits(32):08x}": old for old in _inner(folder, dice, 3)}
+    _twins(folder, "sensors.csv", of)
+    table, added = readings(site), []
+    far = 2 * table["value"].abs().max() + dice.randint(1000, 2000)
+    for (name, old), offset in zip(of.items(), (0, 0, far), strict=True):
+        added.append(table.filter(sensor=old).with_columns(pl.col("value") + offset, sensor=pl.lit(name)))
+    pl.concat([table, *added]).write_parquet(site / "readings.new")
+    (site / "readings.new").replace(site / "readings.parquet")
+
+
+def add_gateway(folder, dice):
+    _twins(folder, "gateways.csv", {f"gateway-{dice.getrandbits(32):08x}": _inner(folder, dice, 1)[0]})
+
+
+def gateway_order(folder, dice):
+    _table(folder / "gateways.csv").reverse().write_csv(folder / "gateways.csv")
+
+
+def retire_gateway(folder, dice):
+    """The last one."""
+    gateways, links = _table(folder / "gateways.csv"), _table(folder / "links.csv")
+    gone = gateways["gateway"][-1]
+    gateways[:-1].write_csv(folder / "gateways.csv")
+    links.filter(pl.col("a") != gone, pl.col("b") != gone).write_csv(folder / "links.csv")
+
+
+def new_channel(folder, dice):
+    """It takes a third of another channel's sensors, and that one's settings."""
+    roster, settings = _table(folder / "sensors.csv"), (folder / "site.toml").read_text("utf-8")
+    old, new = dice.choice(roster["channel"]), f"channel-{dice.getrandbits(32):08x}"
+    lines = (
+        f"{key} = {json.dumps(value)}" for key, value in tomllib.loads(settings)["channels"][old].items()
+    )
+    (folder / "site.toml").write_text("\n".join([settings, f"[channels.{new}]", *lines, ""]), "utf-8")
+    channels = [new if each == old and dice.random() < 1 / 3 else each for each in roster["channel"]]
+    roster.with_columns(channel=pl.Series(channels)).write_csv(folder / "sensors.csv")
+
+
+def swap_channels(folder, dice):
+    """Of one sensor in a hundred, among each other."""
+    roster = _table(folder / "sensors.csv")
+    channels, rows = roster["channel"].to_list(), dice.sample(range(len(roster)), len(roster) // 100 + 2)
+    for row, channel in zip(rows, [channels[row] for row in reversed(rows)], strict=True):
+        channels[row] = channel
+    roster.with_columns(channel=pl.Series(channels)).write_csv(folder / "sensors.csv")
+
+
+def copy_site(site, copy):
+    """For a cluster to play, with readings to which a new sensor's can be added."""
+    shutil.copytree(site, copy, ignore=shutil.ignore_patterns("readings.*"))
+    readings(site).write_parquet(copy / "readings.parquet")
+    return copy
+
+
 class Reviser:
     """Each proposal's files lie in `folder`, under its comment, and its answer in `proposals.jsonl`."""
 
@@ -81,6 +160,18 @@ class Reviser:
         for edit in edits:
             edit(draft, self.dice)
         return base, draft
+
+    def add_sensors(self, folder, dice):
+        """An edit, as the functions above are."""
+        _add_sensors(self.saved[0], folder, dice)
+
+    def go_back(self, revision, folder):
+        """The later revisions are lost. Goes on in a new `folder`, with copies of the others."""
+        self.saved = {number: files for number, files in self.saved.items() if number <= revision}
+        self.folder = folder
+        for number in range(1, revision + 1):
+            draft = shutil.copytree(self.saved[number], folder / self.saved[number].name)
+            self._note(number - 1, draft, 200, number, restored=True)
 
     def by_command(self, station, base, draft):
         revise = "revise", draft, "--to", self.urls[station], "--comment", draft.name, "--yes"

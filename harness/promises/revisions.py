@@ -1,16 +1,19 @@
 """The promises about revisions of the site: each confirmed one is kept as it was sent, and comes into force.
 
 A `proposal` is what an operator sent and got back: its `comment`, which no other has, its `base`, the hashes
-of its `files`, and the last answer's `code`, `revision` and time `t`.
+of its `files`, and the last answer's `code`, `revision` and time `t`. One that is `restored` came with a
+backup, from before the record began.
 """
 
 from collections import Counter
 from itertools import pairwise
 
+from harness.promises.outages import REJOIN_ROUNDS, blinding
 from harness.promises.truth import EXACT
 
 DUE_ROUNDS = 4
 """Two rounds may have begun since the last that was served, and a revision starts with the second after."""
+LETTER_ROUNDS = 10
 
 
 def comments(history):
@@ -22,10 +25,11 @@ def comments(history):
     return listed
 
 
-def breaches(history):
+def breaches(history, truth, faults):
     listed = comments(history)
     yield from (("revised", text) for text in (*_one_list(history, listed), *_kept(history, listed)))
     yield from (("in force", text) for text in _in_force(history))
+    yield from (("letters", text) for text in _letters(history, truth, faults))
 
 
 def _one_list(history, listed):
@@ -54,6 +58,25 @@ def _kept(history, listed):
                     yield f"in the end station {station} lacks the confirmed revision {number} as sent"
 
 
+def _letters(history, truth, faults):
+    """Not judged where events, a lost host or the next revision may be what costs those sensors."""
+    blind = [
+        range(history.newest_before(fault["start"]), history.newest_before(fault["end"]) + REJOIN_ROUNDS)
+        for fault in blinding(faults, history)
+    ]
+    for before, first in pairwise(round for _, round in sorted(history.rounds.items())):
+        numbers = range(first["round"], first["round"] + LETTER_ROUNDS + 1)
+        if truth.eventful or first["revision"] <= before["revision"]:
+            continue
+        rounds = [history.rounds.get(n) for n in numbers if not any(n in span for span in blind)]
+        if sum(bool(each) and each["revision"] == first["revision"] for each in rounds) == len(numbers):
+            lacking = truth.of(first).in_use & ~truth.mask(before["unreached"])
+            for round in rounds:
+                lacking &= truth.mask(round["unreached"])
+            if names := [truth.names[sensor] for sensor in lacking.nonzero()[0]]:
+                yield f"rounds {numbers[0]} to {numbers[-1]} of revision {first['revision']} lack {names}"
+
+
 def _in_force(history):
     under = {number: round["revision"] for number, round in sorted(history.rounds.items())}
     for before, number in pairwise(under):
@@ -62,7 +85,11 @@ def _in_force(history):
     for proposal in history.events["proposal"]:
         due = history.newest_before(proposal["t"]) + DUE_ROUNDS
         judged = (n for n in under if n >= due and history.rounds[n]["status"] in EXACT)
-        if proposal["code"] == 200 and (late := [n for n in judged if under[n] < proposal["revision"]]):
+        if (
+            proposal["code"] == 200
+            and not proposal.get("restored")
+            and (late := [n for n in judged if under[n] < proposal["revision"]])
+        ):
             yield f"revision {proposal['revision']} was due in round {due}, but not in force in {late}"
     firsts = {revision: number for number, revision in reversed(under.items())}
     listings = (each for listing in history.events["revisions"] for each in listing["revisions"])

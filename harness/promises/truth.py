@@ -27,29 +27,28 @@ def kth_gaps(values, k):
 class Truth:
     """Reads clean tables only, with readings by round number, long or wide."""
 
-    def __init__(self, folder, control=None):
-        """`control` is the rounds.jsonl of the same site and seed, played with no fault of the cluster."""
+    def __init__(self, folder, control=None, revised=()):
+        """`control` is the rounds.jsonl of the same site and seed, played with no fault of the cluster.
+
+        `revised` has a folder for each revision from 1 on, with the files that an operator sent.
+        """
         self.eventful = (folder / "events.csv").exists()
         played = map(json.loads, control.read_text("utf-8").splitlines()) if control else ()
         self.control = {round["round"]: round["unreached"] for round in played}
         """The sensors that the site's own events cost each round. A lost host is not blamed for them."""
-        self.names = [row["sensor"] for row in _roster(folder)]
+        self.names = list(dict.fromkeys(name for each in (folder, *revised) for name in _nodes(each)))
+        """By number. A gateway takes one too, and is never in use."""
         self.number = {name: number for number, name in enumerate(self.names)}
-        parquet = folder / "readings.parquet"
-        table = pl.read_parquet(parquet) if parquet.exists() else pl.read_csv(folder / "readings.csv")
-        if "sensor" not in table.columns:
-            table = table.unpivot(index="round", variable_name="sensor")
+        table = readings(folder).filter(pl.col("sensor").is_in(self.names))
         self.values = np.full((table["round"].max() + 1, len(self.names)), np.nan)
-        columns = table["sensor"].cast(pl.String).replace_strict(self.number).to_numpy()
-        self.values[table["round"].to_numpy(), columns] = table["value"].cast(pl.Float64).to_numpy()
+        columns = table["sensor"].replace_strict(self.number).to_numpy()
+        self.values[table["round"].to_numpy(), columns] = table["value"].to_numpy()
         self.under = {0: self}
-        """The truth under each revision. Sensors keep the numbers that they have in revision 0."""
+        """The truth under each revision."""
         self._take_terms(folder)
-
-    def revise(self, number, folder):
-        """`folder` has the files that an operator sent. They may not add a sensor."""
-        self.under[number] = copy.copy(self)
-        self.under[number]._take_terms(folder)
+        for number, files in enumerate(revised, 1):
+            self.under[number] = copy.copy(self)
+            self.under[number]._take_terms(files)
 
     def _take_terms(self, folder):
         settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
@@ -150,9 +149,23 @@ class Truth:
                 yield "certain", f"{entry} has {near} near it, and {unknown} are unreached"
 
 
-def _roster(folder):
-    with (folder / "sensors.csv").open(encoding="utf-8", newline="") as file:
+def readings(folder):
+    """As a long table."""
+    parquet = folder / "readings.parquet"
+    table = pl.read_parquet(parquet) if parquet.exists() else pl.read_csv(folder / "readings.csv")
+    if "sensor" not in table.columns:
+        table = table.unpivot(index="round", variable_name="sensor")
+    return table.select("round", pl.col("sensor").cast(pl.String), pl.col("value").cast(pl.Float64))
+
+
+def _roster(folder, name="sensors.csv"):
+    with (folder / name).open(encoding="utf-8", newline="") as file:
         return list(csv.DictReader(file))
+
+
+def _nodes(folder):
+    gateways = [row["gateway"] for row in _roster(folder, "gateways.csv")]
+    return [row["sensor"] for row in _roster(folder)] + gateways
 
 
 def _steps(value, resolution):

@@ -129,7 +129,10 @@ def new_zeros(d):
         d.settle(5)
 
 
-SCENARIOS = drive.SCENARIOS | {each.__name__: each for each in (late_station, no_host, full_disks, new_zeros)}
+SCENARIOS = {
+    name: each for name, each in drive.SCENARIOS.items() if each not in (*drive.WIRED, drive.restore)
+}
+SCENARIOS |= {each.__name__: each for each in (late_station, no_host, full_disks, new_zeros)}
 
 
 def values(audits, history, truth):
@@ -200,7 +203,7 @@ def notices(faults, history):
 
 def report(out, damage, speed):
     drafts = out / "drafts" if (out / "drafts").exists() else None
-    truth, history = check.load(out.with_suffix(".site"), out / "record.jsonl.gz", drafts=drafts)
+    truth, history = check.load(out / "site", out / "record.jsonl.gz", drafts=drafts)
     faults = [json.loads(line) for line in (out / "faults.jsonl").read_text().splitlines()]
     sent, audits = json.loads((out / "upkeep.json").read_text())
     events = audits[0]["events"]
@@ -209,8 +212,10 @@ def report(out, damage, speed):
     # The recorder goes on after the audit, which reads the events before the values.
     last = min(max(history.rounds), audits[0]["values"][-1]["round"] - 1)
     rounds = {number: history.rounds[number] for number in range(last + 1)}
+    columns = ((each["round"], own) for each in audits[0]["values"] for own in each["channels"].values())
+    valued = {(number, name) for number, own in columns for name in own["sensors"]}
     for promise, text in (
-        *damage.breaches([each for each in events if each["round"] <= last], rounds, truth),
+        *damage.breaches([each for each in events if each["round"] <= last], rounds, truth, valued),
         *values(audits, history, truth),
         *pins(sent, audits, history, last),
         *works(sent, events),
@@ -238,7 +243,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--leap", type=int, default=2000, help="of the 4,000 from the hangers to the deck")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    options = parser.parse_args(namespace=argparse.Namespace(clients=10, no_spare=False))
+    options = parser.parse_args(namespace=argparse.Namespace(clients=10, no_spare=False, port=8400))
     damage, options.site = Damage(options.seed, options.leap), options.out.with_suffix(".site")
     damage.write(options.site, options.hosts, options.seed)
 

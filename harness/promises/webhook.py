@@ -71,6 +71,10 @@ def _of_rounds(history, changes, found):
     for what, wrong in (("never came", due - given), ("came unfounded", given - due)):
         for number, change, alarm, sensors in sorted(wrong):
             yield f"{what}: {alarm} of {sensors} sensors was {change} in round {number}"
+    for change in changes:
+        exists = change["alarm"] in found and found[change["alarm"]].raised <= change["round"]
+        if change["change"] in ("shelved", "unshelved") and change["round"] <= last and not exists:
+            yield f"{change['alarm']} was {change['change']} in round {change['round']}, but not yet raised"
     for before, change in pairwise(changes):
         if change["round"] < before["round"]:
             yield f"a change of round {change['round']} came after one of round {before['round']}"
@@ -84,8 +88,10 @@ def _of_actions(history, changes):
     for place, change in enumerate(change for change in changes if change["action"]):
         comment = change["action"]["comment"]
         kind, named = sent.get(comment, (None, None))
-        # After the alarm that it names, a shelving also changes the others of that sensor.
-        follows = kind == "shelved" and comment in places and tag(named) == tag(change["alarm"])
+        # Just after the alarm that it names, a shelving also changes the others of that sensor.
+        follows = (
+            kind == "shelved" and places.get(comment) == place - 1 and tag(named) == tag(change["alarm"])
+        )
         asked = kind == change["change"] and (named == change["alarm"] or follows)
         if (comment, change["alarm"]) in seen or not asked:
             yield f"nobody asked for this, or it came under two numbers: {change['change']} {comment}"

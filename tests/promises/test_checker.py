@@ -70,7 +70,7 @@ class Run:
         self.served_s = [30 * number + 9 for number in range(ROUNDS)]
         self.followed = list(range(ROUNDS))
         self.confirmed_s = list(range(30 * ROUNDS))
-        self.stations, self.extra, self.audit, self.deliveries = 3, [], {}, []
+        self.stations, self.extra, self.audit, self.deliveries, self.before = 3, [], {}, [], None
         host = {"hosts": [1], "sensors": [10, 11], "whole_meshes": True, "start": 115, "end": 205}
         station = {"stations": [0], "restart": True, "start": 300, "end": 400}
         self.faults = [{"what": "a host", **host}, {"what": "a station", **station}]
@@ -104,11 +104,10 @@ class Run:
         self.confirmed_s = [t for t in self.confirmed_s if not 300 < t < 402]
         self.served_s = [402 if 300 < t < 402 else t for t in self.served_s]
 
-    def show_pending(self, number):
-        draft = {
-            key: value for key, value in saved_round(number).items() if key not in ("previous", "digest")
-        }
-        self.add("pending", 350, station=1, rounds=[self.name(draft)])
+    def show_pending(self, *numbers, t=350, station=1, **fields):
+        drafts = [saved_round(number) | fields for number in numbers]
+        unsaved = [{key: each[key] for key in each if key not in ("previous", "digest")} for each in drafts]
+        self.add("pending", t, station=station, rounds=[self.name(draft) for draft in unsaved])
 
     def list_alarms(self, number, notes=0, t=0, shelves=None, **states):
         """S6 to S8 are always outliers, so their alarms rise in round 2. Only one is acknowledged."""
@@ -290,7 +289,81 @@ def revise(run, first=22):
     return [listing["revisions"] for listing in run.extra[-run.stations :]]
 
 
+def never_join(run):
+    revise(run)
+    run.faults.pop(0)
+    for number in range(22, 33):
+        run.rounds[number] = saved_round(number, ["S0"]) | {"revision": 1}
+
+
+def pending_at_a_cut_off_station(run, **fault):
+    run.show_pending(10, t=305, station=0)
+    run.refuse(10)
+    run.faults[1] |= {"restart": False} | fault
+
+
+def date_an_action(run, number):
+    """The last one, which follows round 39."""
+    for events in run.serve_events():
+        events[-1]["time"] = saved_round(number)["time"]
+
+
+def restore(run):
+    """The backup was made after round 19. Returns the record before the loss, whose later part is gone."""
+    before = Run()
+    before.rounds[20:] = [round | {"digest": "lost"} for round in before.rounds[20:]]
+    for events in before.serve_events():
+        del events[500:]
+    for page in before.extra[-before.stations :]:
+        page["t"] = 550
+    run.serve_events()
+    del run.deliveries[:500]
+    for body in run.deliveries:
+        body["sequence"] += 10_000
+    run.before, run.faults[0]["backup"] = before, 600
+    return before
+
+
 DOCTORED = {
+    "a restore changes an earlier round": ("restored", lambda run: restore(run).rounds[19].update(digest="")),
+    "a restore changes an earlier event": (
+        "restored",
+        lambda run: restore(run).extra[-3]["events"][9].update(alarm="x"),
+    ),
+    "a delivery is lost after a restore": ("restored", lambda run: (restore(run), run.deliveries.pop(9))),
+    "a delivery has an old number after a restore": (
+        "restored",
+        lambda run: (restore(run), run.deliveries[0].update(sequence=7)),
+    ),
+    "a revision costs a sensor 11 rounds": ("letters", never_join),
+    "a pending round is refused with no fault": (
+        "pending",
+        lambda run: (run.show_pending(20, t=605), run.refuse(20)),
+    ),
+    "a pending round is saved with less coverage": ("pending", lambda run: run.show_pending(5, t=155)),
+    "a pending round is refused though a third station reaches it": (
+        "pending",
+        partial(pending_at_a_cut_off_station, in_part=True),
+    ),
+    "a pending round is refused after its station's return": (
+        "pending",
+        partial(pending_at_a_cut_off_station, start=290, end=303),
+    ),
+    "a saved round is called pending": ("pending", lambda run: run.show_pending(11)),
+    "pending rounds are out of order": ("pending", lambda run: run.show_pending(12, 12, t=365)),
+    "pending rounds share a time": (
+        "time",
+        lambda run: run.show_pending(12, 13, t=365, time=saved_round(12)["time"]),
+    ),
+    "a pending round is dated in the future": ("time", lambda run: run.show_pending(12)),
+    "an action is dated in the future": ("time", partial(date_an_action, number=41)),
+    "an action is dated before its round": ("time", partial(date_an_action, number=38)),
+    "a status gives a false time": (
+        "time",
+        lambda run: run.add(
+            "status", 33, status={"saving": 1, "serving": 1, "last_saved": 0, "now": saved_round(1)["time"]}
+        ),
+    ),
     "a confirmed revision is lost": ("revised", lambda run: revise(run)[2].pop()),
     "a revision's file is changed": ("revised", lambda run: revise(run)[1][1].update(files={"f": "other"})),
     "two revisions on one base are confirmed": ("revised", lambda run: (revise(run), propose(run, "also"))),
@@ -355,7 +428,10 @@ DOCTORED = {
     "an action is refused without cause": ("answers", lambda run: run.add("try", 50, code=409, comment="5")),
     "saving stops for 6 s": ("failover", lambda run: stop_saving(run, 6)),
     "two rounds are not exact": ("failover", lambda run: (run.give_up(10), run.refuse(11))),
-    "one station of two saves": ("pair", lambda run: (setattr(run, "stations", 2), run.show_pending(10))),
+    "one station of two saves": (
+        "pair",
+        lambda run: (setattr(run, "stations", 2), run.show_pending(11, t=335)),
+    ),
     "a survivor does not detect": ("pending", lambda run: run.hold_up([0, 2])),
     "a pending round is lost": ("pending", pending_then_refused),
     "unseen rounds get verdicts": (
@@ -385,6 +461,16 @@ DOCTORED = {
     "a shelf ends that never began": (
         "webhook",
         lambda run: run.deliver()[80]["changes"].append(change("unshelved", "outlier-7-2", 2)),
+    ),
+    "a shelf frees an alarm that never rose": (
+        "webhook",
+        lambda run: delivery_of(run, "unshelved")["changes"].append(change("unshelved", "outlier-6-3", 4)),
+    ),
+    "a shelving holds an alarm that never rose": (
+        "webhook",
+        lambda run: delivery_of(run, "shelved")["changes"].append(
+            change("shelved", "outlier-6-1", 2, "later")
+        ),
     ),
     "a shelved change does not say so": (
         "webhook",
@@ -425,16 +511,14 @@ def folder(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def truth(folder):
-    truth = Truth(folder)
-    truth.revise(1, folder)
-    return truth
+    return Truth(folder, revised=[folder])
 
 
 def broken(truth, run):
     history = run.history()
     for single in history.events["single"]:
         single["code"] = 200 if single["rounds"] else 404
-    return judge(truth, history, run.faults, speed=1)[0]
+    return judge(truth, history, run.faults, speed=1, before=run.before and run.before.history())[0]
 
 
 def test_a_record_that_keeps_every_promise_passes(truth):
@@ -448,6 +532,33 @@ def test_a_record_that_keeps_every_promise_passes(truth):
     assert broken(truth, run) == {}
 
 
+@pytest.mark.parametrize(
+    "keep",
+    [
+        restore,
+        pending_at_a_cut_off_station,
+        lambda run: run.show_pending(12, t=365),
+        partial(date_an_action, number=40),
+        lambda run: (never_join(run), run.rounds.__setitem__(32, saved_round(32) | {"revision": 1})),
+    ],
+    ids=["a restore", "a late record", "a pending round", "an action's time", "a letter in the tenth round"],
+)
+def test_what_the_promises_allow_passes(truth, keep):
+    keep(run := Run())
+    assert broken(truth, run) == {}
+
+
+def test_added_nodes_take_the_next_numbers_and_their_readings_count(folder, tmp_path):
+    site = reviser.copy_site(folder, tmp_path / "site")
+    (site / "links.csv").write_text("a,b,loss\nS0,G0,0\n" + "".join(f"S0,S{n},0\n" for n in range(1, 12)))
+    operator = reviser.Reviser(site, tmp_path / "drafts", [], random.Random(0))
+    operator.saved[1] = operator.draft(reviser.add_gateway)[1]
+    truth = Truth(site, revised=[operator.saved[1], operator.draft(operator.add_sensors)[1]])
+    assert np.flatnonzero(truth.under[2].in_use).tolist() == [*range(12), 14, 15, 16]
+    assert list(truth.faults_of(saved_round(2) | {"revision": 1})) == []
+    assert "exact" in dict(truth.faults_of(saved_round(2) | {"revision": 2, "covered": 14}))
+
+
 def test_a_revision_that_is_kept_and_comes_in_time_passes(truth):
     revise(run := Run(), first=23)
     assert broken(truth, run) == {}
@@ -455,11 +566,16 @@ def test_a_revision_that_is_kept_and_comes_in_time_passes(truth):
 
 @pytest.mark.parametrize(
     ("edit", "promise"),
-    [(reviser.k_and_top, "exact"), (reviser.resolution, "exact"), (reviser.retire, "coverage")],
+    [
+        (reviser.k_and_top, "exact"),
+        (reviser.resolution, "exact"),
+        (reviser.retire, "coverage"),
+        (reviser.new_channel, "exact"),
+    ],
 )
 def test_a_round_is_held_against_the_revision_that_it_names(folder, tmp_path, edit, promise):
-    truth = Truth(folder)
-    truth.revise(1, reviser.Reviser(folder, tmp_path, [], random.Random(0)).draft(edit)[1])
+    draft = reviser.Reviser(folder, tmp_path, [], random.Random(0)).draft(edit)[1]
+    truth = Truth(folder, revised=[draft])
     assert list(truth.faults_of(saved_round(2))) == []
     assert promise in dict(truth.faults_of(saved_round(2) | {"revision": 1}))
 
@@ -480,6 +596,12 @@ def test_true_alarms_and_a_webhook_with_refusals_and_twenty_repeats_pass(truth):
 def test_a_true_record_of_events_passes(truth, keep):
     keep(run := Run())
     assert broken(truth, run) == {}
+
+
+def test_an_action_that_was_refused_must_not_be_saved(truth):
+    (run := Run()).serve_events()
+    run.add("try", 50, code=409, comment="5")
+    assert broken(truth, run)["once"] == ["action 5 was refused with 409, and is saved"]
 
 
 def test_the_checkers_alarms_skip_missing_data_and_share_one_for_lost_sensors(truth):

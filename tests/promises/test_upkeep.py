@@ -33,15 +33,18 @@ def test_an_alarm_must_last_as_long_as_its_damage(slack, cleared, wrong):
     assert broken(damage.breaches([rise] + [end] * cleared, ROUNDS, truth)) == wrong
 
 
-@pytest.mark.parametrize(("reason", "wrong"), [(WORDS["unknown"], set()), (WORDS["moved"], {"clears"})])
-def test_a_mended_sensors_alarm_may_stand_only_for_want_of_a_home(reason, wrong):
+@pytest.mark.parametrize(
+    ("reason", "valued_in", "wrong"),
+    [("unknown", 11, set()), ("unknown", 10, {"clears"}), ("moved", 11, {"clears"})],
+)
+def test_a_mended_sensors_alarm_may_stand_only_for_want_of_a_home(reason, valued_in, wrong):
     damage = Damage(0, 1000)
+    damage.offsets[11:20, int((name := damage.sound[0])[1:])] = 1000
     truth = SimpleNamespace(number={f"S{sensor}": sensor for sensor in range(SENSORS)})
     truth.under = {0: SimpleNamespace(zero=np.zeros(SENSORS))}
-    rise = {"kind": "outlier", "alarm": "a", "reading": {"sensor": damage.sound[0]}, "change": "raised"}
-    assert (
-        broken(damage.breaches([rise, rise | {"change": "hidden", "reason": reason}], ROUNDS, truth)) == wrong
-    )
+    rise = {"kind": "outlier", "alarm": "a", "reading": {"sensor": name}, "change": "raised"}
+    events = [rise, rise | {"change": "hidden", "reason": WORDS[reason]}]
+    assert broken(damage.breaches(events, ROUNDS, truth, {(valued_in, name)})) == wrong
 
 
 @pytest.mark.parametrize(("first", "wrong"), [(13, set()), (14, {"pins"})])
