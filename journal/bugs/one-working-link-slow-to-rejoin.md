@@ -12,6 +12,18 @@ time, and rests one round longer after each search.
 sensor was back after a median of 11 rounds and at most 88. Before, the median was over 100, and five were not back in 140.
 
 **Cost.** At most one more train a round in a whole mesh, which is 2,300 µC. If one sensor dies, its neighbours share about 400,000 µC over two hours.
+These short runs have this fix and [that for a gateway moved twice](gateway-moved-twice.md). Each cell is settled coverage, share of raw and years. No verdict was wrong.
+
+| site | before | after |
+|---|---|---|
+| `faults` | 0.99997, 13.6%, 6.2 | 0.99998, 13.7%, 5.9 |
+| `decay` | 1, 12.3%, 6.0 | 1, 12.5%, 5.0 |
+| `outage` | 0.9896, 16.4%, 5.0 | 0.9896, 16.3%, 5.0 |
+| `field`, 9401 | 0.99996, 15.3%, 5.4 | 0.9977, 15.6%, 6.4 |
+| `field`, 9402 | 0.9906, 18.2%, 4.0 | 0.9965, 17.3%, 4.5 |
+| `field`, 9403 | 0.9994, 18.1%, 4.3 | 0.9973, 20.2%, 3.3 |
+
+`decay` pays most, as all of its run lies within two hours of its deaths. `field` moves both ways, and one seed passes the fifth of raw.
 
 **Tests.** `test_a_rebooted_sensor_with_one_working_link_rejoins`, and `..._is_back_within_a_hundred_rounds`.
 
