@@ -1,4 +1,4 @@
-# The planned mesh, and why it is not yet the default
+# The planned mesh, and where it is the default
 
 ## The problem
 [Grown trees fail](mesh-diagnosis.md) where links follow distance: on `steel` they cover half of the sensors, at two to three times the bytes of raw
@@ -23,7 +23,7 @@ Three parts have entries of their own: [second ways](planned-backups.md), [deliv
 [the planner's prices](planned-prices.md).
 
 ## Scores
-Settled coverage, share of raw and years, in the short runs that [the manual](../docs/mesh-planned.md#figures) describes. No verdict was wrong.
+Settled coverage, share of raw and years, in runs of 840 rounds after 240 of warm-up; the sites with faults and fades play 600, `decay` and `outage` 360, and `outage-2` 240. No verdict was wrong.
 Traces of 130 rounds of `field` and of `steel` at 67af683, on a fresh seed, passed an independent audit of the radio's rules.
 
 | site, seed | 5b05740 | 67af683 | 9a225f8 |
@@ -63,8 +63,8 @@ At 67af683, `steady`'s life was 4.2 years up to round 720, and 6.6 up to round 1
 
 In 600 seeds of the fault simulation at 9a225f8, no verdict was wrong and nothing crashed. Thirty-five were not whole again within 150 rounds.
 
-## Why it is off
-The worst rows decide, and `decay`, `fades`, `faults` and `outage-2` are far worse than with grown trees. So is life in these short runs. It also follows no revisions.
+## Why it is off where links are even
+The worst rows decide, and `decay`, `fades`, `faults` and `outage-2` are far worse than with grown trees. So is life in these short runs.
 
 | what is lacking | the likely way |
 |---|---|
@@ -72,10 +72,9 @@ The worst rows decide, and `decay`, `fades`, `faults` and `outage-2` are far wor
 | `field` before the census: 0.999 is reached in about round 90, not 60 | The same |
 | Fades: a report that has left the trunk is lost, and so are calls | Send it by two ways. Listen for calls during the fallback |
 | `outage-2`: no gateway takes over | A standby role for each aggregator, towards the next gateway |
-| Life has not been measured over a day, and the planner ignores the fallback's cost | Correct its reckoning by the battery reports, and then tune the shift's length |
-| Revisions, rounds of over 45 s, `packed`, and a bound of 16 KiB on all buffers together | |
+| `packed`, and a bound of 16 KiB on all buffers together | |
 
-It should become the default when those are built, and whole days on fresh seeds are no worse than the default mesh in any row. It has about
+It should become the default everywhere when those are built, and whole days on fresh seeds are no worse than the default mesh in any row. It has about
 5,100 lines, planner included, and shares the codecs of values and the gateway's files with the default mesh.
 
 ## Wrong guesses

@@ -33,5 +33,5 @@ From 60 rounds of one shift on `steel`, in µC a round:
 | The top of the trunk | 2,344 | 100 | 0 | 0 | 1,031 | 927 | 241 |
 | The median | 442 | 100 | 76 | 67 | 0 | 176 | 0 |
 
-The planner reckons with cells, backups and the trunk, but not with the fallback. That is the largest known error. The sensors' battery reports
-reach the gateway, and could correct its reckoning; they are not yet used for that. The length of a shift, 360 rounds, has not been tuned on a whole day.
+The planner reckons with cells, backups and the trunk, but not with the fallback. So sensors that spend much
+[report it](bugs/uneven-links-broke-the-default-mesh.md). The length of a shift, 360 rounds, has not been tuned on a whole day.
