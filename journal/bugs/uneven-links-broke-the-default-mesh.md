@@ -29,4 +29,4 @@ on the planned mesh, and so is the return of the last sensors after heavy faults
 
 **Tests.** `test_links_that_follow_distance_are_covered_for_under_a_fifth_of_raw` and `tests/sim/test_firmware.py`. No test holds the three years on such a site, as that takes an hour.
 
-**Not taken.** The unreleased planned mesh plays at half the speed, and still collapses on `drift`. Its way of keeping depths, marks and clocks was taken over.
+**Not taken.** The unreleased planned mesh, whose collapse on `drift` is uncured. Its way of keeping depths, marks and clocks was taken over.
