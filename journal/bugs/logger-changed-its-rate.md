@@ -7,8 +7,9 @@
 
 **Cause.** Each logger had only its median gap, and the rounds moved for any gain.
 
-**Fix.** A faster rate counts if a tenth of the readings keep to it in runs of five, and it outlasts a slow round. The
+**Fix.** A faster rate counts if a tenth of the time goes by at it, in runs of five, and it outlasts a slow round. The
 rounds move only to save half of the records that would be passed over. The cost: in the slow part most rounds are
-empty. Runs of two were tried first, and took heavy jitter for a change of rate in 53 of 6,000 random files.
+empty. Runs of two were tried first, and took heavy jitter for a change of rate in 53 of 6,000 random files. A tenth
+of the readings was tried next: two fast hours then emptied 94% of a week's rounds.
 
 **Test.** `tests/site/formats/test_doubts.py`.

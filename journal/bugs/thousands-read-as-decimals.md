@@ -23,3 +23,5 @@ In readings, an unproved comma beside a whole number of three digits is refused.
 ## Attempts that failed
 
 Refusing every unproved comma would refuse each clean file with three decimals, which has the very same bytes.
+
+A marker that `missing` lists, such as -999, was at first taken for such a whole number, which refused sound files.

@@ -134,7 +134,16 @@ def test_the_interval_goes_by_all_of_many_unlike_sensors(site_with, fast, interv
     assert site.interval_s == interval_s
 
 
-@pytest.mark.parametrize("fast", [10, 50])
+def test_a_short_fast_spell_leaves_the_rounds_as_they_were(load):
+    site = load(at_minutes(sorted({*range(0, 168 * 60, 60), *range(3600, 3720, 3)})))
+    assert (site.interval_s, site.rounds) == (3600, 168)
+
+
+def test_a_stated_marker_says_nothing_of_thousands(load):
+    assert values(load("round;007\n0;20,013\n1;-999\n", missing=[-999]))[0] == 20.013
+
+
+@pytest.mark.parametrize("fast", [50, 200])
 def test_a_logger_that_is_switched_to_a_faster_rate_loses_no_record(load, fast):
     minutes = [*range(0, 3600, 60), *range(3600, 3600 + 10 * fast, 10)]
     site = load(at_minutes(minutes))

@@ -39,6 +39,7 @@ class Numerals:
     def __init__(
         self, separator: str, stated_mark: str | None = None, missing: Sequence[str | float] = ()
     ) -> None:
+        self._markers = {f"{each:g}" for each in missing if not isinstance(each, str)}
         self._empty = EMPTY | {_tidy(each) for each in missing if isinstance(each, str)}
         self._usual, self._stated = "," if separator == ";" else ".", stated_mark
         self._first: dict[Use, str] = {}
@@ -59,8 +60,9 @@ class Numerals:
         for place, column in enumerate(() if self._proved else columns):
             own = "\n".join(cells[place * size : (place + 1) * size]).replace("−", "-")
             for first, pattern in (self._hundreds, _HUNDREDS), (self._unclear, _TWO_WAYS):
-                if column not in first and (found := pattern.search(own)):
-                    first[column] = found[0]
+                found = (each[0] for each in pattern.finditer(own) if each[0] not in self._markers)
+                if column not in first and (cell := next(found, "")):
+                    first[column] = cell
         return values
 
     @property

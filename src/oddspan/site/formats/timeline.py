@@ -91,7 +91,7 @@ def usual_interval(series: Sequence[Series]) -> tuple[int, bool] | None:
 
 
 def _switched_to(fast_us: int, slow_us: int, own: list[tuple[Times, float]]) -> bool:
-    """Whether a fair share of the readings follow one another at a faster rate, and not in a mere burst."""
+    """Whether a fair share of the time goes by at a faster rate, and not in mere bursts."""
     steady, longest = 0.0, 0
     for gaps, sensors in own:
         near = np.abs(gaps - fast_us) <= JITTER * fast_us
@@ -100,7 +100,7 @@ def _switched_to(fast_us: int, slow_us: int, own: list[tuple[Times, float]]) -> 
             steady + sensors * runs[runs >= STEADY_GAPS].sum(),
             max(longest, runs.max(initial=0)),
         )
-    enough = steady >= FAIR_SHARE * sum(len(gaps) * sensors for gaps, sensors in own)
+    enough = steady * fast_us >= FAIR_SHARE * sum(float(gaps.sum()) * sensors for gaps, sensors in own)
     return enough and longest * fast_us > (1 + JITTER) * slow_us
 
 
