@@ -25,4 +25,4 @@ the test of refusals uses `first_row` in its place.
 
 ## Attempts that failed
 
-None.
+The first version ended a station that had no room to read the file again. That station now keeps its folder's dates, and logs it.

@@ -24,4 +24,4 @@ nothing is judged until both have been restarted.
 
 ## Attempts that failed
 
-None.
+The first version compared under any revision. That locked out a host which had yet to learn of a revised time zone.

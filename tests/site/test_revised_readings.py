@@ -1,11 +1,15 @@
 """Every revision reads the file on the same rounds, with its own `[readings]`, and with every check."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
 from harness.sites import edit_site, write_site
 from oddspan.errors import UserError
+from oddspan.site import recording
+from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 
@@ -165,3 +169,15 @@ def test_a_sensor_that_is_added_again_is_read_again(folder, tmp_path):
     history.site.readings([0])
     (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,1,1,1,900\n")
     assert history.then(Revision(2, files_of(folder))).site.readings([3])(0) == [900]
+
+
+def test_without_scratch_rounds_keep_their_dates_until_the_file_can_be_read_again(folder, tmp_path):
+    (folder / "readings.csv").write_text((folder / "readings.csv").read_text().replace("Z", ""))
+    history = History.begin(load_site(folder, lenient=True))
+    start, new = history.site.start, stating(folder, tmp_path / "new", 'time_zone = "+02:00"')
+    site = history.then(Revision(1, files_of(new))).site
+    with patch.object(recording, "cached", side_effect=NoScratchError("no scratch file")) as cached:
+        assert (site.start, site.dating, cached.call_count) == (start, "", 1)
+        with pytest.raises(NoScratchError):
+            site.readings([0])
+    assert site.readings([0])(1) == [60] and site.start < start and site.dating

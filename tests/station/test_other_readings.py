@@ -9,6 +9,7 @@ from oddspan.errors import DecodeError
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.hostlink import HostToStation
 from oddspan.sim.host.paced import PacedHost
+from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 from oddspan.station.pacing import gateway_desk
 
@@ -31,3 +32,16 @@ def test_a_station_takes_values_only_from_a_file_with_its_own_times(tmp_path, da
     with nullcontext() if heard else pytest.raises(DecodeError, match=r"2027-03-02.*2027-03-01"):
         desk.receive(0, host._stamped(HostToStation(0)), 0)
     assert desk.gateways_up == heard
+
+
+def test_a_host_that_has_yet_to_learn_of_a_revised_time_zone_is_told_of_it(tmp_path):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
+    first = Revision(0, (site := download(tmp_path / "a/site", 1, 5)).files)
+    with (site.folder / "site.toml").open("a") as file:
+        file.write('\n[readings]\ntime_zone = "+02:00"\n')
+    history = History.begin(edited := load_site(site.folder), first).then(Revision(1, edited.files))
+    desk = gateway_desk(cluster, history.sites[0])
+    desk.follow(history, 1)
+    host = PacedHost(cluster, download(tmp_path / "b/site", 1, 5), 0, tmp_path)
+    desk.receive(0, host._stamped(HostToStation(0, running=False)), 0)
+    assert desk.drain(0)[0][0][1].revisions

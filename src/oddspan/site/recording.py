@@ -91,6 +91,7 @@ class Recording:
         self._path, self._own, self._own_copy, self._first = path, own, own_copy, first or own
         self._copies: dict[str, Copy] = {}
         self._contents: dict[str, Contents] = {}
+        self._unread: set[str] = set()
         self._played = set(self._first.names)
 
     def begun_with(self, first: Gauges) -> "Recording":
@@ -98,9 +99,7 @@ class Recording:
 
     def contents(self, stated: ReadingsSettings) -> Contents:
         """The rounds of revision 0's sensors. A file that has nothing for them has the folder's own."""
-        # Which cells mark no value has no bearing on the rounds.
-        own, missing = self._own, self._own.settings.readings.missing
-        first = self._first.read_by(structs.replace(stated, missing=missing))
+        own, missing, first = self._own, self._own.settings.readings.missing, self._first_by(stated)
         if first.manner not in self._contents:
             contents = None
             if (own.manner, own.names) != (first.manner, first.names):
@@ -116,8 +115,31 @@ class Recording:
                 contents = copy.spool.contents
                 if own.manner == first.manner:
                     self._copies[own.manner] = copy
+                else:
+                    self._unread.add(first.manner)
+            else:
+                self._unread.discard(first.manner)
             self._contents[first.manner] = contents
         return self._contents[first.manner]
+
+    def rounds(self, stated: ReadingsSettings) -> Contents:
+        """As `contents`, but a full disk stops no station: it keeps the folder's dates, and says so."""
+        if (manner := self._first_by(stated).manner) in self._contents or manner not in self._unread:
+            try:
+                return self.contents(stated)
+            except NoScratchError as error:
+                log.error("%s; rounds are dated by the folder's [readings] until a restart", error)
+                self._unread.add(manner)
+        return self._own_copy().spool.contents
+
+    def has_read(self, stated: ReadingsSettings) -> bool:
+        """Whether `rounds` does go by these settings."""
+        self.rounds(stated)
+        return self._first_by(stated).manner not in self._unread
+
+    def _first_by(self, stated: ReadingsSettings) -> Gauges:
+        """Which cells mark no value has no bearing on the rounds."""
+        return self._first.read_by(structs.replace(stated, missing=self._own.settings.readings.missing))
 
     def values(self, gauges: Gauges, names: Sequence[str]) -> Readings:
         """A saved revision must be played. So what it cannot read is no reading, and the log says why."""

@@ -305,16 +305,20 @@ class RevisedSite(Site):
         return structs.replace(self._local.settings.readings, **restated)
 
     @property
+    def dating(self) -> str:
+        return super().dating if not self.recording or self.recording.has_read(self.reads_by) else ""
+
+    @property
     def rounds(self) -> int:
-        return self.recording.contents(self.reads_by).rounds if self.recording else self._local.rounds
+        return self.recording.rounds(self.reads_by).rounds if self.recording else self._local.rounds
 
     @property
     def start(self) -> datetime | None:
-        return self.recording.contents(self.reads_by).start if self.recording else self._local.start
+        return self.recording.rounds(self.reads_by).start if self.recording else self._local.start
 
     @property
     def interval_s(self) -> float:
-        return (self.recording and self.recording.contents(self.reads_by).interval_s) or self.round_seconds
+        return (self.recording and self.recording.rounds(self.reads_by).interval_s) or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:

@@ -85,8 +85,9 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
 
     def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
         """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
-        if report.dated and self._history.has(report.revision, report.digest):
-            own = self._history.sites[report.revision].dating
+        # Under an earlier revision, each goes by its own folder in what a later one settles.
+        if report.dated and report.digest == self._history.digests[-1]:
+            own = self._history.site.dating
             if own not in ("", report.dated):
                 raise DecodeError(
                     f"its readings run {report.dated}, and this station's {own}; restart both on one file"
