@@ -2,6 +2,8 @@
 
 Hangers leap, slide, snap, fail alike and are mended, under temperature, outages, revisions and pins. The
 verdicts are exact. As in a mesh, the watch list lags, and few values of a crowd come by name.
+
+A `HarshSite` adds dead gauges, lost readings, sudden loads, long outages while it warms, and resets.
 """
 
 import random
@@ -17,12 +19,15 @@ from oddspan.alarms.watched import wanted
 from oddspan.log.decision import Explanation, members, ranges, refused
 
 SENSORS, ROUNDS, CALM_ROUNDS, K, D = 80, 260, 90, 5, 200
-HANGER, DECK = 6000, 1500
+HANGER = 6000
 FAR = 3.5 * D
 """From its true level. The rules allow 1.5 d from a crowd, which the histogram shows up to d too wide."""
 
 
 class DamagedSite:
+    gap, losses = -4500, (-1000, -2000, -6000)
+    """From the hangers' readings to the deck's, and to those of hangers that fail alike."""
+
     def __init__(self, folder, seed):
         self.dice = dice = random.Random(seed)
         numbers, rng = np.arange(ROUNDS), np.random.default_rng(seed)
@@ -31,7 +36,9 @@ class DamagedSite:
         self.offsets, self.unharmed = np.zeros((ROUNDS, SENSORS)), [*self.hangers]
         for shape in dice.choices([self._leap, self._slide, self._alike, self._row], k=dice.randint(1, 3)):
             shape(dice.randrange(3, 90))
-        level = np.where(np.isin(range(SENSORS), deck), DECK, HANGER) + rng.uniform(-100, 100, SENSORS)
+        level = np.where(np.isin(range(SENSORS), deck), HANGER + self.gap, HANGER) + rng.uniform(
+            -100, 100, SENSORS
+        )
         warmth = dice.choice([0, 300, 800]) * np.sin(numbers / 50 + dice.uniform(0, 6))
         self.rows = np.rint(level + warmth[:, None] + self.offsets + rng.normal(0, 10, self.offsets.shape))
         self.gone = [[] for _ in numbers]
@@ -64,25 +71,25 @@ class DamagedSite:
 
     def _leap(self, start):
         first = self.dice.choice([1000, -1000, -2300, -3700, -4100, -5500])
-        then = self.dice.choice([first, DECK - HANGER])
+        then = self.dice.choice([first, self.gap])
         self._path(
             self._take(), start, (1, first, self.dice.randint(4, 20)), (self.dice.choice([1, 20]), then, 1)
         )
 
     def _slide(self, start):
-        self._path(self._take(), start, (self.dice.choice([15, 70]), DECK - HANGER, 1))
+        self._path(self._take(), start, (self.dice.choice([15, 70]), self.gap, 1))
 
     def _alike(self, start):
-        loss, gap = self.dice.choice([-1000, -2000, -6000]), self.dice.choice([1, 4, 9])
+        loss, gap = self.dice.choice(self.losses), self.dice.choice([1, 4, 9])
         for turn in range(self.dice.randint(K, K + 3)):
             self._path(self._take(), start + gap * turn, (1, loss, gap * (K + 4 - turn)))
 
     def _row(self, start):
         """One goes slack, and then those beside it snap."""
         first, gap = self._take(), self.dice.choice([0, 10])
-        self._path(first, start, (1, -1000, 8), (1, DECK - HANGER, 60))
+        self._path(first, start, (1, -1000, 8), (1, self.gap, 60))
         for turn, sensor in enumerate(sorted(self.unharmed, key=lambda each: abs(each - first))[:3]):
-            self._path(self._take(sensor), start + 25 + gap * turn, (1, DECK - HANGER, 30))
+            self._path(self._take(sensor), start + 25 + gap * turn, (1, self.gap, 30))
 
     def _outage(self, deck):
         dice, harmed = self.dice, [each for each in self.hangers if each not in self.unharmed]
@@ -112,7 +119,7 @@ class DamagedSite:
             return refused(number, "no gateway", SENSORS, 1)
         row = self.rows[number] - site.zeros(np.arange(SENSORS))
         row[list(members(gone))] = np.nan
-        decision, missing = decide_exactly(site, number, row, gone), np.isnan(row).sum()
+        decision, missing = decide_exactly(site, number, row, gone), len(list(members(gone)))
         company = (abs(row - row[:, None]) < site.channels[0].threshold_steps).sum(axis=1) - 1
         verdict, k = decision.channels[0], site.channels[0].k
         listed = [
@@ -127,12 +134,20 @@ class DamagedSite:
             decision = structs.replace(decision, explanation=Explanation([bands]))
         return decision
 
+    def _act(self, tracker, number, step):
+        """What an operator does after that round. Yields what is wrong."""
+        return ()
+
+    def _is_beyond_the_method(self, offsets):
+        return offsets == self.gap if self.deck else np.zeros(SENSORS, bool)
+
     def play(self, version=None):
         """Yields what is wrong with its alarms. `mended` then counts the cleared, and those that say why not.
 
         A hanger that reaches the deck's readings with no alarm is beyond the method, and is not judged.
         """
-        tracker, lists, listed, unseen = Tracker(), deque([(), ()]), set(), set()
+        tracker, lists, listed = Tracker(), deque([(), ()]), set()
+        self.unjudged = unseen = set()
         self.mended = {"cleared": 0, "standing": 0}
         for number in range(ROUNDS):
             if number in self.edits:
@@ -144,7 +159,7 @@ class DamagedSite:
             measured = {each.sensor: each for each in decision.channels[0].threshold}
             listed |= measured.keys()
             alarmed = {each.sensor for each in (*tracker.active(), *step.cleared)}
-            unseen |= {*np.flatnonzero(offsets == DECK - HANGER).tolist()} - alarmed if self.deck else set()
+            unseen |= {*np.flatnonzero(self._is_beyond_the_method(offsets)).tolist()} - alarmed
             for alarm in (each for each in step.cleared if each.kind == "outlier"):
                 self.mended["cleared"] += 1
                 if abs(offsets[alarm.sensor]) > FAR and alarm.sensor not in unseen:
@@ -156,8 +171,50 @@ class DamagedSite:
                 value = self.rows[number, sensor] - site.zeros([sensor])[0]
                 if reading[1:3] != (value, measured[sensor].distance if sensor in measured else None):
                     yield f"{alarm} rises in round {number} with {reading}, which nobody measured"
+            yield from self._act(tracker, number, step)
         for alarm in tracker.active():
             if alarm.kind == "outlier" and not self.offsets[-CALM_ROUNDS:, alarm.sensor].any():
                 self.mended["standing"] += alarm.sensor not in measured
                 if alarm.sensor not in measured and not tracker.remarks_on(alarm).hiding:
                     yield f"{alarm} stands though it is sound, and gives no reason"
+
+
+class HarshSite(DamagedSite):
+    """The deck reads so near the hangers that warmth or a load can put one crowd in the other's place."""
+
+    losses = (-750, -2400, -6000)
+
+    def __init__(self, folder, seed):
+        dice = random.Random(f"harsh {seed}")
+        self.gap = dice.choice([-1500, -4500])
+        super().__init__(folder, seed)
+        self.resets, self.vouched = {dice.randrange(ROUNDS) for _ in range(dice.choice([0, 6]))}, {}
+        for _ in range(dice.randint(1, 2)):
+            start, rounds = dice.randrange(5, ROUNDS - CALM_ROUNDS), dice.choice([12, 30])
+            height, times = dice.choice([500, -self.gap, self.gap]), np.arange(ROUNDS) - start
+            if dice.random() < 0.5:
+                self.rows += height * ((times >= 0) & (times < rounds))[:, None]
+            else:
+                self.rows += np.rint(height * (times / rounds).clip(0, 1))[:, None]
+                lost = dice.choice([range(SENSORS), range(SENSORS), self.unharmed])
+                for number in range(start, start + rounds):
+                    self.gone[number] = ranges(lost, self.gone[number])
+        self.rows[:, dice.sample(self.unharmed, dice.choice([0, K + 1]))] = np.nan
+        for _ in range(dice.choice([0, 200])):
+            self.rows[dice.randrange(ROUNDS), dice.choice(self.unharmed)] = np.nan
+
+    def _is_beyond_the_method(self, offsets):
+        return abs(offsets - self.gap) < 2 * D if self.deck else np.zeros(SENSORS, bool)
+
+    def _act(self, tracker, number, step):
+        """Resets a hidden alarm. While its damage stays as it is, only a listing may raise another."""
+        listed = {sensor for a, b, _ in tracker.listed("threshold") for sensor in range(a, b)}
+        offsets = self.offsets[number]
+        self.vouched = {s: at for s, at in self.vouched.items() if offsets[s] == at and s not in listed}
+        for rise in step.raised:
+            if rise.alarm.sensor in self.vouched and not rise.escalated:
+                yield f"{rise.alarm} rises in round {number}, though its value was declared right"
+        if number in self.resets and (hidden := sorted(tracker.hidden().values())):
+            tracker.reset(sensor := self.dice.choice(hidden), self.log.site)
+            self.unjudged.add(sensor)
+            self.vouched[sensor] = offsets[sensor]

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from harness.damaged_sites import DamagedSite
+from harness.damaged_sites import DamagedSite, HarshSite
+from harness.known import known_issue
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide, decide_exactly, served
 from harness.web.helpers import answered, http, small_site
@@ -26,6 +27,11 @@ def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is
     assert list(DamagedSite(tmp_path, seed).play()) == []
 
 
+@pytest.mark.parametrize("seed", [1, 12, 35, 38, 50, 52, 60, 92, 96, 122, 139, 156, 187, 306, 368, 369])
+def test_nor_do_loads_warm_outages_dead_gauges_and_resets_clear_an_alarm_or_make_one_up(tmp_path, seed):
+    assert list(HarshSite(tmp_path, seed).play()) == []
+
+
 def bridge(rounds, deck=DECK):
     levels = [6000 + 7 * n % 100 for n in range(HANGERS)] + [1500 + 5 * n for n in range(deck)]
     return np.tile(np.array(levels, float), (rounds, 1))
@@ -35,7 +41,17 @@ class Played:
     """Rounds go through the rules. `edits` are by round. Relays cap their counts unless `counted`."""
 
     def __init__(
-        self, folder, rows, named=(), gone=None, edits=None, counted=False, old=0, pins=(), **alarms
+        self,
+        folder,
+        rows,
+        named=(),
+        gone=None,
+        edits=None,
+        counted=False,
+        old=0,
+        pins=(),
+        resets=(),
+        **alarms,
     ):
         sensors, channels = rows.shape[1], {"strain": {"unit": "a", "k": 5, "threshold": 200}}
         log = Log(write_site(folder, rows[:1], [(s, sensors) for s in range(sensors)], channels=channels))
@@ -56,6 +72,8 @@ class Played:
             step = self.tracker.take(
                 structs.replace(decision, explanation=Explanation([bands]), **stored), site
             )
+            for sensor in (sensor for when, sensor in resets if when == number):
+                self.tracker.reset(sensor, site)
             self.rises += [(number, rise.alarm.sensor) for rise in step.raised if rise.reading]
             self.cleared |= {each.sensor: step.endings.get(str(each)) for each in step.cleared}
 
@@ -111,6 +129,116 @@ def test_neighbours_that_snap_are_not_taken_for_temperature(tmp_path, gap):
     for turn, sensor in enumerate((7, 9, 6)):
         rows[40 + gap * turn :, sensor] = 1550
     assert Played(tmp_path, rows, named=[SLACK]).active == {SLACK: "moved"}
+
+
+@pytest.mark.parametrize("neighbours", [0, 3])
+@pytest.mark.parametrize("outage", [False, True], ids=["a sudden load", "a warm outage"])
+def test_a_shift_that_puts_the_deck_where_the_hangers_were_clears_only_the_mended(
+    tmp_path, outage, neighbours
+):
+    rows = hidden_in_the_deck(90)
+    rows[5:60, 20] = 8000
+    rows[40:] += 4500
+    rows[30:40] *= np.nan if outage else 1
+    played = Played(tmp_path, rows, named=[SLACK, 20], watched_neighbours=neighbours)
+    assert (played.active, 20 in played.cleared) == ({SLACK: "moved"}, True)
+
+
+def test_a_load_on_a_slack_hanger_and_its_neighbours_is_no_cure(tmp_path):
+    rows = hidden_in_the_deck(70)
+    rows[40:, SLACK - 2 : SLACK + 3] += 4500
+    assert Played(tmp_path, rows, named=[SLACK]).active[SLACK] == "unsure"
+
+
+def test_nothing_shows_that_a_hanger_is_back_while_all_sound_ones_are_missing(tmp_path):
+    rows = hidden_in_the_deck(80)
+    rows[40:] += 4500
+    played = Played(tmp_path, rows, named=[SLACK], gone=during(30, 80, (0, SLACK), (SLACK + 1, HANGERS)))
+    assert played.active == {SLACK: "unsure"}
+
+
+def test_the_deck_does_not_pass_for_the_hangers_when_they_are_missing_by_turns(tmp_path):
+    gone = during(5, 20, (HANGERS, HANGERS + DECK)) | during(20, 50, (0, SLACK), (SLACK + 1, HANGERS))
+    assert list(Played(tmp_path, hidden_in_the_deck(50), named=[SLACK], gone=gone).active) == [SLACK]
+
+
+def test_an_earlier_value_moves_with_its_crowd(tmp_path):
+    rows = hidden_in_the_deck(40)
+    rows[5:] += 4500
+    assert Played(tmp_path, rows, named=[SLACK]).active == {SLACK: "moved"}
+
+
+def test_a_new_zero_for_every_gauge_is_not_also_taken_for_temperature(tmp_path):
+    rows = bridge(60, deck=0)
+    rows[5:, SLACK] = 5000
+    zeros = with_cells("zero", **{f"S{sensor}": "-1000" for sensor in range(HANGERS)})
+    rows[40:, SLACK] = 6050
+    assert list(Played(tmp_path, rows, named=[SLACK], edits={20: {"sensors": zeros}}).cleared) == [SLACK]
+
+
+def with_dead_gauges(rounds):
+    return np.column_stack([bridge(rounds, deck=0)] * 2 + [np.full((rounds, 6), np.nan)])
+
+
+@pytest.mark.parametrize("named", [FIVE, [*FIVE, SLACK, 25]], ids=["unnamed", "named"])
+def test_a_sensor_that_returns_elsewhere_excuses_no_hanger_though_dead_gauges_leave_it_unproved(
+    tmp_path, named
+):
+    rows = with_dead_gauges(50)
+    rows[:, FIVE], rows[20:, SLACK], rows[19, 25] = 5550, 5550, np.nan
+    assert Played(tmp_path, rows, named=named).cleared == {}
+
+
+def test_gauges_that_stay_dead_keep_no_alarm_of_a_lone_crowd_from_clearing(tmp_path):
+    rows = with_dead_gauges(80)
+    rows[:20, SLACK] = 8000
+    assert Played(tmp_path, rows).cleared == {SLACK: None}
+
+
+def test_dead_gauges_that_return_as_a_crowd_of_their_own_are_not_accused(tmp_path):
+    rows = with_dead_gauges(120)
+    rows[70:, -6:], rows[80:, SLACK], rows[90:, SLACK] = 1500, 4000, 1500
+    assert {sensor for _, sensor in Played(tmp_path, rows, named=range(66)).rises} == {SLACK}
+
+
+def test_an_alarm_that_was_reset_is_not_raised_anew_until_its_sensor_moves(tmp_path):
+    rows = bridge(110, deck=0)
+    rows[5:, FIVE], rows[15:, SLACK], rows[70:90, SLACK] = 5000, 5000, 6000
+    played = Played(tmp_path, rows, named=[*FIVE, SLACK], resets=[(30, SLACK)])
+    assert [number for number, sensor in played.rises if sensor == SLACK] == [17, 92]
+
+
+def after_a_lorry(folder):
+    rows = bridge(70)
+    rows[19, :15] += 700
+    rows[20:35, SLACK] += 3000
+    return Played(folder, rows, named=[SLACK])
+
+
+def test_a_value_that_was_read_under_a_lorry_is_no_home(tmp_path):
+    played = after_a_lorry(tmp_path)
+    assert played.rises == [(22, SLACK)]
+    assert played.active.get(SLACK) in ("unknown", None)
+
+
+@known_issue("its only earlier value was read under the lorry, so its home is unknown")
+def test_a_gauge_that_failed_just_after_a_lorry_clears_when_it_is_mended(tmp_path):
+    assert after_a_lorry(tmp_path).active == {}
+
+
+def mended_after_an_upgrade(folder):
+    rows = bridge(70)
+    rows[5:45, FIVE], rows[15:45, SLACK] = 4000, 4000
+    return Played(folder, rows, named=[*FIVE, SLACK], old=30)
+
+
+def test_a_hanger_that_has_left_those_that_it_hid_is_not_said_to_hide_sound_ones(tmp_path):
+    assert mended_after_an_upgrade(tmp_path).active.get(SLACK) in ("unknown", None)
+
+
+@known_issue("the earlier rules only guessed its home")
+def test_a_hanger_that_hid_others_before_an_upgrade_clears_when_it_is_mended(tmp_path):
+    assert mended_after_an_upgrade(tmp_path).active == {}
 
 
 @pytest.mark.parametrize("rounds", [1, 5])

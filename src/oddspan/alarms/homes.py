@@ -18,7 +18,7 @@ from typing import Final, Literal, NamedTuple, Self
 
 from msgspec import Struct, field
 
-from oddspan.alarms.judged import Judged, Span
+from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among, without
 from oddspan.alarms.revised import Cause
 from oddspan.alarms.warmth import LEAP, Warmth
 from oddspan.log.decision import Outlier, Ranges
@@ -33,13 +33,15 @@ DEPTH: Final = 5
 """So many thresholds into its crowd a home reaches. The last value before a listing is often at the edge."""
 MOST_HIDERS: Final = 20
 
-Hiding = Literal["moved", "joined", "hides", "unknown", "unwatched"]
+Hiding = Literal["moved", "joined", "hides", "unknown", "unsure", "unwatched"]
 WORDS: Final[dict[Hiding, str]] = {
     "moved": "no longer an outlier, because it now reads like {}; its own value has not come back",
     "joined": "no longer an outlier, because {} now read like it; its own value has not come back",
     "hides": "no outlier, but it has come to read like {}, and hides what is wrong with them",
     "unknown": "no longer an outlier, because it now reads like {}; no earlier value shows whether it belongs"
     " there, so reset the alarm if its value is right",
+    "unsure": "no longer an outlier, because it now reads like {}; the sensors round it have moved or are"
+    " missing, so nothing shows that it is back; reset the alarm if its value is right",
     "unwatched": "no longer an outlier, but the watch list has had no room to fetch its value; end a pin, or"
     " raise watched_sensors",
 }
@@ -73,8 +75,8 @@ class Home(Struct, omit_defaults=True):
     proved: bool = False
     sudden: bool = False
     """Nobody went missing as it became an outlier, so no return explains that."""
-    relieved: bool = False
-    """Its listings ended in the round in which missing sensors returned."""
+    returned: Ranges = field(default_factory=list)
+    """The sensors that `last` missed, and that were back in the round in which its listings ended."""
     cause: Cause | None = None
     """What a revision has changed that could end the alarm. A listing under the new terms takes it back."""
     vouched: float | None = None
@@ -113,7 +115,7 @@ class Home(Struct, omit_defaults=True):
         if crowd and crowd.gap(before) > LEAP * threshold:
             crowd = None
         if abs(value - before) >= LEAP * threshold:
-            edge = before
+            edge = median((*crowd, before)) if crowd else before
         elif crowd:  # It has crept out, so its last value was already on the way.
             edge = value + self.first.distance * (1 if value < median(crowd) else -1)
         else:  # It is the others that have left, and they may have been hiding it.
@@ -131,11 +133,11 @@ class Home(Struct, omit_defaults=True):
         self.vouched = None if proved else self.vouched
         self.proved |= proved
         self.unlisted, self.starved, self.away, self.hiding, self.hiders = 0, 0, None, None, []
-        self.relieved = self.hider = False
+        self.returned, self.hider = [], False
 
-    def see_unlisted(self, round: Judged, channel: int) -> None:
+    def see_unlisted(self, round: Judged) -> None:
         if not self.unlisted:
-            self.relieved = round.has_regained(self.last.missing, channel)
+            self.returned = without(self.last.missing, round.missing)
         self.unlisted += 1
         self.starved += 1
 
@@ -143,7 +145,7 @@ class Home(Struct, omit_defaults=True):
         return abs(self.place - place) <= SLACK * max(threshold, self.threshold)
 
     def holds(self, value: int, crowds: Sequence[Span], lone: Span | None, threshold: int) -> bool:
-        """Whether that value is at home. `lone` is the only crowd in its round."""
+        """Whether that value is at home, unless the shift is doubted. `lone` is the round's only crowd."""
         if self.span is None:
             return lone is not None and lone.gap(value) <= threshold
         if self.crowded and all(crowd.gap(value) > threshold for crowd in crowds):
@@ -154,21 +156,32 @@ class Home(Struct, omit_defaults=True):
             shifts.append(median((0, lone.low - self.crowd.low, lone.high - self.crowd.high)))
         return any(self.span.gap(value - each) <= SLACK * max(threshold, self.threshold) for each in shifts)
 
-    def is_excused(self, near: Sequence[Value], joined: bool, k: int, threshold: int) -> bool:
+    def is_excused(self, known: Value, round: Judged, crowds: Sequence[Span], joined: bool) -> bool:
         """Whether it lies where it was listed, which was only for want of sensors that are now back.
 
         `joined` says that another sensor is shown to have come to it from elsewhere.
         """
+        channel, threshold = round.channel(known.sensor), round.threshold(known.sensor)
         if self.span or not self.is_near(self.first.place, threshold):
             return False
-        reunited = sum(each.sensor in self.company for each in near) >= k
-        return reunited or (self.relieved and not (self.proved or self.sudden or joined))
+        near, k = [each.sensor for each in round.near(known)], round.site.channels[channel].k
+        if sum(each in self.company for each in near) >= k:
+            return True
+        if self.proved or self.sudden or joined:
+            return False
+        # The returns must make up its k neighbours. Those with no saved value count only in a sound crowd.
+        back = sum(is_among(each, self.returned) for each in near)
+        stayers = sum(not is_among(each, self.last.missing) for each in near)
+        if any(crowd.gap(known.value) < threshold for crowd in crowds):
+            saved = sum(is_among(each, self.returned) for each in round.values_by_channel[channel])
+            back += count_by_channel(round.site, self.returned)[channel] - saved
+        return stayers < k <= stayers + back
 
     def has_come(self, other: Value, threshold: int) -> bool:
         """Whether that sensor has moved here: it was heard in `last`, when only outliers could lie here."""
         place, distance, missing = self.last
         within = abs(other.value - self.warmth.shift - place) <= distance - LEAP * threshold
-        return within and not any(start <= other.sensor < stop for start, stop in missing)
+        return within and not is_among(other.sensor, missing)
 
     def why_hidden(self, lone: Span | None, threshold: int) -> Hiding:
         if abs(self.place - self.last.place) + LEAP * threshold <= self.last.distance:
@@ -178,7 +191,7 @@ class Home(Struct, omit_defaults=True):
     def is_astray(self, threshold: int) -> bool:
         """It is hidden, and not just in the crowd that was nearest, which an unknown home may be."""
         nearby = abs(self.place - self.first.place) <= self.first.distance + DEPTH * threshold
-        return bool(self.away) and not (self.span is None and nearby)
+        return bool(self.away) and not (self.hiding == "unsure" or (self.span is None and nearby))
 
     def forget(self, jump: float | None) -> None:
         """A revision has changed its own value, by `jump` if it is the same gauge."""

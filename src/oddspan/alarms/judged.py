@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +45,10 @@ class Judged:
     site: Site
     explain: Callable[[], Explanation]
     find_returns: Callable[[], Iterable[Return]]
+
+    @property
+    def has_verdict(self) -> bool:
+        return self.decision.status in ("complete", "partial")
 
     @cached_property
     def listed(self) -> dict[int, Outlier]:
@@ -116,13 +121,13 @@ class Judged:
         return not (self.has_regained(missing, channel) or self._has_more(self.missing, missing, channel))
 
     def _has_more(self, these: Ranges, those: Ranges, channel: int) -> bool:
-        def count(spans: Ranges) -> int:
-            return sum(int(np.count_nonzero(self.site.channel_of[a:b] == channel)) for a, b in spans)
-
-        return (both := ranges((), [*these, *those])) != those and count(both) > count(those)
+        return any((self.site.channel_of[a:b] == channel).any() for a, b in without(these, those))
 
     def hears_most(self, channel: int) -> bool:
-        return 2 * self.missing_by_channel[channel] < _sizes(self.site)[channel]
+        return 2 * self.missing_by_channel[channel] < self.size(channel)
+
+    def size(self, channel: int) -> int:
+        return _sizes(self.site)[channel]
 
     def crowds(self, channel: int, suspect: Container[int]) -> list[Span]:
         """Those of sound readings, in rising order.
@@ -149,6 +154,22 @@ class Judged:
                 count += before
             groups.append((low, band.high, count))
         return {Span(low, high): count for low, high, count in groups if count > settings.k}
+
+
+def is_among(sensor: int, sensors: Ranges) -> bool:
+    return any(start <= sensor < stop for start, stop in sensors)
+
+
+def without(these: Ranges, those: Ranges) -> Ranges:
+    left: Ranges = []
+    for start, stop in these:
+        edges = [start]
+        for a, b in islice(those, bisect(those, start, key=lambda each: each[1]), None):
+            if a >= stop:
+                break
+            edges += a, b
+        left += [(a, b) for a, b in zip(edges[::2], [*edges[1::2], stop], strict=True) if a < b]
+    return left
 
 
 def count_by_channel(site: Site, sensors: Ranges) -> list[int]:

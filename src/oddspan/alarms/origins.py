@@ -1,11 +1,12 @@
 """The evidence on which homes rest: sensors' earlier values, and their channels' crowds."""
 
-from collections.abc import Collection, Container
+from collections.abc import Callable, Collection, Container
 from typing import Final
 
 from msgspec import Struct, field
 
-from oddspan.alarms.judged import Judged, Span
+from oddspan.alarms.judged import Judged, Span, count_by_channel, without
+from oddspan.alarms.outline import FEW, Outline
 from oddspan.alarms.revised import Terms
 from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, Ranges
@@ -15,6 +16,8 @@ MEMORY_ROUNDS: Final = 120
 """For so long a saved value shows where its sensor belongs. In more, temperature could mislead."""
 WIDEST: Final = 10
 """In thresholds. To lie somewhere in a wider crowd does not show that a sensor is back."""
+_DEAD_ROUNDS: Final = 60
+"""A few sensors that have been missing for so long are taken for dead gauges, and not for a crowd."""
 _RECOUNT_ROUNDS: Final = 8
 _FRESH_ROUNDS: Final = 8
 """An older value cannot show that a sensor has not moved, as temperature may have made up for the move."""
@@ -29,24 +32,41 @@ class Origins(Struct, omit_defaults=True):
     """For the others, while relays count them in full, each crowd of the last round and its readings."""
     missing: Ranges = field(default_factory=list)
     """From the last round that had a verdict."""
+    outlines: dict[str, list[tuple[int, Outline]]] = field(default_factory=dict)
+    """For the channels not known to be plain, the crowds from each round on in which they changed."""
+    turn: int = 0
+    """Counts the verdicts, and begins again at `_DEAD_ROUNDS`."""
+    fitful: Ranges = field(default_factory=list)
+    """Those of `missing` that had a reading since it last began."""
+    dead: Ranges = field(default_factory=list)
+    presumed: dict[str, Ranges] = field(default_factory=dict)
+    """By channel, the dead without which it was found plain. That holds until one of them returns."""
 
-    def remember(self, round: Judged, suspect: Container[int]) -> None:
+    def remember(self, round: Judged, suspect: Container[int], outline: Callable[[int], Outline]) -> None:
         number = round.decision.round
         if not number % MEMORY_ROUNDS:
             self.recent = {s: known for s, known in self.recent.items() if known[0] >= number - MEMORY_ROUNDS}
         for sensor, known in round.values.items():
             if sensor not in suspect:
                 before = self.before(sensor, round)
+                if before is not None and _has_deserted(known, before, round):
+                    before = self.before_at_present_warmth(sensor, round, outline(round.channel(sensor)))
                 if before is None or not _has_deserted(known, before, round):
                     before = known.value
                 self.recent[sensor] = number, before
-        if round.decision.status not in ("complete", "partial"):
+        if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
         for index, channel in enumerate(round.site.channels):
             due = channel.name in counted or not number % _RECOUNT_ROUNDS
             if due and self.plain.get(channel.name) is False and (counts := _full_counts(round, index)):
                 self.counts[channel.name] = [*counts.items()]
+            if self.plain.get(channel.name) or not channel.threshold_steps:
+                self.outlines.pop(channel.name, None)
+            elif (now := outline(index)).crowds:
+                drawn = self.outlines.get(channel.name, [])
+                if not drawn or drawn[-1][1] != now:
+                    self.outlines[channel.name] = [*drawn[-MEMORY_ROUNDS:], (number, now)]
 
     def recall(self, round: Judged, suspect: Container[int]) -> None:
         for sensor, value in round.decision.earlier:
@@ -75,6 +95,19 @@ class Origins(Struct, omit_defaults=True):
         seen, value = self.recent.get(sensor, (0, None))
         return value if seen >= round.decision.round - MEMORY_ROUNDS else None
 
+    def before_at_present_warmth(self, sensor: int, round: Judged, now: Outline) -> float | None:
+        """`before`, moved as its crowd has moved since. Else another crowd may have taken its place."""
+        before, channel = self.before(sensor, round), round.site.channels[round.channel(sensor)]
+        if before is None:
+            return None
+        seen = self.recent[sensor][0]
+        drawn = [each for since, each in self.outlines.get(channel.name, ()) if since <= seen]
+        move = drawn[-1].move(before, now, channel.k, round.threshold(sensor)) if drawn else 0
+        if move is None:
+            return before if seen >= round.decision.round - _FRESH_ROUNDS else None
+        before += move if abs(move) > round.threshold(sensor) else 0
+        return None if drawn and _has_passed(before, sensor, drawn[-1], now, round) else before
+
     def company(self, sensor: int, round: Judged) -> list[int]:
         """The sensors that read like it when its earlier value was saved."""
         (seen, value), threshold = self.recent[sensor], round.threshold(sensor)
@@ -91,19 +124,36 @@ class Origins(Struct, omit_defaults=True):
         So only a channel without any suspect sensor gets another chance. `odd` are the suspects that
         make no crowd. The others may have been listed only because one of theirs was missing.
         """
-        if round.decision.status not in ("complete", "partial"):
+        if not round.has_verdict:
             return
+        self._follow_the_dead(round)
         for index, channel in enumerate(round.site.channels):
+            if round.has_regained(self.presumed.get(channel.name, []), index):
+                del self.plain[channel.name], self.presumed[channel.name]
             known = self.plain.get(channel.name)
             if known or (known is False and round.decision.round % MEMORY_ROUNDS):
                 continue
             if known is False and any(round.channel(sensor) == index for sensor in suspect):
                 continue
-            if not channel.threshold_steps or (spare := channel.k - round.missing_by_channel[index]) < 0:
+            dead = count_by_channel(round.site, self.dead)[index]
+            dead *= dead <= FEW * round.size(index)
+            if (
+                not channel.threshold_steps
+                or (spare := channel.k - round.missing_by_channel[index] + dead) < 0
+            ):
                 continue
             listed = round.decision.channels[index].threshold
             if round.bands(index) and (spare == channel.k or all(len(round.near(o)) < spare for o in listed)):
                 self.plain[channel.name] = len(round.crowds(index, odd)) == 1
+                if dead and self.plain[channel.name]:
+                    self.presumed[channel.name] = self.dead
+
+    def _follow_the_dead(self, round: Judged) -> None:
+        heard = without([(0, round.site.sensors)], round.missing)
+        absent = without(without(self.missing, self.fitful), heard)
+        self.dead = without(self.dead, heard) if self.turn else absent
+        self.fitful = without(round.missing, absent) if self.turn else []
+        self.turn = (self.turn + 1) % _DEAD_ROUNDS
 
     def lone_crowd(self, round: Judged, channel: int, crowds: list[Span]) -> Span | None:
         """The one in which all sound sensors of the channel belong, if the round shows such a crowd."""
@@ -119,7 +169,14 @@ class Origins(Struct, omit_defaults=True):
             for sensor, (seen, value) in self.recent.items()
             if (scale := scales.get(sensor))
         }
-        self.plain = {new: self.plain[old] for old, new in terms.kept_channels() if old in self.plain}
+        kept = [*terms.kept_channels()]
+        self.plain = {new: self.plain[old] for old, new in kept if old in self.plain}
+        self.presumed = {new: self.presumed[old] for old, new in kept if old in self.presumed}
+        self.outlines = {
+            new: [(since, each.scaled(scale)) for since, each in self.outlines[old]]
+            for new, (old, scale) in terms.kept_crowds.items()
+            if old in self.outlines
+        }
         self.counts = {name: [] for name in self.counts}
 
 
@@ -130,6 +187,13 @@ def _has_deserted(known: Value, before: float, round: Judged) -> bool:
         return False
     crowds = round.headcounts(round.channel(known.sensor), round.listed)
     return any(crowd.gap(before) <= threshold < crowd.gap(known.value) for crowd in crowds)
+
+
+def _has_passed(before: float, sensor: int, then: Outline, now: Outline, round: Judged) -> bool:
+    """Whether all that read like that have left too, though none went missing, as when a lorry has passed."""
+    reach, bands = LEAP * round.threshold(sensor), round.bands(round.channel(sensor))
+    crowded = any(not crowd.gap(before) for crowd in then.crowds) and now.missing <= then.missing
+    return crowded and all(Span(band.low, band.high).gap(before) > reach / 2 for band in bands)
 
 
 def _narrow(crowd: Span, round: Judged, channel: int) -> Span | None:

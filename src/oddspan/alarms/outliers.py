@@ -9,12 +9,12 @@ from msgspec import Struct, field
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.origins import Origins
+from oddspan.alarms.outline import Outline
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, ranges
 from oddspan.log.values import Value
-from oddspan.site.nearest import nearest
 
 STARVED_ROUNDS: Final = 60
 """An alarm that has awaited its value for so many rounds says so. The watch list has then had two turns."""
@@ -77,6 +77,8 @@ class Outliers(Episodic, tag=4):
     origins: Origins = field(default_factory=Origins)
     valued: bool = False
     """A round has saved values beside its lists. In a mesh that watches nobody, none ever will."""
+    spared: dict[int, list[int]] = field(default_factory=dict)
+    """By sensor whose alarm was reset, those that it read like. It is not accused of hiding them."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
@@ -95,26 +97,33 @@ class Outliers(Episodic, tag=4):
             found = round.crowds(channel, suspect)
             return found, self.origins.lone_crowd(round, channel, found)
 
+        def outline(channel: int) -> Outline:
+            return Outline.of(round, channel, crowds(channel)[0])
+
+        self.spared = {s: peers for s, peers in self.spared.items() if self._is_still_with(s, peers, round)}
         for sensor, outlier in round.listed.items():
             if sensor not in self.homes:
                 self._find_home(outlier, round, *crowds(round.channel(sensor)), round.proves(outlier))
         for sensor, home in self.homes.items():
-            neighbours = nearest(round.site, sensor) if round.decision.values else ()
-            home.warmth.follow(neighbours, round.values, suspect, round.threshold(sensor))
+            place = home.span.low if home.span else home.first.place
+            if round.has_verdict:
+                home.warmth.follow(sensor, round, suspect, place, outline(round.channel(sensor)))
+            else:
+                home.warmth.lapse()
             if sensor not in self.courses and (pending := round.listed.get(sensor)):
                 home.see_listed(pending, round.missing, round.proves(pending))
         wrong: dict[int, bool | None] = {}
         for sensor, home in list(self.homes.items()):
             if sensor not in judged or not (sensor in self.courses or home.hider):
                 continue
-            home.see_unlisted(round, round.channel(sensor))
+            home.see_unlisted(round)
             self.returns.pop(sensor, None)
             if known := round.values.get(sensor):
                 around = crowds(round.channel(sensor))
                 for hider in self._see_value(known, round, *around):
                     wrong |= self._accuse(hider, home, round, *around)
             wrong[sensor] = self._is_wrong(sensor, round)
-        self.origins.remember(round, self.homes)
+        self.origins.remember(round, self.homes, outline)
         return wrong
 
     def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
@@ -176,6 +185,9 @@ class Outliers(Episodic, tag=4):
     def reset(self, sensor: int) -> None:
         home = self.homes[sensor]
         home.vouched, home.away, home.starved = home.place, False, 0
+        value, reach = self.remarks[sensor].value, SLACK * home.threshold
+        alike = (s for s, each in self.remarks.items() if s != sensor and abs(each.value - value) <= reach)
+        self.spared[sensor] = sorted({*home.hiders, *alike})
 
     def carry_over(self, terms: Terms) -> None:
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
@@ -187,7 +199,7 @@ class Outliers(Episodic, tag=4):
                 del self.homes[sensor]
                 continue
             home.scale(scale := terms.scale(sensor))
-            home.warmth = home.warmth.revised(scale, terms.moved)
+            home.warmth = home.warmth.revised(scale, terms.moved, terms.keeps_crowds(sensor))
             home.last = home.last._replace(missing=ranges((), [*home.last.missing, *terms.moved.ranges]))
             if sensor in terms.moved:
                 home.forget(terms.jump(sensor))
@@ -219,7 +231,8 @@ class Outliers(Episodic, tag=4):
     def _find_home(
         self, first: Outlier, round: Judged, crowds: list[Span], lone: Span | None, proved: bool
     ) -> Home:
-        sensor, before = first.sensor, self.origins.before(first.sensor, round)
+        sensor, now = first.sensor, Outline.of(round, round.channel(first.sensor), crowds)
+        before = self.origins.before_at_present_warmth(sensor, round, now)
         home = self.homes[sensor] = Home.at(
             first.value, first.distance, round.missing, round.threshold(sensor)
         )
@@ -230,6 +243,12 @@ class Outliers(Episodic, tag=4):
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
+
+    def _is_still_with(self, sensor: int, peers: list[int], round: Judged) -> bool:
+        """Whether any of them is still suspect, and the round does not show that it has left them all."""
+        peers, known = [each for each in peers if each in self.homes], round.values.get(sensor)
+        near = {each.sensor for each in round.near(known)} if known else {*peers}
+        return any(each in near or each not in round.values for each in peers)
 
     def _hidden_one_leaps(self, round: Judged, channel: int) -> bool:
         """Then it may be that one which a crowd has lost."""
@@ -242,7 +261,7 @@ class Outliers(Episodic, tag=4):
     def _see_value(self, known: Value, round: Judged, crowds: list[Span], lone: Span | None) -> list[Value]:
         """Of a sensor that is not listed. Returns those that are shown to have come to hide it."""
         sensor, threshold = known.sensor, round.threshold(known.sensor)
-        home, near, channel = self.homes[sensor], round.near(known), round.channel(sensor)
+        home, near = self.homes[sensor], round.near(known)
         home.place, home.starved = known.value - home.warmth.shift, 0
         stayed = home.is_near(home.last.place, threshold)
         if not stayed:  # Its last listing shows nothing about another place, even if it should return.
@@ -256,15 +275,17 @@ class Outliers(Episodic, tag=4):
         if (outside := lone is not None and lone.gap(known.value) > (1 + LEAP) * threshold) and home.proved:
             come = near
         joined = any(each.sensor not in self.homes or self.homes[each.sensor].hider for each in come)
-        if not outside and home.is_excused(near, joined or hides, round.site.channels[channel].k, threshold):
+        if not outside and home.is_excused(known, round, crowds, joined or hides):
             home.vouched = home.first.place
-        home.away = not (self._is_let_off(sensor, round) or home.holds(known.value, crowds, lone, threshold))
-        home.hiding = "hides" if home.hider else "joined" if come else home.why_hidden(lone, threshold)
+        there = home.holds(known.value, crowds, lone, threshold)
+        home.away = not (self._is_let_off(sensor, round) or (there and not home.warmth.doubted))
+        hiding: Hiding = "joined" if come else home.why_hidden(lone, threshold)
+        home.hiding = "unsure" if there and home.away else "hides" if home.hider and stayed else hiding
         unheard = (each for each in home.hiders if stayed and each not in round.values)
         home.hiders = [*(each.sensor for each in near), *unheard][:MOST_HIDERS]
         if sensor in self.remarks:
             self.note_value(known, round)
-        return come if home.away else []
+        return come if home.away and not there else []
 
     def _hides_damage(self, known: Value, near: list[Value], crowds: list[Span], threshold: int) -> bool:
         """Whether it reads like proved damage and no sound crowd, which no return or threshold excuses."""
@@ -281,14 +302,15 @@ class Outliers(Episodic, tag=4):
             for band in round.bands(round.channel(known.sensor))
             for side in (-1, 1)
         )
-        if not home.hider and min(gaps, default=0) <= min(distance / 2, DEPTH * threshold):
+        told = home.warmth.told == round.decision.round
+        if told and not home.hider and min(gaps, default=0) <= min(distance / 2, DEPTH * threshold):
             yield from (each for each in near if home.has_come(each, threshold))
 
     def _accuse(
         self, hider: Value, hidden: Home, round: Judged, crowds: list[Span], lone: Span | None
     ) -> dict[int, bool]:
         sensor, home = hider.sensor, self.homes.get(hider.sensor)
-        if sensor in round.listed or sensor in self.courses or (home and home.hider):
+        if sensor in round.listed or sensor in self.courses or sensor in self.spared or (home and home.hider):
             return {}
         first = Outlier(sensor, hider.value, int(hidden.last.distance))
         home = home or self._find_home(first, round, crowds, lone, hidden.proved)
@@ -310,9 +332,13 @@ class Outliers(Episodic, tag=4):
     def _is_wrong(self, sensor: int, round: Judged) -> bool | None:
         home, watching = self.homes[sensor], self.valued and round.site.alarms.watched_sensors > 0
         if sensor not in self.courses:
-            hides = home.away and home.is_near(home.last.place, round.threshold(sensor))
+            hides = (
+                home.away
+                and home.hiding != "unsure"
+                and home.is_near(home.last.place, round.threshold(sensor))
+            )
             return bool(hides) if sensor in round.values or not watching else None
-        if not watching and home.hiding == "unknown":
+        if not watching and home.hiding in ("unknown", "unsure"):
             home.away = False
         if sensor in round.values:
             return home.away

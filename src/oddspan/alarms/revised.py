@@ -134,6 +134,29 @@ class Terms:
             if heir >= 0 and same and heir not in gained:
                 yield before.name, after.name
 
+    @cached_property
+    def kept_crowds(self) -> dict[str, tuple[str, float]]:
+        """By new name, the old name and the scale of each channel whose crowds lie where they did.
+
+        That is, no more than k sensors have come, gone, or been moved by over half a threshold.
+        """
+        old, new = self._sites
+        kept = {}
+        for index, (before, heir) in enumerate(zip(old.channels, self._heirs, strict=True)):
+            if heir < 0 or not (scale := _scale(before, after := new.channels[heir])):
+                continue
+            were, are = _members(old, index), _members(new, heir)
+            both = np.intersect1d(were, are, assume_unique=True)
+            jumps = abs(old.zeros(both) / before.resolution * scale - new.zeros(both) / after.resolution)
+            changed = len(were) + len(are) - 2 * len(both) + (2 * jumps > (after.threshold_steps or 1)).sum()
+            if changed <= after.k:
+                kept[after.name] = before.name, scale
+        return kept
+
+    def keeps_crowds(self, sensor: int) -> bool:
+        before, after = self._channels(sensor)
+        return after.name in self.kept_crowds and self.kept_crowds[after.name][0] == before.name
+
     def carry(self, course: Course, sensor: int) -> Course:
         """The sensor's course in the new steps."""
         if self.moves_value(sensor):
@@ -172,6 +195,11 @@ class Terms:
 
         old, new = self._sites
         return not np.array_equal(peers(old), peers(new))
+
+
+def _members(site: Site, channel: int) -> np.ndarray:
+    sensors = np.flatnonzero(site.channel_of == channel)
+    return np.compress(site.in_use(sensors), sensors)
 
 
 def _scale(before: Channel, after: Channel) -> float | None:
