@@ -1,0 +1,16 @@
+# Two mended gauges kept their alarms, with false reasons
+
+**Found by** a model testing the new alarm rules.
+
+**How it showed.** A gauge that failed just after a lorry was raised again when it was mended. A hanger that had hidden others before an
+upgrade was said to hide sound ones.
+
+**Cause.** The value under the lorry was taken for home. A hider kept its wording wherever it moved.
+
+**Fix and cost.** A value from a crowd that has since gone, with nobody missing, is no home. Both alarms now say that their home is unknown,
+and suggest a reset. Neither clears by itself, as nothing that was saved shows which crowd is its own.
+
+**Test.** `test_a_value_that_was_read_under_a_lorry_is_no_home`, `test_a_hanger_that_has_left_those_that_it_hid_is_not_said_to_hide_sound_ones`
+and two known issues in `tests/alarms/test_proof.py`.
+
+**Attempts that failed.** None.
