@@ -51,6 +51,15 @@ def test_gateways_that_could_take_over_from_each_other_keep_grown_trees_unless_d
     assert is_planned(site, "detector") == is_planned(Excerpt(site, 0, 1), "detector") == planned
 
 
+@pytest.mark.parametrize(
+    "mesh", [{"sensors": 840, "gateways": 2, "degree": 14}, {"sensors": 1000, "degree": 400}], ids=str
+)
+def test_small_meshes_that_take_over_from_each_other_and_very_dense_ones_keep_grown_trees(tmp_path, mesh):
+    random_site(tmp_path, "strip" if "gateways" in mesh else "disc", **mesh)
+    site = load_site(edit_site(tmp_path, tmp_path, links=with_losses(0.01, 0.1, 0.4)))
+    assert not is_planned(site, "detector")
+
+
 def test_a_revision_never_changes_the_choice(tmp_path):
     random_site(tmp_path, "disc", 1200, degree=14)
     edit_site(tmp_path, tmp_path / "revisions/2", links=with_losses(0.01, 0.1, 0.4))

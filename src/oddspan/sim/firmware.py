@@ -16,7 +16,9 @@ _LARGE_SENSORS: Final = 1000
 """From so many on, grown trees on uneven links miss both the fifth of raw and the three years."""
 _DEEP_HOPS: Final = 9
 _DEEP_SENSORS: Final = 400
-"""At that depth they also lose readings, with so many for each gateway."""
+"""At that depth they also lose readings, from so many on."""
+_DENSE_LINKS: Final = 200
+"""Where the median sensor has more, the planned mesh covers less than grown trees do."""
 
 
 def is_planned(site: Site, protocol: Protocol) -> bool:
@@ -24,8 +26,9 @@ def is_planned(site: Site, protocol: Protocol) -> bool:
     if protocol != "detector":
         return protocol == "planned"
     site = (site.whole if isinstance(site, Excerpt) else site).lineage()[0]
-    deep = site.sensors >= _DEEP_SENSORS * site.gateways and site.extent.hops >= _DEEP_HOPS
-    return (deep or (site.gateways == 1 and site.sensors >= _LARGE_SENSORS)) and _is_uneven(site)
+    large = site.sensors >= _LARGE_SENSORS * site.gateways
+    deep = site.sensors >= _DEEP_SENSORS and site.extent.hops >= _DEEP_HOPS
+    return ((large or deep) if site.gateways == 1 else (large and deep)) and _is_uneven(site)
 
 
 def _is_uneven(site: Site) -> bool:
@@ -37,7 +40,9 @@ def _is_uneven(site: Site) -> bool:
     ends, degree = np.unique(np.concatenate([a, b]), return_counts=True)
     usual_loss, poor_loss = np.percentile(loss, [50, 80])
     usual, hub = np.percentile(degree[np.isin(ends, nodes[nodes < site.sensors])], [50, 99])
-    return bool(poor_loss - usual_loss >= _LOSS_SPREAD or hub >= _HUB_LINKS * usual)
+    return bool(
+        usual <= _DENSE_LINKS and (poor_loss - usual_loss >= _LOSS_SPREAD or hub >= _HUB_LINKS * usual)
+    )
 
 
 def firmware_note(site: Site, protocol: Protocol = "detector") -> list[str]:
