@@ -4,6 +4,7 @@ import pytest
 
 from harness.sites import write_site
 from oddspan.net.health import Gauge, HostHealth, median_radio_uc, single_parents
+from oddspan.net.life import ChargeRecord
 
 
 def test_a_sensor_with_one_way_towards_the_gateway_is_named(tmp_path):
@@ -68,3 +69,12 @@ def test_the_share_of_raw_leaves_out_a_restart_and_outlasts_a_revision():
     revised.take_over(gauge)
     report = revised.report(110, 220, 1000, charge_uc, charge_uc)
     assert report.air_bytes_total / report.raw_bytes_total == pytest.approx(0.12)
+
+
+def test_an_added_sensor_is_taken_for_one_that_there_is():
+    """Each of the others has had one dear round, and no two the same."""
+    record = ChargeRecord(40)
+    for dear in np.eye(40):
+        record.add(100 + 1e6 * dear, 200 + 1e6 * dear)
+    record.grow(41)
+    assert record.mean_uc() == pytest.approx([100] * 41)

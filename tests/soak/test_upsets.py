@@ -6,6 +6,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.log.stations import BrokenPromise
 from harness.soak.revisions import Plan
 from harness.soak.simulation import simulate
@@ -66,3 +67,13 @@ def test_a_cut_off_host_is_not_heard_while_it_reads_by_other_settings():
         with patch.object(Marks, "admit", lambda *_: []), pytest.raises(BrokenPromise, match=WRONG):
             for seed in range(4):
                 simulate(seed, **fixed)
+
+
+@known_issue("not traced", BrokenPromise)
+def test_every_sensor_is_back_after_a_resurvey_among_faults():
+    assert simulate(710138, revisions=3, **EVERYTHING).statuses["complete"]
+
+
+@known_issue("a station that has gone on to a revision refuses earlier rounds under it", BrokenPromise)
+def test_a_refusal_never_names_a_revision_that_was_not_yet_due():
+    assert simulate(710318, revisions=3, **EVERYTHING).statuses["complete"]

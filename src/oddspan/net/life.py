@@ -99,9 +99,12 @@ class ChargeRecord:
 
     def grow(self, sensors: int) -> None:
         """To so many. The new ones count as having spent what the median sensor has."""
-        more = (0, sensors - len(self._live))
+        more, middle = (0, sensors - len(self._live)), len(self._live) // 2
+        median = np.argsort(self.mean_uc())[middle : middle + 1]
         self._dearest_uc, self._stretches_uc = (
-            np.pad(each, ((0, 0), more), "median" if each.size else "constant")
+            np.hstack([each, each[:, median].repeat(more[1], 1)])
+            if each.size
+            else np.pad(each, ((0, 0), more))
             for each in (self._dearest_uc, self._stretches_uc)
         )
         self._rest_uc, self._live = np.pad(self._rest_uc, more), np.pad(self._live, more)
