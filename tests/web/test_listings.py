@@ -5,6 +5,7 @@ import sys
 import pytest
 
 import oddspan
+from harness.known import known_issue
 from harness.sites import with_cells
 from harness.web.helpers import http, without
 from oddspan import client
@@ -61,6 +62,15 @@ def test_a_revision_counts_all_the_alarms_that_it_ended_and_names_retired_sensor
     revision = get(cluster, "revisions").json()[1]
     assert revision["ended_count"] == 3
     assert revision["ended_sensors"] == {"outlier-1-2": "S1", "outlier-2-2": "S2"}
+
+
+@known_issue("a pin goes by the revision of the last round")
+def test_a_sensor_that_is_added_again_can_be_pinned_at_once(cluster):
+    first = cluster.history.revisions[0].files
+    cluster.edit(**without("S1"))
+    cluster.save()
+    cluster.revise(first, "")
+    assert "retired" not in post(cluster, "sensor/pin", name="S1").text
 
 
 def test_works_on_a_retired_sensor_are_refused(cluster):
