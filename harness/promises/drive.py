@@ -340,6 +340,8 @@ def restore(d):
             d.replace_station(station, "--accept-loss")
             d.start(station)
         _wait("the stations did not all save again", d.all_save)
+        # The checker counts rounds from the last that was served, and the new clients start at round 0.
+        time.sleep(CALM_S)
     d.settle(5)
     d.reviser.propose(0, *d.reviser.draft(reviser.threshold, d.reviser.add_sensors))
     d.settle(12)
