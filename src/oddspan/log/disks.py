@@ -3,9 +3,9 @@
 `replace-station` gives a station's new disk the next *number*. A disk with an earlier one is never heard
 again, as it could hold rounds whose loss was accepted.
 
-A station that starts with lost data may also have left a disk behind, in a machine that will wake up. But
-that disk may be put back, too. So it only makes the next *claim*, and a station with an earlier claim has no
-vote until it has made a later one, and caught up.
+Any station that starts may have left a disk behind, in a machine that will wake up. But that disk may be put
+back, too. So each start only makes the next *claim*, and a station with an earlier claim has no vote until it
+has made a later one, and caught up.
 
 Every station keeps the highest that it has heard of, and a new disk votes only once all have answered it so.
 """
@@ -30,10 +30,15 @@ class Disks(Struct, frozen=True, array_like=True):
     """By station, where it is not 0."""
     claim: Claim = Claim()
     claims: dict[str, Claim] = {}
+    renewed: int | None = None
+    """The last start in which this disk had lost data."""
+    spared: dict[str, tuple[Count, int]] = {}
+    """By station: a number, and the `renewed` of the disk it is for, which may catch up before it hears."""
 
     def outdates(self, name: str, theirs: "Disks") -> bool:
         """Whether that disk of this station is known to have been replaced."""
-        return theirs.own < self.latest.get(name, 0)
+        latest = self.latest.get(name, 0)
+        return theirs.own < latest and self.spared.get(name) != (latest, theirs.renewed)
 
     def outbids(self, name: str, theirs: "Disks") -> bool:
         """Whether another disk of this station is known to have made a later claim than that one."""
@@ -43,11 +48,12 @@ class Disks(Struct, frozen=True, array_like=True):
         return theirs.claim == self.claims.get(name, Claim())
 
     def merged(self, *others: "Disks") -> "Disks":
-        latest, claims = dict(self.latest), dict(self.claims)
+        latest, claims, spared = dict(self.latest), dict(self.claims), dict(self.spared)
         for other in others:
             latest |= {name: max(each, latest.get(name, each)) for name, each in other.latest.items()}
             claims |= {name: max(each, claims.get(name, each)) for name, each in other.claims.items()}
-        return structs.replace(self, latest=latest, claims=claims)
+            spared |= {name: max(each, spared.get(name, each)) for name, each in other.spared.items()}
+        return structs.replace(self, latest=latest, claims=claims, spared=spared)
 
     def adopted_by(self, name: str) -> "Disks":
         """An empty disk or a backup says that it has lost data, so it may be any station's present one."""
@@ -56,6 +62,10 @@ class Disks(Struct, frozen=True, array_like=True):
     def claimed_by(self, name: str, start: int) -> "Disks":
         claim = Claim(self.claims.get(name, Claim()).turn + 1, start)
         return structs.replace(self, claim=claim, claims=self.claims | {name: claim})
+
+    def sparing(self, starts: dict[str, int]) -> "Disks":
+        spared = {name: (self.latest[name], start) for name, start in starts.items()}
+        return structs.replace(self, spared=self.spared | spared)
 
     def replacing(self, *names: str) -> "Disks":
         return structs.replace(

@@ -347,6 +347,8 @@ class ReplicaNode:
             return
         self._election.hear(peer, self._intake.vetted(beat, replica.state.saved.rounds), now_s)
         answers = beat.disks.confirms(self.status.name, self._disks)
+        if beat.stalled and replica.state.lost and len(replica.peers) > 1 and not replica.answers:
+            answers = False  # It may forget the claim, so a station that has stored it must answer first.
         replica.receive(peer, beat.report if answers else structs.replace(beat.report, echo=None))
         if beat.sighting:
             self._calendar.sight(self._names[peer], beat.sighting)
@@ -365,8 +367,8 @@ class ReplicaNode:
     def _compare_disks(self, theirs: Disks) -> None:
         replica, name, disks = self._replica, self.status.name, self._disks.merged(theirs)
         if replica.state.lost:
-            disks = disks.adopted_by(name)
-        unclaimed = disks.outbids(name, disks) or (replica.state.lost and disks.claim.start != replica.start)
+            disks = structs.replace(disks.adopted_by(name), renewed=replica.start)
+        unclaimed = disks.outbids(name, disks) or disks.claim.start != replica.start
         if unclaimed and not disks.outdates(name, disks):
             if replica.role is not Role.RECOVERING:
                 log.error("this station has since been started on another folder; it must catch up again")

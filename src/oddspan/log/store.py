@@ -234,6 +234,8 @@ class Store(Reader):
     _left: Footprint | None = None
     """Its files after it last used them."""
     _confirmed: Write = Write(None, State())
+    _voted: Write = Write(None, State())
+    """The last that it confirmed while it had not lost data. Anything since was a mere copy."""
     _suspect = False
     """Something else has written to its files."""
     _peeked: tuple[Identity | None, State] | None = None
@@ -299,7 +301,7 @@ class Store(Reader):
             self._commit(write)
         finally:
             self.check_in_place(written=True)
-        self._confirmed = Write(write.identity, write.state)
+        self._confirm(write.identity, write.state)
         self.emptied_records |= any(map(is_placeholder, (*write.records, *write.mended)))
 
     def check_in_place(self, written: bool = False) -> None:
@@ -346,10 +348,15 @@ class Store(Reader):
         """Holds what was found against what it held before."""
         was = self._confirmed
         self.exchanged |= bool(was.identity) and (identity, state.saved) != (was.identity, was.state.saved)
-        if identity == was.identity and _progress(state) < _progress(was.state):
+        if identity == self._voted.identity and _progress(state) < _progress(self._voted.state):
             return identity, structs.replace(state, lost=True)
-        self._confirmed = Write(identity, state)
+        self._confirm(identity, state)
         return identity, state
+
+    def _confirm(self, identity: Identity | None, state: State) -> None:
+        self._confirmed = Write(identity, state)
+        if not state.lost:
+            self._voted = self._confirmed
 
     def _commit(self, write: Write) -> None:
         with translated(), self._transaction() as db:

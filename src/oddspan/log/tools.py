@@ -112,6 +112,9 @@ def backup(folder: Path, target: Path, progress: Progress = lambda done, total: 
         copy = Path(partial, FILE)
         with closing(connect(copy, "rwc")) as db:
             with reading(folder / FILE) as source:
+                # A read gives up on a locked file, whereas the copy would wait for ever.
+                source.execute("BEGIN")
+                source.execute("SELECT 1 FROM sqlite_master").fetchall()
                 source.backup(db)
             _seal(db, folder / FILE)
         findings = verify(copy.parent, progress)
@@ -187,6 +190,7 @@ def prepare_replacement(
             state = salvage.state
         (name,) = set(stations).difference(survivors)
         disks = disks.replacing(name, *lost).adopted_by(name).claimed_by(name, 0)
+        disks = disks.sparing({each: survivors[each].report.start for each in lost})
         store.write(Write(identity, structs.replace(state, lost=not lost), disks=disks))
         return found
 

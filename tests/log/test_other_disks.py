@@ -1,0 +1,158 @@
+"""Stations on copies, snapshots and late disks, and what is known to go wrong after an accepted loss."""
+
+import shutil
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+from harness.known import known_issue
+from harness.log.disk import FakeDisk
+from harness.log.stations import Machine, Stations
+from harness.log.workload import Rounds
+from oddspan.log.disks import Disks
+from oddspan.log.record import Tip, is_placeholder
+from oddspan.log.replica import State
+from oddspan.log.store import DisplacedStoreError, Reader, Store, StoreError, Write, initialise
+from oddspan.log.tools import backup
+from tests.log import test_replacement
+from tests.log.test_replacement import goes_on, lose, replace
+from tests.log.test_store import IDENTITY, execute
+
+cluster = test_replacement.cluster
+
+
+def running():
+    stations = Stations()
+    stations.run(3, rounds := Rounds(stations, 0.1))
+    return stations, rounds
+
+
+def test_a_survivor_that_catches_up_before_the_replacement_starts_is_kept(cluster, tmp_path):
+    stations, rounds = cluster("abc")
+    stations.run(1)
+    lose(stations, tmp_path, "b")
+    stations.cuts = {("a", "b"), ("b", "a")}
+    stations.start("b")
+    stations.run(6)
+    lose(stations, tmp_path, "c")
+    assert replace(stations, tmp_path, "c", accept_loss=True)
+    stations.cuts = set()
+    stations.run(5, rounds)
+    assert stations.status("b").serving
+    assert goes_on(stations, rounds)
+    stations.kill("b")
+    assert goes_on(stations, rounds)
+
+
+@pytest.mark.parametrize(("source", "name"), ["ba", "bc", "cb"])
+def test_a_station_starts_on_a_copy_of_the_folder_of_another(cluster, tmp_path, source, name):
+    stations, rounds = cluster("abc")
+    stations.kill(source)
+    lose(stations, tmp_path, name)
+    shutil.copytree(tmp_path / source, tmp_path / name)
+    assert goes_on(stations, rounds)
+
+
+def move(stations, snapshot):
+    """Starts a on another machine, and returns the first, which is only paused."""
+    first, disk = stations.machines["a"], FakeDisk()
+    stations._check_copies = lambda: None  # It counts one disk a station.
+    if snapshot:
+        disk.restore(first.disk.synced)
+    disk.ever_synced = set(first.disk.ever_synced)
+    stations.machines["a"] = Machine(disk)
+    stations.lost.add("a")
+    stations.start("a")
+    stations.run(3)
+    return first
+
+
+def test_a_paused_station_is_not_heard_beside_its_snapshot():
+    stations, _ = running()
+    first = move(stations, snapshot=True)
+    assert stations.status("a").serving
+    stations.machines["a"] = first
+    stations.isolate("c")
+    note = stations.submit("b", "id")
+    stations.run(6)
+    assert not note.done() and not stations.status("b").pair
+
+
+@pytest.mark.parametrize(
+    "snapshot", [False, pytest.param(True, marks=known_issue("full disks forget that a station has moved"))]
+)
+def test_a_moved_station_votes_only_once_another_has_stored_its_claim(snapshot):
+    stations, rounds = running()
+    disks = [stations.machines[name].disk for name in "bc"]
+    for disk in disks:
+        disk.full = True
+    stations.run(2, rounds)
+    first = move(stations, snapshot)
+    stored = any(disk.synced.disks.outbids("a", first.disk.synced.disks) for disk in disks)
+    assert stored or not stations.status("a").serving
+    disks[0].full = False
+    stations.run(5)
+    assert stations.status("a").serving
+
+
+def test_a_disk_that_is_mounted_over_a_mere_copy_has_not_lost_data(tmp_path):
+    initialise(tmp_path / "disk", IDENTITY)
+    with closing(Store(tmp_path / "folder")) as store:
+        store.open()
+        store.write(Write(IDENTITY, State(5, Tip.origin(IDENTITY), lost=True)))
+        (tmp_path / "folder").rename(tmp_path / "hidden")
+        (tmp_path / "disk").rename(tmp_path / "folder")
+        with pytest.raises(DisplacedStoreError):
+            store.check_in_place()
+        assert not store.open()[1].lost
+
+
+def test_a_backup_of_a_locked_store_refuses(tmp_path):
+    initialise(tmp_path / "a", IDENTITY)
+    with closing(Store(tmp_path / "a")) as store:
+        store.peek()
+        command = sys.executable, "-m", "oddspan", "backup", tmp_path / "a", tmp_path / "copy"
+        done = subprocess.run(command, capture_output=True, text=True, timeout=40)
+    assert done.returncode == 2 and "locked" in done.stderr
+
+
+@known_issue("a rebuild from a backup gives out a disk's number again")
+def test_a_disk_from_before_a_rebuild_is_outdated():
+    backed_up = Disks()
+    old = backed_up.replacing("a").adopted_by("a").claimed_by("a", 1)
+    rebuilt = backed_up.replacing("a").adopted_by("a").claimed_by("a", 2)
+    assert rebuilt.outdates("a", old)
+
+
+def give_up(stations, tmp_path, table, number):
+    lose(stations, tmp_path, "b")
+    stations.run(0.1)
+    execute(tmp_path / "a", f"UPDATE {table} SET body = x'00', digest = x'01' WHERE number = {number}")
+    replace(stations, tmp_path, "b", accept_loss=True)
+
+
+@known_issue("a placeholder is not mended from a backup that is restored later")
+def test_stations_agree_on_a_round_that_was_given_up_and_is_in_a_restored_backup(cluster, tmp_path):
+    stations, rounds = cluster("ab")
+    backup(tmp_path / "a", tmp_path / "copy")
+    give_up(stations, tmp_path, "rounds", 5)
+    stations.rounds = Reader(tmp_path / "b").rounds(0, 999)
+    stations.heal()
+    stations.run(4, rounds)
+    stations.kill("b")
+    shutil.rmtree(tmp_path / "b")
+    (tmp_path / "copy").rename(tmp_path / "b")
+    stations.rounds[5:6] = Reader(tmp_path / "b").rounds(5, 1)
+    stations.heal()
+    stations.run(6, rounds)
+    assert len({is_placeholder(Reader(tmp_path / name).rounds(5, 1)[0]) for name in "ab"}) == 1
+
+
+@known_issue("a station that started on a full disk locks its store", raises=StoreError)
+def test_a_store_that_was_opened_on_a_full_disk_can_be_read(tmp_path):
+    initialise(tmp_path, IDENTITY)
+    with closing(Store(tmp_path)) as store:
+        store.peek()
+        assert Reader(tmp_path).head()[0] == IDENTITY
