@@ -27,17 +27,18 @@ def crowds(sensors, rounds, deck=DECK):
     return np.rint(levels + dice.normal(0, 5, (rounds, sensors)))
 
 
-def decisions_of(folder, rows):
+def decisions_of(folder, rows, protocol="detector"):
     site = random_site(folder, sensors=rows.shape[1], readings=rows, channels=CHANNELS)
-    return site, [Decision.decode(each.encode()) for each in played(site).decisions]
+    return site, [Decision.decode(each.encode()) for each in played(site, protocol=protocol).decisions]
 
 
+@pytest.mark.parametrize("protocol", ["detector", "planned"])
 @pytest.mark.parametrize("sensors", [300, 1200])
-def test_of_two_hangers_that_fall_to_beside_the_deck_the_mended_one_clears(tmp_path, sensors):
+def test_of_two_hangers_that_fall_to_beside_the_deck_the_mended_one_clears(tmp_path, sensors, protocol):
     rows = crowds(sensors, 30)
     rows[:, [MENDED, SNAPPED]] = HANGER
     rows[8:15, [MENDED, SNAPPED]], rows[15:, SNAPPED] = [2500, 3000], DECK
-    (site, decisions), tracker = decisions_of(tmp_path, rows), Tracker()
+    (site, decisions), tracker = decisions_of(tmp_path, rows, protocol), Tracker()
     cleared = [alarm.sensor for each in decisions for alarm in tracker.take(each, site).cleared]
     assert (cleared, {s: each.hiding for s, each in tracker.outliers.remarks.items()}) == (
         [MENDED],

@@ -77,6 +77,8 @@ class _Round:
         self.exclude: dict[int, set[int]] = defaultdict(set)
         self.fetched = False
         """It has asked for watched values that the plan lacked."""
+        self.settled: Evaluation | None = None
+        """The verdict from before it asked, if no time was left to settle a new doubt."""
 
 
 class Conductor:
@@ -107,8 +109,8 @@ class Conductor:
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
         self._planner = self._strategy.planner(self._channels)
         self.watcher = watcher
-        self._recalls = settings.protocol == "detector"
-        """No other firmware keeps earlier readings."""
+        self._recalls = settings.protocol in ("detector", "planned")
+        """No baseline keeps earlier readings."""
         self._inherit = True
         self._standing = b""
         """The plan of the last Finish. A late gateway gets it too, even if a review has made another."""
@@ -305,6 +307,8 @@ class Conductor:
         this.slot = self._next_slot()
         alive = self._up - {gateway for gateway in this.late if self._overdue(gateway)}
         evaluation = this.evaluator.best(this.queries, reports, alive)
+        if this.settled:
+            evaluation = max(evaluation or this.settled, this.settled, key=lambda each: each.rank(alive))
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if evaluation and not evaluation.reached:
             outdated = any(answer.outdated for answer in evaluation.answers.values())
@@ -413,15 +417,18 @@ class Conductor:
     def _fetch_values(self, evaluation: Evaluation, audience: Audience) -> set[int]:
         """The gateways that have a watched value which no query asked for, or an outlier's earlier one.
 
-        A pass can lose readings and so reopen the verdict. There must be time left to settle that.
+        A pass can lose readings and so reopen the verdict. There must be time left to settle that, except
+        for an earlier value, which no later round can fetch. The verdict from before then stands in reserve.
         """
         this, coverage = self._round, evaluation.coverage
-        if not self.watcher or this.fetched or audience.passes_left < 2:
+        if not self.watcher or this.fetched:
             return set()
         absent = [*coverage.unreached, *coverage.no_reading]
         lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
         recall = self.watcher.recall
         earlier = recall.wanted(this.number, evaluation.scenes, coverage.unreached) if self._recalls else []
+        if audience.passes_left < 2 and not earlier:
+            return set()
         homes = set(self._roster.home[[*lacking, *earlier]].tolist())
         holders = {
             gateway
@@ -433,6 +440,7 @@ class Conductor:
                 [*this.queries, self.watcher.query_for(lacking, earlier).encode()],
                 True,
             )
+            this.settled = evaluation if audience.passes_left < 2 else None
         return holders
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:

@@ -11,9 +11,9 @@ from typing import Final, Protocol
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
-from oddspan.detect.watch import EARLIER
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
+from oddspan.mesh.collect.earlier import recalled
 from oddspan.mesh.collect.messages import (
     Call,
     Contributors,
@@ -216,18 +216,7 @@ class Relay:
         self.named = {key: self.kept.pop(key) for key in list(self.kept) if key % count == note}
 
     def recalled(self, queries: list[bytes]) -> Values:
-        """The earlier readings that these queries watch, under their numbers there."""
-        if not self.earlier:
-            return {}
-        count, lanes = self.kinds.count, (lane for query in queries for lane in Query.decode(query).lanes)
-        wanted = (lane.watch for lane in lanes if lane.watch and lane.watch[-1][0] >= EARLIER)
-        keys = (
-            each * count + kind
-            for watch in wanted
-            for each, _ in watch
-            for kind in range(self.kinds.channels)
-        )
-        return {key: self.earlier[own] for key in keys if (own := key - EARLIER * count) in self.earlier}
+        return recalled(self.earlier, queries, self.kinds)
 
     def merged(self, queries: list[bytes] | None) -> tuple[Report, list[list[bytes]]]:
         """Its report, less the summaries, and the children's summaries that belong in it.
