@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from harness.scenes import played
+from harness.scenes import event, played
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.detect.query import Lane, Query
@@ -44,6 +44,15 @@ def test_of_two_hangers_that_fall_to_beside_the_deck_the_mended_one_clears(tmp_p
         [MENDED],
         {SNAPPED: "moved"},
     )
+
+
+def test_a_last_pass_for_earlier_values_that_loses_readings_costs_the_verdict_none(tmp_path):
+    rows = crowds(300, 10)
+    rows[:, MENDED], rows[8:, MENDED] = HANGER, 2500
+    site = random_site(tmp_path, sensors=300, readings=rows, channels=CHANNELS, loss=0.25)
+    deaths = (event(site, 8, 12, "sensor_off", sensor) for sensor in range(200, 300))
+    decision = played(site, *deaths, protocol="planned").decisions[8]
+    assert (decision.status, decision.covered) == ("complete", 300)
 
 
 def test_nobody_is_asked_in_a_channel_of_one_narrow_crowd(tmp_path):
