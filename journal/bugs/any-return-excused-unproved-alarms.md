@@ -6,9 +6,10 @@
 
 **Cause.** Dead gauges keep every listing unproved, and any return excused an unproved listing, whatever the sensor read.
 
-**Fix and cost.** The returns must make up its k neighbours. One with no saved value counts only if a sound crowd lies there. A small crowd
+**Fix and cost.** The returns must make up its k neighbours. One with no saved value counts only if a sound crowd lies there. Outside such a crowd, one of
+them must have gone missing just as it was first listed. A small crowd
 whose returning member's value is not saved waits for it, or for a reset.
 
 **Test.** `test_a_sensor_that_returns_elsewhere_excuses_no_hanger_though_dead_gauges_leave_it_unproved` in `tests/alarms/test_proof.py`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** Counting the returns alone failed 1 of 1,500 seeds, in which the sixth hanger went missing and came back slack.

@@ -27,7 +27,7 @@ def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is
     assert list(DamagedSite(tmp_path, seed).play()) == []
 
 
-@pytest.mark.parametrize("seed", [1, 12, 35, 38, 50, 52, 60, 92, 96, 122, 139, 156, 187, 306, 368, 369])
+@pytest.mark.parametrize("seed", [1, 12, 35, 38, 50, 52, 60, 92, 96, 122, 139, 156, 187, 306, 368, 369, 5261])
 def test_nor_do_loads_warm_outages_dead_gauges_and_resets_clear_an_alarm_or_make_one_up(tmp_path, seed):
     assert list(HarshSite(tmp_path, seed).play()) == []
 
@@ -187,6 +187,12 @@ def test_a_sensor_that_returns_elsewhere_excuses_no_hanger_though_dead_gauges_le
     rows = with_dead_gauges(50)
     rows[:, FIVE], rows[20:, SLACK], rows[19, 25] = 5550, 5550, np.nan
     assert Played(tmp_path, rows, named=named).cleared == {}
+
+
+def test_a_sixth_hanger_that_comes_back_slack_excuses_none_that_failed_before_it_went_missing(tmp_path):
+    rows = with_dead_gauges(50)
+    rows[5:, FIVE], rows[10:20, SLACK], rows[20:, SLACK], rows[5, 25] = 4500, np.nan, 4500, np.nan
+    assert Played(tmp_path, rows, named=[SLACK]).cleared.keys().isdisjoint(FIVE)
 
 
 def test_gauges_that_stay_dead_keep_no_alarm_of_a_lone_crowd_from_clearing(tmp_path):

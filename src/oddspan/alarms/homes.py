@@ -75,6 +75,8 @@ class Home(Struct, omit_defaults=True):
     proved: bool = False
     sudden: bool = False
     """Nobody went missing as it became an outlier, so no return explains that."""
+    lost: Ranges = field(default_factory=list)
+    """Those whose absence may have made it an outlier in the first place."""
     returned: Ranges = field(default_factory=list)
     """The sensors that `last` missed, and that were back in the round in which its listings ended."""
     cause: Cause | None = None
@@ -175,6 +177,8 @@ class Home(Struct, omit_defaults=True):
         if any(crowd.gap(known.value) < threshold for crowd in crowds):
             saved = sum(is_among(each, self.returned) for each in round.values_by_channel[channel])
             back += count_by_channel(round.site, self.returned)[channel] - saved
+        elif not any(is_among(each, self.lost) for each in near):
+            return False
         return stayers < k <= stayers + back
 
     def has_come(self, other: Value, threshold: int) -> bool:

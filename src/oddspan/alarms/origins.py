@@ -5,7 +5,7 @@ from typing import Final
 
 from msgspec import Struct, field
 
-from oddspan.alarms.judged import Judged, Span, count_by_channel, without
+from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among, without
 from oddspan.alarms.outline import FEW, Outline
 from oddspan.alarms.revised import Terms
 from oddspan.alarms.warmth import LEAP
@@ -90,6 +90,10 @@ class Origins(Struct, omit_defaults=True):
         """Whether it has come to lie far from the others with no change in who is missing."""
         far = first.distance >= LEAP * round.threshold(first.sensor)
         return far and round.lacks_the_same(self.missing, round.channel(first.sensor))
+
+    def lost(self, sensor: int, round: Judged) -> Ranges:
+        """Who has gone missing since the last verdict or, if that did not judge the sensor, all that are."""
+        return round.missing if is_among(sensor, self.missing) else without(round.missing, self.missing)
 
     def before(self, sensor: int, round: Judged) -> float | None:
         seen, value = self.recent.get(sensor, (0, None))

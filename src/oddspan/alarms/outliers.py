@@ -239,7 +239,7 @@ class Outliers(Episodic, tag=4):
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
         left = self.origins.left(round, round.channel(sensor)) if telling else None
         home.find(before, crowds, lone if proved else None, left if proved else None)
-        home.sudden = self.origins.is_sudden(first, round)
+        home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
