@@ -14,4 +14,5 @@ has several crowds, which slows a rebuild.
 **Test.** `test_a_shift_that_puts_the_deck_where_the_hangers_were_clears_only_the_mended`, and the seeds of `HarshSite`, in `tests/alarms/test_proof.py`.
 
 **Attempts that failed.** Asking the crowds only when no neighbour was trusted failed 17 of 400 seeds. In several a load brought snapped neighbours back to
-their old readings. In others the end of a load was taken for a sensor's leap into another crowd.
+their old readings. In others the end of a load was taken for a sensor's leap into another crowd. Six more of 600 then showed crowds paired wrongly, with
+many sensors missing or a crowd of damage close by. Those seeds are in the test.

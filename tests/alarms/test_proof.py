@@ -27,7 +27,36 @@ def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is
     assert list(DamagedSite(tmp_path, seed).play()) == []
 
 
-@pytest.mark.parametrize("seed", [1, 12, 35, 38, 50, 52, 60, 92, 96, 122, 139, 156, 187, 306, 368, 369, 5261])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        1,
+        12,
+        35,
+        38,
+        50,
+        52,
+        60,
+        92,
+        96,
+        122,
+        139,
+        156,
+        187,
+        306,
+        368,
+        369,
+        5261,
+        6005,
+        6187,
+        6292,
+        6517,
+        6530,
+        6559,
+        7626,
+        7658,
+    ],
+)
 def test_nor_do_loads_warm_outages_dead_gauges_and_resets_clear_an_alarm_or_make_one_up(tmp_path, seed):
     assert list(HarshSite(tmp_path, seed).play()) == []
 

@@ -77,6 +77,8 @@ class Home(Struct, omit_defaults=True):
     """Nobody went missing as it became an outlier, so no return explains that."""
     lost: Ranges = field(default_factory=list)
     """Those whose absence may have made it an outlier in the first place."""
+    wanting: int = 0
+    """How many neighbours it lacked then."""
     returned: Ranges = field(default_factory=list)
     """The sensors that `last` missed, and that were back in the round in which its listings ended."""
     cause: Cause | None = None
@@ -120,6 +122,8 @@ class Home(Struct, omit_defaults=True):
             edge = median((*crowd, before)) if crowd else before
         elif crowd:  # It has crept out, so its last value was already on the way.
             edge = value + self.first.distance * (1 if value < median(crowd) else -1)
+            if crowd.gap(edge) > LEAP * threshold:  # That distance was to another crowd.
+                edge = median((*crowd, before))
         else:  # It is the others that have left, and they may have been hiding it.
             return
         depth, self.crowded = DEPTH * threshold, crowd is not None
@@ -164,12 +168,13 @@ class Home(Struct, omit_defaults=True):
         `joined` says that another sensor is shown to have come to it from elsewhere.
         """
         channel, threshold = round.channel(known.sensor), round.threshold(known.sensor)
-        if self.span or not self.is_near(self.first.place, threshold):
+        if self.span or self.warmth.doubted or not self.is_near(self.first.place, threshold):
             return False
         near, k = [each.sensor for each in round.near(known)], round.site.channels[channel].k
         if sum(each in self.company for each in near) >= k:
             return True
-        if self.proved or self.sudden or joined:
+        regained = count_by_channel(round.site, without(self.first.missing, round.missing))[channel]
+        if self.proved or self.sudden or joined or regained < self.wanting:
             return False
         # The returns must make up its k neighbours. Those with no saved value count only in a sound crowd.
         back = sum(is_among(each, self.returned) for each in near)

@@ -50,7 +50,11 @@ class Origins(Struct, omit_defaults=True):
             if sensor not in suspect:
                 before = self.before(sensor, round)
                 if before is not None and _has_deserted(known, before, round):
-                    before = self.before_at_present_warmth(sensor, round, outline(round.channel(sensor)))
+                    channel, then = round.channel(sensor), self._outline_at(sensor, round)
+                    k, now = round.site.channels[channel].k, outline(channel)
+                    if then and then.move(before, now, k, round.threshold(sensor)) is None:
+                        continue  # A later round may tell whether it was the crowds that moved.
+                    before = self.before_at_present_warmth(sensor, round, now)
                 if before is None or not _has_deserted(known, before, round):
                     before = known.value
                 self.recent[sensor] = number, before
@@ -104,13 +108,23 @@ class Origins(Struct, omit_defaults=True):
         before, channel = self.before(sensor, round), round.site.channels[round.channel(sensor)]
         if before is None:
             return None
-        seen = self.recent[sensor][0]
-        drawn = [each for since, each in self.outlines.get(channel.name, ()) if since <= seen]
-        move = drawn[-1].move(before, now, channel.k, round.threshold(sensor)) if drawn else 0
-        if move is None:
-            return before if seen >= round.decision.round - _FRESH_ROUNDS else None
-        before += move if abs(move) > round.threshold(sensor) else 0
-        return None if drawn and _has_passed(before, sensor, drawn[-1], now, round) else before
+        threshold, fresh = (
+            round.threshold(sensor),
+            self.recent[sensor][0] >= round.decision.round - _FRESH_ROUNDS,
+        )
+        if (then := self._outline_at(sensor, round)) is None:
+            return (
+                before if fresh or any(each.gap(before) <= LEAP * threshold for each in now.crowds) else None
+            )
+        if (move := then.move(before, now, channel.k, threshold)) is None and not fresh:
+            return None
+        before += move if move and abs(move) > threshold else 0
+        return None if _has_passed(before, sensor, then, now, round) else before
+
+    def _outline_at(self, sensor: int, round: Judged) -> Outline | None:
+        """When its earlier value was saved."""
+        drawn = self.outlines.get(round.site.channels[round.channel(sensor)].name, [])
+        return next((each for since, each in reversed(drawn) if since <= self.recent[sensor][0]), None)
 
     def company(self, sensor: int, round: Judged) -> list[int]:
         """The sensors that read like it when its earlier value was saved."""

@@ -106,6 +106,8 @@ class Outliers(Episodic, tag=4):
                 self._find_home(outlier, round, *crowds(round.channel(sensor)), round.proves(outlier))
         for sensor, home in self.homes.items():
             place = home.span.low if home.span else home.first.place
+            if not home.span and home.warmth.outline and not home.warmth.outline.crowds:
+                home.warmth.outline = None  # No home can go astray if it starts anew.
             if round.has_verdict:
                 home.warmth.follow(sensor, round, suspect, place, outline(round.channel(sensor)))
             else:
@@ -240,6 +242,7 @@ class Outliers(Episodic, tag=4):
         left = self.origins.left(round, round.channel(sensor)) if telling else None
         home.find(before, crowds, lone if proved else None, left if proved else None)
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
+        home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
@@ -326,7 +329,10 @@ class Outliers(Episodic, tag=4):
             return True
         if home.vouched is not None and home.is_near(home.vouched, threshold):
             return True
-        passes = home.cause == "k" or (home.cause == "threshold" and self.courses[sensor].size < threshold)
+        far = home.span is not None and home.span.gap(home.place) > (1 + LEAP) * threshold
+        passes = home.cause == "k" or (
+            home.cause == "threshold" and self.courses[sensor].size < threshold and not far
+        )
         return passes and home.is_near(home.last.place, threshold)
 
     def _is_wrong(self, sensor: int, round: Judged) -> bool | None:

@@ -11,7 +11,7 @@ from oddspan.log.decision import Ranges
 
 FEW: Final = 0.1
 """Up to this share of a channel may be missing without being taken for a crowd."""
-_RAGGED: Final = 5
+_RAGGED: Final = 2
 """In thresholds. By so much noise may widen a channel, as the groups in its tails come and go."""
 
 
@@ -47,7 +47,8 @@ class Outline(NamedTuple):
         """
         if not self.crowds or not now.crowds:
             return None if self.crowds or now.crowds else guess
-        if without(self.gaps, now.gaps) and without(now.gaps, self.gaps):
+        lost, regained = without(now.gaps, self.gaps), without(self.gaps, now.gaps)
+        if (lost and regained) or ((lost or regained) and abs(self.missing - now.missing) > k):
             return None
         if len(self.crowds) == len(now.crowds):
             was, heir = min(zip(self.crowds, now.crowds, strict=True), key=lambda pair: pair[0].gap(place))
