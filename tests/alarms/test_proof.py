@@ -55,10 +55,22 @@ def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is
         6559,
         7626,
         7658,
+        8570,
     ],
 )
 def test_nor_do_loads_warm_outages_dead_gauges_and_resets_clear_an_alarm_or_make_one_up(tmp_path, seed):
     assert list(HarshSite(tmp_path, seed).play()) == []
+
+
+@known_issue("a reset spares a sensor only while the alarms of those that it then read like last")
+@pytest.mark.parametrize("seed", [8573, 8602])
+def test_no_later_alarm_accuses_a_sensor_that_was_reset(tmp_path, seed):
+    assert list(HarshSite(tmp_path, seed).play()) == []
+
+
+@known_issue("a crowd of damage that never alarmed looks like a sound crowd that an outage has thinned")
+def test_hangers_that_failed_alike_unseen_keep_the_alarms_that_an_outage_raises(tmp_path):
+    assert list(HarshSite(tmp_path, 8088).play()) == []
 
 
 def bridge(rounds, deck=DECK):

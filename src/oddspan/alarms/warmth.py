@@ -39,6 +39,8 @@ class Warmth(Struct, omit_defaults=True):
     outline: Outline | None = None
     """The channel's crowds without the shift, from a round in which that was known."""
     latest: Outline | None = None
+    own: int | None = None
+    """The crowds and the sensor's value in the last verdict. If it leaps, a load may have moved them all."""
     told: int = -1
     """The last round in which neighbours or crowds bore out the shift."""
     doubted: bool = False
@@ -57,12 +59,13 @@ class Warmth(Struct, omit_defaults=True):
         told = was.move(home, now, k, threshold, before)
         unbroken = self.told == number - 1
         unstirred = (each.is_in_place(now, threshold) for each in (was.shifted(before), self.latest or now))
-        if (
-            told is None and unbroken and all(unstirred)
-        ):  # A crowd has come or gone, and the rest have stayed.
+        own = round.values[sensor].value if sensor in round.values else None
+        leapt = own is not None and self.own is not None and abs(own - self.own) > LEAP * threshold
+        if told is None and unbroken and not leapt and all(unstirred):
+            # A crowd has come or gone, and the rest have stayed.
             told = before
             self._redraw(now)
-        self.latest = now
+        self.latest, self.own = now, own
         for each, witness in known.items():
             expected = was.move(witness.offset, now, k, threshold, before)
             if witness.trusted and (expected is None or abs(expected - before) <= threshold):
