@@ -50,8 +50,8 @@ class Origins(Struct, omit_defaults=True):
             if sensor not in suspect:
                 before = self.before(sensor, round)
                 if before is not None and _has_deserted(known, before, round):
-                    channel, then = round.channel(sensor), self._outline_at(sensor, round)
-                    k, now = round.site.channels[channel].k, outline(channel)
+                    index, then = round.channel(sensor), self._outline_at(sensor, round)
+                    k, now = round.site.channels[index].k, outline(index)
                     if then and then.move(before, now, k, round.threshold(sensor)) is None:
                         continue  # A later round may tell whether it was the crowds that moved.
                     before = self.before_at_present_warmth(sensor, round, now)
