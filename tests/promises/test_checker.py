@@ -538,10 +538,18 @@ def test_a_record_that_keeps_every_promise_passes(truth):
         restore,
         pending_at_a_cut_off_station,
         lambda run: run.show_pending(12, t=365),
+        lambda run: (run.faults[1].update(stations=[1], start=345), run.show_pending(11)),
         partial(date_an_action, number=40),
         lambda run: (never_join(run), run.rounds.__setitem__(32, saved_round(32) | {"revision": 1})),
     ],
-    ids=["a restore", "a late record", "a pending round", "an action's time", "a letter in the tenth round"],
+    ids=[
+        "a restore",
+        "a late record",
+        "a pending round",
+        "an old disk",
+        "an action's time",
+        "a letter in the tenth round",
+    ],
 )
 def test_what_the_promises_allow_passes(truth, keep):
     keep(run := Run())
