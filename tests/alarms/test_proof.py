@@ -217,6 +217,14 @@ def test_a_new_zero_for_every_gauge_is_not_also_taken_for_temperature(tmp_path):
     assert list(Played(tmp_path, rows, named=[SLACK], edits={20: {"sensors": zeros}}).cleared) == [SLACK]
 
 
+@known_issue("a new zero is taken for a move, if it makes a sensor read like others in alarm")
+def test_a_new_zero_alone_accuses_no_sensor_that_was_never_listed(tmp_path):
+    rows = bridge(40, deck=0)
+    rows[5:, FIVE] = 5000
+    played = Played(tmp_path, rows, named=[25], edits={20: {"sensors": with_cells("zero", S25="1050")}})
+    assert [sensor for _, sensor in played.rises] == FIVE
+
+
 def with_dead_gauges(rounds):
     return np.column_stack([bridge(rounds, deck=0)] * 2 + [np.full((rounds, 6), np.nan)])
 
