@@ -556,9 +556,8 @@ def play(options, scenarios):
         options.out / "data",
         "--hosts",
         options.hosts,
-        "--port",
-        options.port,
     ]
+    up += ["--port", options.port] if options.port else []
     up += ["--speed", options.speed, "--seed", options.seed, *["--no-spare"] * options.no_spare]
     with ExitStack() as stack:
         log = stack.enter_context((options.out / "driver.log").open("a"))
@@ -595,7 +594,7 @@ def main():
     parser.add_argument("--speed", type=float, default=1)
     parser.add_argument("--clients", type=int, default=50)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--port", type=int, default=8400, help="as for `oddspan up`")
+    parser.add_argument("--port", type=int, help="as for `oddspan up`")
     parser.add_argument("--no-spare", action="store_true")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = parser.parse_args()

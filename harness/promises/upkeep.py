@@ -243,7 +243,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--leap", type=int, default=2000, help="of the 4,000 from the hangers to the deck")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    options = parser.parse_args(namespace=argparse.Namespace(clients=10, no_spare=False, port=8400))
+    options = parser.parse_args(namespace=argparse.Namespace(clients=10, no_spare=False, port=None))
     damage, options.site = Damage(options.seed, options.leap), options.out.with_suffix(".site")
     damage.write(options.site, options.hosts, options.seed)
 

@@ -12,6 +12,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.promises import reviser
 from harness.promises.alarms import episodes
 from harness.promises.check import PROMISES, judge
@@ -662,8 +663,13 @@ def hiding(tmp_path_factory):
         return Truth(site.folder), get(f"{url}/rounds", limit=200), answered(f"{url}/events", limit=1000)
 
 
-def without(kind, alarm):
-    return lambda events: [each for each in events if (each["change"], each["alarm"]) != (kind, alarm)]
+@known_issue("failed neighbours cannot be told from a load on it and them")
+def test_a_gauge_that_is_mended_among_failed_neighbours_clears(hiding):
+    assert ("cleared", "outlier-4-7") in {(each["change"], each["alarm"]) for each in hiding[2]}
+
+
+def silent(alarm):
+    return lambda events: [each for each in events if each["alarm"] != alarm or each["change"] == "raised"]
 
 
 def also(kind, alarm, number):
@@ -678,7 +684,7 @@ def also(kind, alarm, number):
         pytest.param(also("cleared", "outlier-1-12", 39), {"outlier-1-12"}, id="it clears when joined"),
         pytest.param(also("raised", "outlier-25-40", 40), {"outlier-25-40"}, id="a deck gauge is accused"),
         pytest.param(also("raised", "outlier-4-7", 20), {"outlier-4-7"}, id="it rises without growth"),
-        pytest.param(without("cleared", "outlier-4-7"), {"outlier-4-7"}, id="it stands, and says nothing"),
+        pytest.param(silent("outlier-4-7"), {"outlier-4-7"}, id="it stands, and says nothing"),
     ],
 )
 def test_the_checker_grants_the_stations_alarms_only_what_the_values_bear_out(hiding, doctor, disputed):
