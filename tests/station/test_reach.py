@@ -89,3 +89,25 @@ def test_a_host_without_a_gateway_ends_no_round_while_a_station_is_away(tmp_path
         assert tell(desk, 1 - home, number, number * ROUND)[1] == []
     desk.follow_log(0, 0, False)
     assert (len(tell(desk, 1 - home, 5, 5 * ROUND)[1]), desk.standstill) == (5, None)
+
+
+def gone_on_and_back(history, told):
+    """The Decisions of a desk that began round 3 under revision 1, and must then lead from round 1."""
+    desk, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
+    for gateway in 0, 1:
+        report(desk, gateway, 0, 0)
+    desk.follow(history, 0)
+    desk.lead(2, 3)
+    report(desk, 0, 90, 3 * ROUND + 300, told=[*told, structs.replace(answer(0, 3), **stamp)], **stamp)
+    desk.lead(3, 1)
+    return report(desk, 0, 120, 4 * ROUND, **stamp)[1]
+
+
+def test_a_refusal_never_names_a_revision_that_was_not_yet_due(history):
+    decisions = gone_on_and_back(history, [])
+    assert [(each.round, each.revision) for each in decisions] == [(1, 0), (2, 0), (3, 1)]
+
+
+def test_a_station_that_goes_back_to_a_round_still_has_its_answers(history):
+    decisions = gone_on_and_back(history, [structs.replace(answer(0, 2), digest=history.digests[0])])
+    assert ["no gateway's answer" in each.reason for each in decisions] == [True, False, False]

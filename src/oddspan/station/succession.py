@@ -2,7 +2,8 @@
 
 Each revision has a Conductor of its own, which hears only the Answers that name that revision. The next takes
 over with the first round for which any gateway has answered under it. So the stations follow the gateways,
-and a gateway that has not yet learnt of a revision costs its own sensors, never a right answer.
+and a gateway that has not yet learnt of a revision costs its own sensors, never a right answer. A new term
+can begin at an earlier round, and then goes back to that round's revision.
 """
 
 from collections import defaultdict
@@ -30,16 +31,23 @@ class Succession:
         self._up = set(range(self._site.gateways))
         self._lead: int | None = None
         self._now = self._judged = 0
-        self._early: dict[int, list[Answer]] = defaultdict(list)
-        """By round, the Answers under later revisions."""
+        self._heard: dict[int, dict[tuple[int, int, bytes], Answer]] = defaultdict(dict)
+        """By round, each gateway's latest Answer under each revision, for a Conductor that is yet to come."""
+        self._begun: dict[int, int] = {}
+        """By revision, the first round for which a gateway has answered under it."""
 
     def follow(self, history: History, judged: int) -> None:
         """It begins with the revisions known so far. `judged` is that of the last saved round."""
         self._history, self._judged = history, min(judged, history.site.revision)
+        self._begun = {revision: first for revision, first in self._begun.items() if revision > judged}
+        for answer in self._kept():
+            self._note(answer)
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._lead = term
         self._conductor.lead(term, next_round)
+        if term is not None and (revision := self._in_force()) < self._site.revision:
+            self._hand_over(revision)
 
     def gateway_up(self, gateway: int) -> None:
         self._up.add(gateway)
@@ -55,12 +63,24 @@ class Succession:
         self._conductor.tick(slot)
 
     def receive(self, answer: Answer) -> None:
+        heard, key = self._heard[answer.round], (answer.gateway, answer.revision, answer.digest)
+        if answer.slot >= heard.get(key, answer).slot:
+            heard[key] = answer
+        if len(self._heard) > KEPT_ROUNDS:
+            del self._heard[min(self._heard)]
+        self._note(answer)
+        self._pass_on(answer)
+
+    def _kept(self) -> list[Answer]:
+        return [answer for _, heard in sorted(self._heard.items()) for answer in heard.values()]
+
+    def _note(self, answer: Answer) -> None:
+        if self._history.has(answer.revision, answer.digest):
+            self._begun[answer.revision] = min(self._begun.get(answer.revision, answer.round), answer.round)
+
+    def _pass_on(self, answer: Answer) -> None:
         if answer.revision == self._site.revision and self._history.has(answer.revision, answer.digest):
             self._conductor.receive(answer)
-        elif answer.revision > self._site.revision:
-            self._early[answer.round].append(answer)
-            if len(self._early) > KEPT_ROUNDS:
-                del self._early[min(self._early)]
 
     def awaited(self) -> set[int]:
         return self._conductor.awaited()
@@ -76,36 +96,36 @@ class Succession:
     def drain(self) -> tuple[list[Word], list[Decision]]:
         words, decisions = list[Word](), list[Decision]()
         while True:
-            changes = self._changes()
+            later = (first for revision, first in self._firsts().items() if revision > self._site.revision)
             if self._conductor.watcher:
                 self._conductor.watcher.told = self.wanted
-            said, decided = self._conductor.drain(until=min(changes, default=None))
+            said, decided = self._conductor.drain(until=min(later, default=None))
             words += said
             decisions += map(self._published, decided)
-            due = [revision for first, revision in changes.items() if first <= self._conductor.round]
-            if not due:
+            if (revision := self._in_force()) <= self._site.revision:
                 return words, decisions
-            self._hand_over(max(due))
+            self._hand_over(revision)
 
-    def _changes(self) -> dict[int, int]:
-        """The later revisions that it knows to be in force, by round. In lockstep each comes on time."""
+    def _firsts(self) -> dict[int, int]:
+        """By revision, the round from which it is known to be in force. In lockstep each comes on time."""
         if self._lockstep:
-            later = self._history.revisions[self._site.revision + 1 :]
-            return {each.scripted: each.number for each in later if each.scripted is not None}
-        named = {
-            number: [each.revision for each in answers if self._history.has(each.revision, each.digest)]
-            for number, answers in self._early.items()
-        }
-        changes = {number: max(revisions) for number, revisions in named.items() if revisions}
-        return changes | {-1: self._judged} if self._judged > self._site.revision else changes
+            return {
+                each.number: each.scripted for each in self._history.revisions if each.scripted is not None
+            }
+        return self._begun | {self._judged: -1}
+
+    def _in_force(self) -> int:
+        """In the round that is to be decided next."""
+        number = self._conductor.round
+        return max((revision for revision, first in self._firsts().items() if first <= number), default=0)
 
     def _has(self, gateway: int) -> bool:
         site = self._site
         return gateway < site.gateways and bool(site.in_use([site.sensors + gateway])[0])
 
     def _hand_over(self, revision: int) -> None:
+        before = self._conductor.watcher if revision > self._site.revision else None
         number, self._site = self._conductor.round, self._history.sites[revision]
-        before = self._conductor.watcher
         self._conductor = conductor_for(self._site, self._settings, self._lockstep)
         if before and self._conductor.watcher:
             self._conductor.watcher.succeed(before)
@@ -113,15 +133,15 @@ class Succession:
         for gateway in range(self._site.gateways):
             if not (gateway in self._up and self._has(gateway)):
                 self._conductor.gateway_down(gateway, 0)
-        early, self._early = self._early, defaultdict(list)
-        for answer in (answer for _, answers in sorted(early.items()) for answer in answers):
-            self.receive(answer)
+        for answer in self._kept():
+            self._pass_on(answer)
         self._conductor.tick(self._now)
 
     def _published(self, decision: Decision) -> Decision:
         """A Conductor goes by lanes, and the log by the revision's channels."""
         site, explanation = self._site, decision.explanation
-        if decision.status == "refused" and decision.round in self._early:
+        heard = self._heard.get(decision.round, {}).values()
+        if decision.status == "refused" and any(each.revision > site.revision for each in heard):
             decision = structs.replace(decision, reason=LACKS_REVISION)
         if not site.revision:
             return decision
