@@ -24,7 +24,7 @@ from oddspan.sim.local import play
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from tests.mesh.patches import rewritten, watched
+from tests.mesh.patches import booted, rewritten, watched
 
 CALM = {"shape": "strip", "sensors": 90, "gateways": 1, "degree": 8, "loss": 0.02, "scale": 10}
 CALM |= {"mesh_faults": 0, "wrong_survey": 0, "capacity_mah": None, "burst_slots": None, "round_seconds": 30}
@@ -114,6 +114,23 @@ def test_outdated_readings_are_removed_before_a_rescue_can_use_up_the_round(tmp_
     assert least_covered(tmp_path / "with") > 80
     with rewritten(Gateway._settle, "2 * served < usable", "False"):
         assert least_covered(tmp_path / "without") < 45
+
+
+def test_a_letter_reaches_a_sensor_whose_parent_has_a_wrong_slot_for_it(tmp_path):
+    """As after a change of tree that only one of them made. Polls still fetch its reports."""
+    misplaced = []
+
+    def misplacing(sensor):
+        for node, child in sensor.link.route.children.items():
+            if node % 5 == 0 and not child.aggregator and child.slot > 30:
+                child.slot -= 30
+                misplaced.append(node)
+        return sensor
+
+    with booted(misplacing):
+        _, _, decisions = revised(tmp_path, "new_season")
+    assert len(misplaced) > 5
+    assert {each.status for each in decisions[PROMISED_ROUNDS:]} == {"complete"}
 
 
 def test_a_reboot_keeps_the_letter(tmp_path):

@@ -6,7 +6,6 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.log.stations import BrokenPromise
 from harness.soak.revisions import Plan
 from harness.soak.simulation import simulate
@@ -69,6 +68,5 @@ def test_a_cut_off_host_is_not_heard_while_it_reads_by_other_settings():
                 simulate(seed, **fixed)
 
 
-@known_issue("not traced", BrokenPromise)
 def test_every_sensor_is_back_after_a_resurvey_among_faults():
     assert simulate(710069, revisions=3, process_faults=0, **EVERYTHING).statuses["complete"]

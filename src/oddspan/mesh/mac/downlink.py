@@ -35,10 +35,10 @@ def _cells(link: Link, first: int, count: int) -> list[int]:
     return [at * FREQUENCIES + _frequency(link.route.parent, link.node, first + at) for at in range(count)]
 
 
-def _next_beat(link: Link, slot: int, earliest: int = 0) -> int:
+def _next_beat(link: Link, slot: int, earliest: int = 0, offset: int = 0) -> int:
     """For the node whose first slot this is. A call that no loss holds up rides one beat all the way down."""
     timeline, earliest = link.timeline, max(earliest, link.now)
-    return earliest + (link.origin + timeline.lag(slot) - earliest) % timeline.beat
+    return earliest + (link.origin + timeline.lag(slot) + offset - earliest) % timeline.beat
 
 
 @dataclass(slots=True, eq=False)
@@ -53,6 +53,12 @@ class Delivery:
     earliest: int = 0
     detours: int = 0
     most_beats: int = CALL_BEATS
+    offset: int = 0
+    """How much later in a beat the child was found to listen than its `slot` says."""
+
+    @property
+    def is_post(self) -> bool:
+        return self.parts[0][0] & ~PASS == POST
 
     @property
     def owed(self) -> bool:
@@ -62,13 +68,18 @@ class Delivery:
 
 
 def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
-    """Where two children's beats clash, the one that has had fewer goes first."""
+    """Where two children's beats clash, the one that has had fewer goes first.
+
+    After a change of tree that only one of them made, a parent has a wrong slot for its child. An aggregator
+    then misses its calls and joins anew, but a forwarder never knows. So post that nobody takes is once sent
+    in every slot of a beat.
+    """
 
     for each in deliveries if link.timeline.sweeps else ():
         each.most_beats *= 2
 
     def beat(each: Delivery) -> int:
-        return _next_beat(link, each.slot, each.earliest)
+        return _next_beat(link, each.slot, each.earliest, each.offset)
 
     while deliveries := [each for each in deliveries if each.owed]:
         due = min(deliveries, key=lambda each: beat(each) + _BEAT_TRIES * each.beats)
@@ -77,6 +88,8 @@ def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
         if not due.owed:
             continue
         due.beats += 1
+        first, seeks = at, due.is_post and not due.sent and 2 * due.beats == due.most_beats
+        tries = link.timeline.beat if seeks else tries
         while tries and due.sent < len(due.parts):
             acknowledged = yield (
                 SEND,
@@ -86,10 +99,12 @@ def deliver(link: Link, deliveries: list[Delivery]) -> Steps[None]:
                 due.parts[due.sent],
                 True,
             )
+            if seeks and acknowledged and not due.sent:
+                due.offset = at - first
             at, tries = at + 1, _RUN_SLOTS if acknowledged else tries - 1
             due.sent += bool(acknowledged)
         due.earliest = at
-        if link.detours and due.owed and due.sent < len(due.parts) and due.parts[0][0] & ~PASS != POST:
+        if link.detours and due.owed and due.sent < len(due.parts) and not due.is_post:
             due.detours += link.detours.send(due.child, due.parts)
             if due.detours == _BLIND_DETOURS and not due.feed and due.parts[0][0] != BRIEFING:
                 due.most_beats = 0
