@@ -4,15 +4,22 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from harness.known import known_issue
 from harness.processes import until
 from harness.sites import edit_site, random_site
 
+DAY = datetime(2027, 3, 1, tzinfo=UTC)
+NEXT_DAY = DAY + timedelta(days=1)
 
-def download(site, day):
-    times = (datetime(2027, 3, day, tzinfo=UTC) + timedelta(seconds=30 * n) for n in range(2000))
-    header = ",".join(["time", *site.names[: site.sensors]])
-    (site.folder / "readings.csv").write_text(header + "".join(f"\n{t}" + ",1" * site.sensors for t in times))
+
+def times(start, count, every_s=30):
+    return [start + timedelta(seconds=every_s * n) for n in range(count)]
+
+
+def download(site, records, stamp=str, heading="time"):
+    """The first sensor stands out, and reads the time of its record."""
+    header, rest = ",".join([heading, *site.names[: site.sensors]]), ",1" * (site.sensors - 1)
+    rows = (f"\n{stamp(time)},{(time - DAY).total_seconds() + 100_000}{rest}" for time in records)
+    (site.folder / "readings.csv").write_text(header + "".join(rows))
 
 
 def play(processes, site, data, enough):
@@ -23,22 +30,82 @@ def play(processes, site, data, enough):
     return rounds
 
 
+def date_of(round):
+    return datetime.fromisoformat(round["time"])
+
+
+def judged(site, rounds):
+    """The records that were judged, by their values."""
+    (channel,) = site.channels
+    tops = [each["channels"][channel.name]["top"] for each in rounds if each["status"] == "complete"]
+    return [DAY + timedelta(seconds=top[0]["value"] * channel.resolution - 100_000) for top in tops if top]
+
+
 @pytest.fixture
-def two_days(tmp_path, processes):
-    site = random_site(tmp_path / "site", "star", 10)
-    download(site, 1)
-    play(processes, site, tmp_path / "data", bool)
-    download(site, 2)
-    return play(processes, site, tmp_path / "data", lambda last: last["time"] > "2027-03-02")
+def site(tmp_path):
+    return random_site(tmp_path / "site", "star", 10)
 
 
-def test_up_says_that_it_skips_the_next_downloads_first_records(two_days, processes):
-    assert processes.log.read_text().count("UTC, are not played") == 1
+@pytest.fixture
+def up_to(tmp_path, processes, site):
+    return lambda time: play(processes, site, tmp_path / "data", lambda last: date_of(last) >= time)
 
 
-@known_issue("rounds go on by number, whatever the times of the file")
-def test_the_next_download_is_played_from_its_first_record(two_days):
-    assert any(each["time"].startswith("2027-03-02T00:00:00") for each in two_days)
+def test_the_next_download_is_played_from_its_first_record(site, up_to):
+    """The first is stopped in the middle of a round."""
+    download(site, times(DAY, 2000))
+    up_to(DAY)
+    download(site, records := times(NEXT_DAY, 4))
+    rounds = up_to(records[-1])
+    assert [date_of(each) for each in rounds[-4:]] == records and judged(site, rounds)[-1] == records[-1]
+    assert [*map(date_of, rounds)] == sorted({*map(date_of, rounds)})
+
+
+@pytest.mark.parametrize(
+    "later",
+    [
+        pytest.param(times(DAY + timedelta(seconds=120), 4), id="follows"),
+        pytest.param(times(DAY + timedelta(seconds=60), 6), id="overlaps"),
+        pytest.param(times(DAY - timedelta(seconds=90), 11), id="begins earlier"),
+        pytest.param(times(DAY, 8), id="appended"),
+        pytest.param(times(DAY, 4, 600), id="another interval"),
+    ],
+)
+def test_every_record_of_three_downloads_is_played_once_at_its_time(site, up_to, later):
+    """The round in which all sensors reboot is refused. Only before the third is there time to spare one."""
+    records = []
+    for each in times(DAY, 4), later, times(NEXT_DAY, 3):
+        download(site, each)
+        records += [time for time in each if not records or time > records[-1]]
+        rounds = up_to(each[-1])
+    assert [*map(date_of, rounds)] == sorted([*records, NEXT_DAY - timedelta(seconds=30)])
+    assert judged(site, rounds) == records[:4] + records[5:] and rounds[4]["status"] == "refused"
+
+
+def test_a_download_of_elapsed_times_is_played_from_its_new_start_time(site, up_to):
+    toml = (site.folder / "site.toml").read_text()
+    for day in DAY, NEXT_DAY:
+        download(site, times(day, 4), lambda time, day=day: (time - day).seconds, "time (s)")
+        (site.folder / "site.toml").write_text(f'{toml}\n[readings]\nstart_time = "{day}"\n')
+        rounds = up_to(times(day, 4)[-1])
+    assert judged(site, rounds) == times(DAY, 4) + times(NEXT_DAY, 4)
+
+
+def test_a_new_time_zone_skips_no_record_of_a_later_download(site, up_to):
+    toml = (site.folder / "site.toml").read_text()
+    for records, hours in (times(DAY, 2), 0), (times(NEXT_DAY, 2), 0), (times(NEXT_DAY, 5), -1):
+        download(site, records, lambda time: time.replace(tzinfo=None))
+        (site.folder / "site.toml").write_text(f'{toml}\n[readings]\ntime_zone = "{hours:+03}:00"\n')
+        rounds = up_to(records[-1] - timedelta(hours=hours))
+    assert judged(site, rounds) == times(DAY, 2) + records[:2] + records[3:] and len(rounds) == 8
+
+
+def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to, processes):
+    for records in times(NEXT_DAY, 2), times(DAY, 9), times(NEXT_DAY, 4):
+        download(site, records)
+        rounds = up_to(records[-1])
+    assert [*map(date_of, rounds)] == records and judged(site, rounds)[-1] == records[-1]
+    assert processes.log.read_text().count("the readings end before the log") == 1
 
 
 def test_up_says_that_an_edit_back_is_not_in_force(tmp_path, processes):

@@ -33,7 +33,7 @@ def host(
     folder = data or config.folder(host_name(index))
 
     async def main() -> None:
-        played, log = load_site(config.site, lenient=True), ""
+        played, log = load_site(config.site, lenient=True, first_round=config.first_round), ""
         if config.lockstep:
             return await LockstepHost(config, played, index, folder).serve(address)
         while True:

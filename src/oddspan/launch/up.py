@@ -14,7 +14,7 @@ from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.ports import Ports
-from oddspan.log.decision import time_of
+from oddspan.launch.resume import first_round
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
@@ -47,12 +47,17 @@ class UpOptions:
 def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], None]) -> Iterator[Cluster]:
     """Enters once the stations serve. `tell` hears of trouble, also from another thread."""
     with exclusive(folder), Ports() as ports:
-        cluster = _plan(site, folder, options, ports)
-        if revision := _edits(site, folder, tell):
+        earlier = earlier_cluster(folder)
+        cluster, history = _plan(site, folder, earlier, options, ports), _longest_history(site, folder)
+        if history and (revision := _edits(history, folder, tell)):
+            history = history.then(revision)
             cluster = structs.replace(cluster, site_revision=revision.number)
             tell(f"The site has been edited. Revision {revision.number} changes:")
             for change in revision.changes:
                 tell(f"  {change}")
+        if history:
+            first = first_round(history, folder, earlier or cluster, tell)
+            cluster = structs.replace(cluster, first_round=first)
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:
@@ -65,8 +70,8 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             description.unlink(missing_ok=True)
 
 
-def _edits(site: Site, folder: Path, tell: Callable[[str], None]) -> Revision | None:
-    """How the site differs from the log's latest revision, unless it matches one of them."""
+def _longest_history(site: Site, folder: Path) -> History | None:
+    """None if no station has saved any. The site must then be one to begin with."""
     longest: History | None = None
     for station in STATIONS:
         with suppress(StoreError):  # The others have copies.
@@ -79,10 +84,11 @@ def _edits(site: Site, folder: Path, tell: Callable[[str], None]) -> Revision | 
             History.played(site).require_sound_k()
         elif marker.read_bytes().strip() != site.fingerprint.encode():
             raise UserError(f"{folder} {ANOTHER_SITE}")
-        return None
-    redated = site.settings.readings != longest.site.settings.readings
-    for note in () if redated else _skipped(longest.site, folder):
-        tell(note)
+    return longest
+
+
+def _edits(longest: History, folder: Path, tell: Callable[[str], None]) -> Revision | None:
+    """How the site differs from the log's latest revision, unless it matches one of them."""
     for name in longest.overruled():
         tell(f"Note: the edit of {name} is not in force, as a played revisions/ROUND/ replaces it; edit that")
     if longest.has_folder():
@@ -99,27 +105,10 @@ def _edits(site: Site, folder: Path, tell: Callable[[str], None]) -> Revision | 
     return revision
 
 
-def _skipped(site: Site, folder: Path) -> Iterator[str]:
-    """Rounds go on by number, so a logger's next download would lose its first records."""
-    for station in STATIONS:
-        with suppress(StoreError):
-            reader = Reader(folder / station)
-            saved = reader.head()[1].saved.rounds
-            for last in reader.rounds(saved - 1, 1) if saved else ():
-                time, saved_ms = site.time_of(last.round), time_of(last.body)
-                if time and saved_ms is not None and round(time.timestamp() * 1000) != saved_ms:
-                    yield (
-                        f"Note: these are other readings than the saved rounds', and their first {saved:,}"
-                        f" rounds, up to {time:%F %T} UTC, are not played. To have them judged, name a"
-                        " new data folder"
-                    )
-                return
-
-
-def _plan(site: Site, folder: Path, options: UpOptions, ports: Ports) -> Cluster:
+def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions, ports: Ports) -> Cluster:
     hosts, seed = options.hosts or 1, options.seed or 0
     http_ports = [USUAL_PORT + index for index in range(2 if options.no_spare else 3)]
-    if earlier := earlier_cluster(folder):
+    if earlier:
         hosts, seed = len(earlier.host_addresses), earlier.seed if options.seed is None else options.seed
         http_ports = [Address.parse(station.http).port for station in earlier.stations]
         if options.hosts not in (None, hosts):

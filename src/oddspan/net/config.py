@@ -16,6 +16,7 @@ from msgspec import Meta, Struct, structs
 
 from oddspan.errors import UserError
 from oddspan.mesh.settings import Protocol
+from oddspan.site.limits import MAX_ROUNDS
 
 Role = Literal["station", "host", "gateway"]
 
@@ -154,6 +155,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """In place of `hosts`: how many real gateways there are, which dial the stations."""
     site_revision: Annotated[int, Meta(ge=1)] | None = None
     """Set by `up`: the stations save their site folder as this revision, unless the log has it already."""
+    first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, lt=MAX_ROUNDS)] = 0
+    """The round that plays the readings file's first record. `up` works it out from the log."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:

@@ -126,6 +126,8 @@ class Site(ABC):
     """None unless its sensors are listed in a table."""
     recording: "Recording | None" = None
     """The folder's readings file, if it has one."""
+    first_round = 0
+    """The round that plays that file's first record. It is not 0 for a logger's later download."""
 
     def __init__(self, folder: Path, settings: SiteSettings, paths: dict[str, Path]) -> None:
         self.folder, self.settings, self.paths = folder, settings, paths
@@ -252,7 +254,7 @@ class Site(ABC):
 
     @property
     def start(self) -> datetime | None:
-        """The UTC time of round 0 by the readings' own times; None if they have none."""
+        """The UTC time of `first_round` by the readings' own times; None if they have none."""
         return None
 
     @property
@@ -263,11 +265,16 @@ class Site(ABC):
     @property
     def dating(self) -> str:
         """Empty if the readings have no dates."""
-        return f"from {self.start.isoformat()}, every {self.interval_s} s" if self.start else ""
+        later = f" in round {self.first_round}" if self.first_round else ""
+        return f"from {self.start.isoformat()}{later}, every {self.interval_s} s" if self.start else ""
 
     def time_of(self, number: int) -> datetime | None:
         """When a round's readings were taken, if they say. Stamp rounds with this, not by `round_seconds`."""
-        return None if self.start is None else self.start + timedelta(seconds=number * self.interval_s)
+        return self.start and self.start + timedelta(seconds=(number - self.first_round) * self.interval_s)
+
+    def _in_rounds(self, records: Readings) -> Readings:
+        first = self.first_round
+        return lambda number: records(number - first)
 
     @cached_property
     @abstractmethod

@@ -103,7 +103,7 @@ class RevisedSite(Site):
         """The first of the last revisions that differ in nothing but queries, units, alarms and the like."""
         self._regauged: Ints | None = None
         self._effect: _Effect | None = None
-        self.recording = (previous or local).recording
+        self.recording, self.first_round = (previous or local).recording, local.first_round
         self._restated: frozenset[str] = earlier._restated if earlier else frozenset()
         """The settings of `[readings]` that any revision up to this one has changed."""
         if previous:
@@ -310,7 +310,9 @@ class RevisedSite(Site):
 
     @property
     def rounds(self) -> int:
-        return self.recording.rounds(self.reads_by).rounds if self.recording else self._local.rounds
+        if not self.recording:
+            return self._local.rounds
+        return self.first_round + self.recording.rounds(self.reads_by).rounds
 
     @property
     def start(self) -> datetime | None:
@@ -411,7 +413,7 @@ class RevisedSite(Site):
         wanted = self.in_use(nodes) & (nodes < self.sensors)
         names = [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
         if self.recording and self.gauges:
-            return self.recording.values(self.gauges.read_by(self.reads_by), names)
+            return self._in_rounds(self.recording.values(self.gauges.read_by(self.reads_by), names))
         return (self._listed if self.settings.bridge else self._local).values_by_name(names)
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:

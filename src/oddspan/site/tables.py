@@ -107,7 +107,7 @@ class TableSite(Site):
 
     @property
     def rounds(self) -> int:
-        return self._contents.rounds
+        return self.first_round + self._contents.rounds
 
     @property
     def start(self) -> datetime | None:
@@ -141,7 +141,7 @@ class TableSite(Site):
     def values(self, nodes: ArrayLike) -> Readings:
         if not self._readings_path:
             return lambda number: np.full(len(np.asarray(nodes)), np.nan)
-        return self._copy.spool.readings(nodes)
+        return self._in_rounds(self._copy.spool.readings(nodes))
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
         return self._roster.positions[np.asarray(nodes, np.int64)]

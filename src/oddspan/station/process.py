@@ -46,7 +46,11 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
     while not task.cancelling():
         with exclusive(folder):
             site = site or load_site(
-                cluster.site, need_readings=False, live=bool(cluster.gateways), lenient=True
+                cluster.site,
+                need_readings=False,
+                live=bool(cluster.gateways),
+                lenient=True,
+                first_round=cluster.first_round,
             )
             try:
                 return await asyncio.create_task(_serve(cluster, name, folder, listen, site))

@@ -84,7 +84,7 @@ class Service:
 
     def now_ms(self) -> int | None:
         """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
-        true = self.options.real_time and self.backend.site.time_of(0) is None
+        true = self.options.real_time and self.backend.site.start is None
         return 1000 * int(wall_s() - self.backend.clock_error_s()) if true else None
 
     def require_serving(self) -> None:

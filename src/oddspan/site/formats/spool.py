@@ -61,7 +61,7 @@ class Spool:
 
         def in_round(number: int) -> NDArray[np.float64]:
             steps = np.full(len(numbers), np.nan)
-            if number < self.contents.rounds:
+            if 0 <= number < self.contents.rounds:
                 start, size = number * self._sensors + first, self._cell.itemsize
                 cells = np.frombuffer(self._file.read_at(start * size, (last + 1 - first) * size), self._cell)
                 steps[is_sensor] = values_of(cells)[sensors - first]
