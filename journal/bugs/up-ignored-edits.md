@@ -16,7 +16,12 @@ whatever the file's times.
 
 ## Fix
 
-`up` says both, with the cure. The download's first records are still not played.
+`up` says that an edit back is not in force, with the cure. For readings with dates it works out the round of the file's
+first record from the log's last time, and hands that to every process as `first_round` in the cluster file. Where the
+downloads leave time between them, one refused round is spent on the sensors' reboot. A file that ends before the log is
+noted and not played. A new `time_zone` still dates the same records anew.
+
+Processes that are started by hand do not work it out, as hosts would have to learn it from the stations.
 
 ## Test
 
@@ -24,5 +29,5 @@ whatever the file's times.
 
 ## Attempts that failed
 
-Refusing such a file would also stop a log whose file is now read more rightly than when it began. Playing it on the
-log's own times needs hosts to learn those from the log, which was not built.
+Refusing such a file would also stop a log whose file is now read more rightly than when it began. Playing its first
+record in the very next round lost that record to the reboot.
