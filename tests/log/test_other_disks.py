@@ -11,6 +11,7 @@ from harness.known import known_issue
 from harness.log.disk import FakeDisk
 from harness.log.stations import Machine, Stations
 from harness.log.workload import Rounds
+from oddspan.errors import UserError
 from oddspan.log.disks import Disks
 from oddspan.log.record import Tip, is_placeholder
 from oddspan.log.replica import State
@@ -80,9 +81,7 @@ def test_a_paused_station_is_not_heard_beside_its_snapshot():
     assert not note.done() and not stations.status("b").pair
 
 
-@pytest.mark.parametrize(
-    "snapshot", [False, pytest.param(True, marks=known_issue("full disks forget that a station has moved"))]
-)
+@pytest.mark.parametrize("snapshot", [False, True])
 def test_a_moved_station_votes_only_once_another_has_stored_its_claim(snapshot):
     stations, rounds = running()
     disks = [stations.machines[name].disk for name in "bc"]
@@ -118,12 +117,68 @@ def test_a_backup_of_a_locked_store_refuses(tmp_path):
     assert done.returncode == 2 and "locked" in done.stderr
 
 
-@known_issue("a rebuild from a backup gives out a disk's number again")
 def test_a_disk_from_before_a_rebuild_is_outdated():
     backed_up = Disks()
     old = backed_up.replacing("a").adopted_by("a").claimed_by("a", 1)
     rebuilt = backed_up.replacing("a").adopted_by("a").claimed_by("a", 2)
     assert rebuilt.outdates("a", old)
+
+
+def rebuild(stations, tmp_path):
+    """From the backup in `copy`. The disks become `old-a` and so on."""
+    lose(stations, tmp_path, *stations.names)
+    stations.run(1)  # Their last beats are gone.
+    (tmp_path / "copy").rename(tmp_path / "a")
+    del stations.rounds[Reader(tmp_path / "a").head()[1].saved.rounds :]
+    stations.heal()
+    stations.run(5)
+    stations.kill("a")
+    assert replace(stations, tmp_path, "a", accept_loss=True)
+    stations.start("a")
+    stations.run(3)
+    if len(stations.names) == 3:
+        stations.kill("b")
+        assert replace(stations, tmp_path, "b", accept_loss=True)
+    stations.heal()
+    stations.run(3)
+    stations.submit("a", "after the rebuild")
+    rounds = Rounds(stations, 0.1)
+    rounds.limit = len(stations.rounds) + 25  # The old disks stay the longer.
+    assert goes_on(stations, rounds)
+
+
+@pytest.mark.parametrize("replacements", [0, 1, 2])
+@pytest.mark.parametrize("kind", ["disk", "backup"])
+def test_nothing_from_before_a_rebuild_is_served_or_unseats_a_station(cluster, tmp_path, kind, replacements):
+    stations, rounds = cluster("abc")
+    backup(tmp_path / "a", tmp_path / "copy")
+    for name in "abc" * replacements:
+        stations.kill(name)
+        shutil.rmtree(tmp_path / name)
+        replace(stations, tmp_path, name)
+        stations.start(name)
+        stations.run(2)
+    stations.run(10, rounds)
+    backup(tmp_path / "c", tmp_path / "later")
+    rebuild(stations, tmp_path)
+
+    stations.kill("c")
+    shutil.rmtree(tmp_path / "c")
+    (tmp_path / ("old-c" if kind == "disk" else "later")).rename(tmp_path / "c")
+    stations.start("c")
+    if (kind, replacements) == ("disk", 0):
+        with pytest.raises(UserError, match="replace-station"):
+            stations.run(5)
+    else:
+        stations.run(5)
+        assert not stations.status("c").serving and "emptied" in stations.status("c").reason
+    stations.kill("c")
+    note = stations.submit("a", "beside it")
+    stations.run(3)
+    assert note.done()
+    if kind == "backup" and replacements:
+        with pytest.raises(UserError, match="Empty the folder"):
+            replace(stations, tmp_path, "c")
 
 
 def give_up(stations, tmp_path, table, number):

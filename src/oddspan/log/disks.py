@@ -3,6 +3,9 @@
 `replace-station` gives a station's new disk the next *number*. A disk with an earlier one is never heard
 again, as it could hold rounds whose loss was accepted.
 
+A rebuild from a backup forgets the later replacements, and gives their numbers out again. So each replacement
+also adds a random mark to the *lineage*. Disks whose lineages have parted believe nothing of each other.
+
 Any station that starts may have left a disk behind, in a machine that will wake up. But that disk may be put
 back, too. So each start only makes the next *claim*, and a station with an earlier claim has no vote until it
 has made a later one, and caught up.
@@ -10,6 +13,7 @@ has made a later one, and caught up.
 Every station keeps the highest that it has heard of, and a new disk votes only once all have answered it so.
 """
 
+import secrets
 from typing import NamedTuple
 
 from msgspec import Struct, structs
@@ -34,11 +38,16 @@ class Disks(Struct, frozen=True, array_like=True):
     """The last start in which this disk had lost data."""
     spared: dict[str, tuple[Count, int]] = {}
     """By station: a number, and the `renewed` of the disk it is for, which may catch up before it hears."""
+    lineage: tuple[int, ...] = ()
 
-    def outdates(self, name: str, theirs: "Disks") -> bool:
-        """Whether that disk of this station is known to have been replaced."""
+    def parted_from(self, theirs: "Disks") -> bool:
+        return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))
+
+    def outdates(self, name: str, theirs: "Disks", lost: bool = False) -> bool:
+        """Whether that disk cannot be this station's present one. It may say that it has `lost` data."""
         latest = self.latest.get(name, 0)
-        return theirs.own < latest and self.spared.get(name) != (latest, theirs.renewed)
+        earlier = theirs.own < latest and self.spared.get(name) != (latest, theirs.renewed)
+        return self.parted_from(theirs) or (earlier and not lost)
 
     def outbids(self, name: str, theirs: "Disks") -> bool:
         """Whether another disk of this station is known to have made a later claim than that one."""
@@ -53,7 +62,8 @@ class Disks(Struct, frozen=True, array_like=True):
             latest |= {name: max(each, latest.get(name, each)) for name, each in other.latest.items()}
             claims |= {name: max(each, claims.get(name, each)) for name, each in other.claims.items()}
             spared |= {name: max(each, spared.get(name, each)) for name, each in other.spared.items()}
-        return structs.replace(self, latest=latest, claims=claims, spared=spared)
+        lineage = max((each.lineage for each in (self, *others)), key=len)
+        return structs.replace(self, latest=latest, claims=claims, spared=spared, lineage=lineage)
 
     def adopted_by(self, name: str) -> "Disks":
         """An empty disk or a backup says that it has lost data, so it may be any station's present one."""
@@ -68,6 +78,5 @@ class Disks(Struct, frozen=True, array_like=True):
         return structs.replace(self, spared=self.spared | spared)
 
     def replacing(self, *names: str) -> "Disks":
-        return structs.replace(
-            self, latest=self.latest | {name: self.latest.get(name, 0) + 1 for name in names}
-        )
+        latest = self.latest | {name: self.latest.get(name, 0) + 1 for name in names}
+        return structs.replace(self, latest=latest, lineage=(*self.lineage, secrets.randbits(62)))

@@ -203,7 +203,7 @@ class ReplicaNode:
             raise
 
     def _refuse_if_replaced(self) -> None:
-        if not self._synced.state.lost and self._disks.outdates(self.status.name, self._disks):
+        if self._disks.outdates(self.status.name, self._disks, self._synced.state.lost):
             raise UserError(f"{self._store.path.parent} {_REPLACED}")
 
     def _last_round(self, rounds: int) -> list[LogRecord]:
@@ -347,7 +347,7 @@ class ReplicaNode:
             return
         self._election.hear(peer, self._intake.vetted(beat, replica.state.saved.rounds), now_s)
         answers = beat.disks.confirms(self.status.name, self._disks)
-        if beat.stalled and replica.state.lost and len(replica.peers) > 1 and not replica.answers:
+        if beat.stalled and len(replica.peers) > 1 and not replica.answers:
             answers = False  # It may forget the claim, so a station that has stored it must answer first.
         replica.receive(peer, beat.report if answers else structs.replace(beat.report, echo=None))
         if beat.sighting:
@@ -378,7 +378,7 @@ class ReplicaNode:
         self._disks = disks
 
     def _is_replaced(self, peer: int, beat: Beat) -> bool:
-        return not beat.report.state.lost and self._disks.outdates(self._names[peer], beat.disks)
+        return self._disks.outdates(self._names[peer], beat.disks, beat.report.state.lost)
 
     def _strangeness(self, peer: int, beat: Beat) -> str | None:
         """Why nothing that this peer says may be believed."""
@@ -391,16 +391,24 @@ class ReplicaNode:
                 if self._identity
                 else f"holds {held}"
             )
+        if self._disks.parted_from(beat.disks):
+            return "knows of other replacements than this station, so the outdated one must be emptied"
         if self._is_replaced(peer, beat):
             return "runs on a disk that was replaced"
         if self._disks.outdates(self.status.name, self._disks):
             return "knows of a later disk of this station"
-        mine, theirs = self._replica.state.saved, beat.report.state.saved
-        if mine.size == theirs.size and mine != theirs:
+        if self._contradicts(beat.report.state.saved):
             self._forked.add((peer, beat.report.start))
         if (peer, beat.report.start) in self._forked:
             return "has saved other rounds than this station, so one of them must be emptied"
         return None
+
+    def _contradicts(self, theirs: Tip) -> bool:
+        """A shorter log finds that out when it fetches, but a longer one must not serve until then."""
+        mine = self._replica.state.saved
+        if mine.size > theirs.size and self._replica.role is Role.RECOVERING:
+            return not self._transfer.may_continue(theirs)
+        return mine.size == theirs.size and mine != theirs
 
     def _follow_notes(self) -> None:
         for _ in range(len(self._submitted)):

@@ -5,6 +5,7 @@ import sqlite3
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from itertools import combinations
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Final, get_args
@@ -13,6 +14,7 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, revision_of
+from oddspan.log.disks import Disks
 from oddspan.log.messages import Beat
 from oddspan.log.record import Chain, Identity, Note, Tip
 from oddspan.log.replica import Role, State
@@ -173,7 +175,7 @@ def prepare_replacement(
                 )
         logs = {str(folder): own} | {name: beat.identity for name, beat in survivors.items()}
         identity = _agreed(logs, stations)
-        disks = store.disks().merged(*(beat.disks for beat in survivors.values()))
+        disks = _merged({str(folder): store.disks()} | {name: beat.disks for name, beat in survivors.items()})
         lost = [name for name, beat in survivors.items() if beat.report.state.lost]
         found = [f"{name} has lost data too" for name in lost]
         if found and not accept_loss:
@@ -240,6 +242,16 @@ def _agreed(logs: Mapping[str, Identity | None], stations: Sequence[str]) -> Ide
     if fault := known[0].mismatch(None, stations):
         raise UserError(f"the cluster {fault}")
     return known[0]
+
+
+def _merged(known: Mapping[str, Disks]) -> Disks:
+    for one, other in combinations(known, 2):
+        if known[one].parted_from(known[other]):
+            raise UserError(
+                f"{one} and {other} know of different replacements, as after a rebuild from a backup, and may"
+                " hold different rounds. Empty the folder of the one from before"
+            )
+    return Disks.merged(*known.values())
 
 
 @contextmanager

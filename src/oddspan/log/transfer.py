@@ -63,6 +63,16 @@ class Transfer:
         """Notes any damage in these records, and returns the sound ones before it."""
         return self._sound(partial(self._store.records, *span))
 
+    def may_continue(self, tip: Tip) -> bool:
+        """Whether the stored log passes through this tip, as far as it can be read."""
+        ends: dict[Chain, bytes] = {"round": tip.round_digest, "note": tip.note_digest}
+        return all(
+            record.digest == digest
+            for chain, digest in ends.items()
+            if tip.length(chain)
+            for record in self.check(Span(chain, tip.length(chain) - 1, 1))
+        )
+
     def chunk(self, after: Tip) -> tuple[LogRecord, ...]:
         """What follows `after`, rounds and notes in their one order, up to any damage."""
 
