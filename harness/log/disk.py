@@ -121,6 +121,12 @@ class FakeStore:
     def disks(self):
         return self.disk.cached.disks
 
+    def gaps(self):
+        return ()
+
+    def remains(self):
+        return None, []
+
     def write(self, write):
         self.check_in_place()
         disk, image = self.disk, self.disk.cached

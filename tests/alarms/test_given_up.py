@@ -31,7 +31,6 @@ def test_an_alarm_keeps_its_id_when_one_of_its_rounds_is_given_up(tmp_path):
     assert events(given_up=1) == events(given_up=None)
 
 
-@known_issue("an export by date reads every round")
 def test_a_damaged_round_does_not_stop_the_export_of_another_period(tmp_path):
     site, start_s = small_site(tmp_path), int(START.timestamp())
     identity = Identity("log", start_s, site.fingerprint, ("a", "b"))

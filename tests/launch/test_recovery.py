@@ -140,6 +140,7 @@ def test_only_a_backup_from_before_the_revision_is_left(cluster):
 def test_the_only_survivor_has_a_damaged_round(tmp_path, processes):
     cluster = Revised(tmp_path, processes, "ab")
     number = len(cluster.before) - 2
+    assert oddspan("backup", cluster.folder("a"), tmp_path / "late").returncode == 0
     cluster.lose("b")
     execute(cluster.folder("a"), "UPDATE rounds SET body = x'00' WHERE number = ?", number)
     assert_refused(cluster.replace("b"), f"no station has a sound copy of round {number}")
@@ -149,6 +150,13 @@ def test_the_only_survivor_has_a_damaged_round(tmp_path, processes):
     rounds = cluster.recovered(cluster.before[:number])
     assert (rounds[number]["status"], rounds[number]["reason"]) == ("refused", LOST)
     assert rounds[number + 1] == cluster.before[number + 1]
+    assert [oddspan("verify", cluster.folder(name)).returncode for name in "ab"] == [0, 0]
+
+    cluster.lose("b")
+    (tmp_path / "late").rename(cluster.folder("b"))
+    cluster.start("b")
+    until(lambda: processes.log.read_text().count("starting afresh") == 2)
+    cluster.recovered()
     assert [oddspan("verify", cluster.folder(name)).returncode for name in "ab"] == [0, 0]
 
 
@@ -182,6 +190,9 @@ def test_a_station_that_starts_on_a_full_disk_hands_over_the_rounds_that_it_alon
     )
     processes.callback(full.wait), processes.callback(full.kill)
     until(lambda: cluster.status("a").get("pending"))
+    assert oddspan("verify", cluster.folder("a")).returncode == 0
+    assert oddspan("backup", cluster.folder("a"), tmp_path / "copy").returncode == 0
+    assert oddspan("export", cluster.folder("a"), "--out", tmp_path / "rounds.csv").returncode == 0
     cluster.start("b")
     assert processes.rounds(cluster.url("b"))[: len(cluster.before)] == cluster.before
     resource.prlimit(full.pid, resource.RLIMIT_FSIZE, unlimited)

@@ -1,4 +1,4 @@
-"""Stations on copies, snapshots and late disks, and what is known to go wrong after an accepted loss."""
+"""Stations on copies, snapshots and late disks; and backups that are restored after an accepted loss."""
 
 import shutil
 import subprocess
@@ -7,19 +7,19 @@ from contextlib import closing
 
 import pytest
 
-from harness.known import known_issue
 from harness.log.disk import FakeDisk
 from harness.log.stations import Machine, Stations
-from harness.log.workload import Rounds
+from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.disks import Disks
-from oddspan.log.record import Tip, is_placeholder
+from oddspan.log.intake import draft_of
+from oddspan.log.record import Tip, is_placeholder, placeholder
 from oddspan.log.replica import State
-from oddspan.log.store import DisplacedStoreError, Reader, Store, StoreError, Write, initialise
-from oddspan.log.tools import backup
+from oddspan.log.store import FILE, DisplacedStoreError, Reader, Store, Write, connect, initialise
+from oddspan.log.tools import backup, verify
 from tests.log import test_replacement
 from tests.log.test_replacement import goes_on, lose, replace
-from tests.log.test_store import IDENTITY, execute
+from tests.log.test_store import IDENTITY, execute, fill, no_file_may_grow
 
 cluster = test_replacement.cluster
 
@@ -110,8 +110,9 @@ def test_a_disk_that_is_mounted_over_a_mere_copy_has_not_lost_data(tmp_path):
 
 def test_a_backup_of_a_locked_store_refuses(tmp_path):
     initialise(tmp_path / "a", IDENTITY)
-    with closing(Store(tmp_path / "a")) as store:
-        store.peek()
+    with closing(connect(tmp_path / "a" / FILE, "rw")) as db:
+        db.execute("PRAGMA locking_mode = EXCLUSIVE")
+        db.execute("BEGIN EXCLUSIVE")
         command = sys.executable, "-m", "oddspan", "backup", tmp_path / "a", tmp_path / "copy"
         done = subprocess.run(command, capture_output=True, text=True, timeout=40)
     assert done.returncode == 2 and "locked" in done.stderr
@@ -188,7 +189,6 @@ def give_up(stations, tmp_path, table, number):
     replace(stations, tmp_path, "b", accept_loss=True)
 
 
-@known_issue("a placeholder is not mended from a backup that is restored later")
 def test_stations_agree_on_a_round_that_was_given_up_and_is_in_a_restored_backup(cluster, tmp_path):
     stations, rounds = cluster("ab")
     backup(tmp_path / "a", tmp_path / "copy")
@@ -205,7 +205,73 @@ def test_stations_agree_on_a_round_that_was_given_up_and_is_in_a_restored_backup
     assert len({is_placeholder(Reader(tmp_path / name).rounds(5, 1)[0]) for name in "ab"}) == 1
 
 
-@known_issue("a station that started on a full disk locks its store", raises=StoreError)
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up(cluster, tmp_path, names):
+    stations, rounds = cluster(names)
+    stations.run(10, rounds)
+    backup(tmp_path / "a", tmp_path / "copy")
+    before = [list(Reader(tmp_path / "copy").records(chain, 0, 999)) for chain in ("round", "note")]
+    lose(stations, tmp_path, *names[1:])
+    stations.run(0.1)
+    for rows in "rounds WHERE number = 3 OR number BETWEEN 18 AND 99", "notes WHERE number IN (1, 2)":
+        execute(tmp_path / "a", f"DELETE FROM {rows}")
+    for name in names[2:]:
+        stations.start(name)
+        stations.run(5)
+    replace(stations, tmp_path, "b", accept_loss=True)
+    given_up = Reader(tmp_path / "b")
+    stations.rounds, stations.notes = given_up.rounds(0, 999), given_up.notes(0, 999)
+    assert goes_on(stations, rounds)
+    assert all(len(Reader(tmp_path / name).gaps()) == 3 for name in names)
+
+    stations.kill("b")
+    shutil.rmtree(tmp_path / "b")
+    (tmp_path / "copy").rename(tmp_path / "b")
+    stations.rounds[: len(before[0])], stations.notes[: len(before[1])] = before
+    assert goes_on(stations, rounds)
+    for name in names:
+        reader = Reader(tmp_path / name)
+        assert [reader.rounds(0, len(before[0])), reader.notes(0, len(before[1]))] == before
+        assert (verify(tmp_path / name).faults, reader.gaps()) == ([], ())
+        assert name == "b" or stations.machines[name].replica_node._store.rewritten
+
+
+@pytest.mark.parametrize("peeked", [False, True], ids=["stopped", "started"])
+@pytest.mark.parametrize("ending", ["closed", "killed"])
+def test_a_store_on_a_full_disk_can_be_checked(tmp_path, ending, peeked):
+    fill(tmp_path / "closed", 5)
+    with closing(Store(tmp_path / "closed")) as store:
+        tip = store.open()[1].saved
+        entry = tip.next_round(b"only in the write-ahead log")
+        store.write(Write(IDENTITY, State(9, tip.after([entry])), [entry]))
+        shutil.copytree(tmp_path / "closed", tmp_path / "killed")
+    with closing(Store(tmp_path / ending)) as store, no_file_may_grow():
+        if peeked:
+            store.peek()
+        findings = verify(tmp_path / ending)
+    assert (findings.faults, findings.saved.rounds) == ([], 6)
+
+
+@pytest.mark.parametrize("row", ["disks", "gaps", "pending", "late"])
+def test_verify_checks_every_digest(tmp_path, row):
+    fill(tmp_path / "a", 5)
+    with closing(Store(tmp_path / "a")) as store:
+        tip, draft = store.open()[1].saved, draft_of(exact(9))
+        entry = placeholder(tip.next_round(b""), b"digest")
+        store.write(
+            Write(IDENTITY, State(9, tip.after([entry])), [entry], [draft], late=[draft], disks=Disks())
+        )
+    assert verify(tmp_path / "a").faults == []
+    table = {"pending": "pending", "late": "damaged"}.get(row, "meta")
+    execute(
+        tmp_path / "a", f"UPDATE {table} SET digest = x'00'" + f" WHERE key = '{row}'" * (table == "meta")
+    )
+    (fault,) = verify(tmp_path / "a").faults
+    assert row in fault
+    if table != "meta":
+        assert backup(tmp_path / "a", tmp_path / "copy").rounds == 6
+
+
 def test_a_store_that_was_opened_on_a_full_disk_can_be_read(tmp_path):
     initialise(tmp_path, IDENTITY)
     with closing(Store(tmp_path)) as store:

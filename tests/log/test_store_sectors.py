@@ -7,14 +7,17 @@ from contextlib import closing, suppress
 
 import pytest
 
-from harness.known import known_issue
 from harness.log.disk import RealDisk
 from harness.log.stations import Stations
 from harness.log.workload import exact
 from oddspan.log import tools, transfer
 from oddspan.log.decision import refused
+from oddspan.log.intake import draft_of
+from oddspan.log.messages import Draft
 from oddspan.log.node import NOBODY_DECIDED
-from oddspan.log.store import FILE, Reader, Store, StoreError
+from oddspan.log.record import Tip
+from oddspan.log.store import FILE, Reader, Store, StoreError, Write
+from tests.log.test_store import IDENTITY, fill
 
 SECTOR = 4096
 SAVED, NOTES, PENDING = 100, 250, 45
@@ -134,10 +137,43 @@ def test_a_file_that_is_set_aside_hands_over_the_pending_rounds_that_can_be_read
     assert 0 < pending_kept(stopped, tmp_path / "pending", 4 * page) < PENDING
 
 
-@known_issue("pending rounds are on one disk only, and cannot be found or trusted without these pages")
 @pytest.mark.parametrize("table", ["meta", "pending"])
 def test_pending_rounds_outlast_damage_to_the_pages_that_lead_to_them(stopped, tmp_path, table):
     assert pending_kept(stopped, tmp_path / "trial", root_of(stopped, table)) == PENDING
+
+
+def test_pending_rounds_outlast_a_spoilt_header(stopped, tmp_path):
+    assert pending_kept(stopped, tmp_path / "trial", 0) == PENDING
+
+
+@pytest.mark.parametrize("ending", ["closed", "killed"])
+def test_the_pages_yield_pending_rounds_of_any_size_and_no_withdrawn_one(tmp_path, ending):
+    rng = random.Random(0)
+    sizes = [200] * 400 + [*range(16_290, 16_320), 40_000, 65_000]
+    drafts = [Draft(5 + number, (2, 9), rng.randbytes(size)) for number, size in enumerate(sizes)]
+    fill(tmp_path / "closed", 5)
+    with closing(Store(tmp_path / "closed")) as store:
+        state = store.open()[1]
+        store.write(Write(IDENTITY, state, drafts=drafts))
+        store.write(Write(IDENTITY, state, stale=range(5, 305)))
+        shutil.copytree(tmp_path / "closed", tmp_path / "killed")
+    spoil(tmp_path / ending / FILE, 0)
+    origin, found = Store(tmp_path / ending).remains()
+    assert origin == Tip.origin(IDENTITY).round_digest
+    assert sorted(found, key=lambda draft: draft.round) == drafts[300:]
+
+
+def test_the_pending_rounds_of_another_log_are_not_taken_from_its_pages(stopped, tmp_path):
+    folder = shutil.copytree(stopped.closed, tmp_path / "trial")
+    shutil.rmtree(folder / "a")
+    fill(folder / "a", 5)
+    with closing(Store(folder / "a")) as store:
+        store.write(Write(IDENTITY, store.open()[1], drafts=[draft_of(exact(SAVED))]))
+    spoil(folder / "a" / FILE, 0)
+    stations = stopped.start(folder)
+    assert stations.run_until(lambda: serves_all(stations), 20) is not None
+    stations.kill(*"abc")
+    assert len(stations.rounds) == SAVED
 
 
 def test_a_spoilt_write_ahead_log_is_no_worse_than_an_old_disk(stopped, tmp_path):

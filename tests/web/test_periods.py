@@ -3,6 +3,7 @@
 import asyncio
 import random
 from datetime import UTC, datetime
+from itertools import combinations
 
 import pytest
 from msgspec import structs
@@ -14,6 +15,7 @@ from oddspan.api import periods
 from oddspan.api.periods import Periods, stretches_in
 from oddspan.client import StationSource
 from oddspan.errors import UserError
+from oddspan.log.store import DamagedRecordError
 from oddspan.report.page import report
 from oddspan.web import service
 from oddspan.web.sources import write_run
@@ -48,6 +50,27 @@ def test_any_period_of_any_times_is_found(monkeypatch):
         assert index.find(saved, since, until) == stretches_in(times[:saved], since, until)
     read.clear()
     assert (index.find(296, -(10**6), 10**6), read) == ([range(296)], [])
+
+
+def test_damaged_rounds_stop_only_the_periods_that_they_may_be_in(monkeypatch):
+    monkeypatch.setattr(periods, "BLOCK_ROUNDS", 8)
+    times, damaged = [*range(0, 300, 10), *range(105, 205, 10)], {0, 7, 8, 9, 23, 39}
+
+    def read(rounds):
+        if hit := damaged.intersection(rounds):
+            raise DamagedRecordError("round", min(hit))
+        return times[rounds.start : rounds.stop]
+
+    index, doubtful = Periods(read), {*range(11), *range(60, 101), *range(185, 320)}
+    for since, until in combinations(range(0, 320, 7), 2):
+        if doubtful.isdisjoint(range(since, until)):
+            assert index.find(40, since, until) == stretches_in(times, since, until)
+        else:
+            with pytest.raises(DamagedRecordError):
+                index.find(40, since, until)
+    damaged.add(30)  # Time goes back here, so it may be of any period.
+    with pytest.raises(DamagedRecordError, match="round 30"):
+        Periods(read).find(40, 20, 30)
 
 
 @pytest.mark.parametrize("source", ["station", "run"])

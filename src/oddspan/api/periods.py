@@ -1,14 +1,17 @@
 """Finding rounds by time. Times mostly rise, but go back where a clock was set or a log was played fast."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain
 from typing import Final, overload
 
 from oddspan.log.decision import ranges
+from oddspan.log.store import BrokenStoreError, DamagedRecordError
 
 BLOCK_ROUNDS: Final = 1024
 NEVER_MS: Final = 2**62
+_DAMAGE: Final = DamagedRecordError, BrokenStoreError
 
 
 def stretches_in(times_ms: Iterable[int], since_ms: int, until_ms: int, first: int = 0) -> list[range]:
@@ -33,11 +36,38 @@ class Periods:
             if since_ms <= earliest and latest < until_ms:
                 found.append(block)
             elif since_ms <= latest and earliest < until_ms:
-                times_ms = self._times_ms(block)
-                found += stretches_in(times_ms, since_ms, until_ms, first)
-                if len(block) == BLOCK_ROUNDS:
-                    self._bounds[block] = min(times_ms), max(times_ms)
+                found += self._search(block, saved, since_ms, until_ms)
         return [range(*span) for span in ranges((), ((each.start, each.stop) for each in found))]
+
+    def _search(self, block: range, saved: int, since_ms: int, until_ms: int) -> list[range]:
+        try:
+            times_ms = self._times_ms(block)
+        except _DAMAGE:
+            return self._search_among_damage(block, saved, since_ms, until_ms)
+        if len(block) == BLOCK_ROUNDS:
+            self._bounds[block] = min(times_ms), max(times_ms)
+        return stretches_in(times_ms, since_ms, until_ms, block.start)
+
+    def _search_among_damage(self, block: range, saved: int, since_ms: int, until_ms: int) -> list[range]:
+        """A damaged round is an error, unless its sound neighbours are in order and leave it outside."""
+        found, number = list[range](), block.start
+        while number < block.stop:
+            try:
+                found += stretches_in(self._times_ms(range(number, number + 1)), since_ms, until_ms, number)
+                number += 1
+            except _DAMAGE:
+                _, before_ms = self._first_sound(range(number - 1, -1, -1)) or (-1, -NEVER_MS)
+                number, after_ms = self._first_sound(range(number + 1, saved)) or (saved, NEVER_MS)
+                if after_ms < before_ms or (since_ms <= after_ms and before_ms < until_ms):
+                    raise
+        return found
+
+    def _first_sound(self, numbers: range) -> tuple[int, int] | None:
+        """Its number and its time. Damage that runs on for long leaves the time open."""
+        for number in numbers[:BLOCK_ROUNDS]:
+            with suppress(*_DAMAGE):
+                return number, self._times_ms(range(number, number + 1))[0]
+        return None
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from oddspan.log.calendar import Sighting
 from oddspan.log.disks import Disks
-from oddspan.log.record import Chain, Count, Identity, LogRecord, Tip
+from oddspan.log.record import Chain, Count, Gap, Identity, LogRecord, Tip
 from oddspan.log.replica import ReplicaReport, Role
 from oddspan.net.port import Milliseconds
 
@@ -85,6 +85,8 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     third: Standing | None = None
     """That of the station which neither sends nor gets this, passed on in case those two have no link."""
     disks: Disks = Disks()
+    gaps: tuple[Gap, ...] = ()
+    """Where its log has placeholders."""
 
     @property
     def standing(self) -> Standing | None:

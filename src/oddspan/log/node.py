@@ -12,6 +12,7 @@ Each of these is just another start.
 
 import logging
 import secrets
+import sys
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, InvalidStateError
@@ -28,6 +29,7 @@ from oddspan.log.disks import Disks
 from oddspan.log.election import BEAT_S, SILENCE_S, Election
 from oddspan.log.intake import Intake, draft_of
 from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Offer, Patch, Standing
+from oddspan.log.originals import Originals
 from oddspan.log.poll import Polls
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, LogRecord, Tip
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
@@ -35,7 +37,7 @@ from oddspan.log.revisions import revision_id
 from oddspan.log.standin import StandIn
 from oddspan.log.status import Status, hindrance
 from oddspan.log.store import BrokenStoreError, DisplacedStoreError, Span, Store, StoreError, Write
-from oddspan.log.transfer import Transfer, salvage
+from oddspan.log.transfer import Transfer
 from oddspan.log.trouble import Trouble, failed_write
 
 log = logging.getLogger(__name__)
@@ -102,8 +104,11 @@ class ReplicaNode:
         self._stand_in: StandIn | None = None
         self._held: Sequence[Draft] = ()
         """The drafts that its disk has not taken."""
-        self._salvaged: dict[Identity, list[Draft]] = {}
-        """The pending rounds of a file that was set aside, until it is known which log the next one holds."""
+        self._salvaged: dict[Identity | bytes, list[Draft]] = {}
+        """The pending rounds of a file that was set aside, until it is known which log the next one holds.
+
+        By that file's identity or, if that was lost, by its origin.
+        """
         self._late = 0
         self._dating_s = float("inf")
         """Since when decisions have waited for sightings."""
@@ -181,6 +186,7 @@ class ReplicaNode:
         self._election = Election(self._replica, now_s, self._polls.renew)
         self._intake = Intake(self._store, _refusal, self._calendar)
         self._transfer = Transfer(self._store)
+        self._originals, self._gaps = Originals(self._transfer), self._store.gaps()
         self._calendar.saved = None
         self._intake.saved(self._last_round(state.saved.rounds))
         for draft in self._held:
@@ -188,6 +194,7 @@ class ReplicaNode:
         self._strangers: dict[int, str] = {}
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[LogRecord] = []
+        self._regained: list[LogRecord] = []
         self._logs: dict[int, Identity | None] = {}
         self._backed_s = self._started_s = now_s
         self._open = True
@@ -236,10 +243,18 @@ class ReplicaNode:
             self._stall.report(failed_write(self._store.path, further), _STALLING)
 
     def _salvage(self) -> None:
+        identity = None
         with suppress(StoreError):
             identity, state = (self._identity, self._synced.state) if self._open else self._store.head()
             if identity:
-                self._salvaged.setdefault(identity, []).extend(salvage(self._store, state.saved.rounds))
+                drafts = list(self._store.drafts(state.saved.rounds, sys.maxsize))
+                self._salvaged.setdefault(identity, []).extend(drafts)
+            return
+        with suppress(StoreError):
+            origin, drafts = self._store.remains()
+            own = identity and origin in (None, Tip.origin(identity).round_digest)
+            if source := identity if own else origin:
+                self._salvaged.setdefault(source, []).extend(drafts)
 
     def _work(self, now_s: float) -> list[tuple[int, Message]]:
         replica, election, intake = self._replica, self._election, self._intake
@@ -249,8 +264,10 @@ class ReplicaNode:
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
         self._follow_notes()
-        for draft in self._salvaged.pop(self._identity, ()) if self._identity else ():
-            self._add_draft(draft)
+        if self._salvaged and self._identity:
+            for source in self._identity, Tip.origin(self._identity).round_digest:
+                for draft in self._salvaged.pop(source, ()):
+                    self._add_draft(draft)
         self._take_decisions(now_s)
         intake.saved(replica.unstored)
 
@@ -270,12 +287,14 @@ class ReplicaNode:
         self._refuse_if_replaced()
         self._stand_in, self._held = None, ()
         self._mend()
+        self._gaps = self._store.gaps()
         self._look_for_damage(now_s)
         self._publish()
         self._follow_notes()
         self._polls.settle(replica, election.voters.values())
         self._stall.end()
         sends += self._transfer.requests(replica.state.saved, election.beats, now_s)
+        sends += self._originals.requests(self._gaps, election.linked, now_s)
         return self._beats(self._beat, now_s) + sends
 
     @property
@@ -325,6 +344,7 @@ class ReplicaNode:
             self._mended += (
                 record for record in message.records if record.intact and self._transfer.wants_patches
             )
+            self._regained += self._originals.take(message.records)
         elif message.records and message.after == self._replica.state.saved:
             self._replica.learn(message.records)
             if message.after == self._replica.state.saved and peer in self._election.beats:
@@ -463,10 +483,13 @@ class ReplicaNode:
     def _mend(self) -> None:
         """In a write of its own, so that a repair which fails does not stop the saving."""
         mended, self._mended = self._mended, []
-        if not mended:
+        regained, self._regained = self._regained, []
+        if not (mended or regained):
             return
         try:
-            self._store.write(Write(self._synced.identity, self._synced.state, mended=mended))
+            self._store.write(
+                Write(self._synced.identity, self._synced.state, mended=mended, originals=regained)
+            )
         except BrokenStoreError as error:
             self._transfer.broken = f"a repair failed: {error}"
         except StoreError:
@@ -578,6 +601,7 @@ class ReplicaNode:
             frontier_ms=self._intake.pending_ms,
             third=self._third(peer),
             disks=self._disks,
+            gaps=self._gaps,
         )
 
     def _offer(self, theirs: Beat | None, beats: dict[int, Beat]) -> Offer | None:

@@ -12,7 +12,7 @@ import hashlib
 import secrets
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
-from typing import Annotated, Final, Literal, Self
+from typing import Annotated, Final, Literal, NamedTuple, Self
 
 import msgspec
 from msgspec import Meta, Struct, structs
@@ -100,6 +100,14 @@ class Note(Struct, frozen=True, array_like=True, tag=1):
 
 
 LogRecord = Entry | Note
+
+
+class Gap(NamedTuple):
+    """A run of placeholders."""
+
+    chain: Chain
+    first: Count
+    stop: Count
 
 
 def placeholder(record: LogRecord, digest: bytes) -> LogRecord:

@@ -20,12 +20,15 @@ import msgspec
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.log import pages
+from oddspan.log.decision import ranges
 from oddspan.log.disks import Disks
 from oddspan.log.footprint import WAL, Footprint, stamp
 from oddspan.log.messages import Draft
 from oddspan.log.record import (
     Chain,
     Entry,
+    Gap,
     Identity,
     LogRecord,
     Note,
@@ -41,8 +44,6 @@ T = TypeVar("T")
 
 FILE: Final = "log.sqlite"
 VERSION: Final = 1
-_PAGE_BYTES: Final = 16384
-"""A page of 4 KiB holds two typical rounds and wastes a quarter of itself."""
 _SCHEMA: Final = (
     "CREATE TABLE meta (key TEXT PRIMARY KEY, value BLOB, digest BLOB) WITHOUT ROWID",
     "CREATE TABLE rounds (number INTEGER PRIMARY KEY, previous BLOB, digest BLOB, body BLOB)",
@@ -68,6 +69,7 @@ _BROKEN: Final = (
     sqlite3.SQLITE_CONSTRAINT,
 )
 """The statements here are fixed and valid, so a missing table or a clash of keys is damage too."""
+_NO_ROOM: Final = sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE
 
 
 class StoreError(Exception):
@@ -105,6 +107,8 @@ class Write:
     """Drafts that will never be saved, and are kept apart."""
     disks: Disks | None = None
     """If they have changed."""
+    originals: Sequence[LogRecord] = ()
+    """The records that one whole `Gap` stands for."""
 
 
 class Span(NamedTuple):
@@ -131,8 +135,11 @@ class Reader:
 
     def disks(self) -> Disks:
         with self._connection() as db:
-            known = db.execute("SELECT 1 FROM meta WHERE key = 'disks'").fetchall()
-            return _meta(db, "disks", Disks) if known else Disks()
+            return _meta(db, "disks", Disks, absent=Disks())
+
+    def gaps(self) -> tuple[Gap, ...]:
+        with self._connection() as db:
+            return _gaps(db)
 
     def rounds(self, first: int, limit: int) -> list[Entry]:
         """Up to `limit` consecutive saved rounds."""
@@ -185,6 +192,16 @@ class Reader:
             rows = db.execute(query, (_LATE,)).fetchall()
         return [body for _, digest, body in rows if digest == digest_of(_LATE, body)]
 
+    def damaged_unsaved(self) -> list[str]:
+        """The pending rounds and late records that fail their digests."""
+        query = (
+            "SELECT 'pending', number, digest, value FROM pending"
+            " UNION ALL SELECT chain, number, digest, body FROM damaged WHERE chain = ?"
+        )
+        with self._connection() as db:
+            rows = db.execute(query, (_LATE,))
+            return [f"{kind} round {n}" for kind, n, digest, body in rows if digest != digest_of(kind, body)]
+
     def note(self, note_id: str) -> Note | None:
         with self._connection() as db:
             found = db.execute("SELECT number FROM notes WHERE id = ?", (note_id,)).fetchone()
@@ -228,8 +245,8 @@ class Store(Reader):
 
     exchanged = False
     """It was opened again, and held another log than before, or less of it."""
-    emptied_records = False
-    """It has stored placeholders."""
+    rewritten = False
+    """It has stored placeholders, or taken some out again."""
     _db: sqlite3.Connection | None = None
     _left: Footprint | None = None
     """Its files after it last used them."""
@@ -256,10 +273,12 @@ class Store(Reader):
             self.close()
             self.path.parent.mkdir(parents=True, exist_ok=True)
             self._db = db = connect(self.path, "rwc")
-            db.execute(f"PRAGMA page_size = {_PAGE_BYTES}")
+            db.execute(f"PRAGMA page_size = {pages.PAGE_BYTES}")
             db.execute("PRAGMA journal_mode = WAL")
             db.execute("PRAGMA synchronous = FULL")
             db.execute("PRAGMA fullfsync = ON")
+            # Or `remains` would find withdrawn drafts on free pages.
+            db.execute("PRAGMA secure_delete = ON")
             db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
             if db.execute("PRAGMA page_count").fetchone()[0] <= 1:
                 with self._transaction():
@@ -288,9 +307,7 @@ class Store(Reader):
         with self._turn, translated():
             self.close()
             self._peeked = None, State()
-            self._db = db = connect(self.path, "rw")
-            # This keeps the index of the write-ahead log in memory, where it needs no file.
-            db.execute("PRAGMA locking_mode = EXCLUSIVE")
+            self._db = db = connect(self.path, "ro", alone=True)
             self._peeked = self._compared(*self._durable_head(db))
             return self._peeked
 
@@ -302,7 +319,7 @@ class Store(Reader):
         finally:
             self.check_in_place(written=True)
         self._confirm(write.identity, write.state)
-        self.emptied_records |= any(map(is_placeholder, (*write.records, *write.mended)))
+        self.rewritten |= bool(write.originals) or any(map(is_placeholder, (*write.records, *write.mended)))
 
     def check_in_place(self, written: bool = False) -> None:
         """Raises DisplacedStoreError if its files were deleted, replaced, overwritten or cut short."""
@@ -376,8 +393,11 @@ class Store(Reader):
                 digest = digest_of("pending", value)
                 db.execute("INSERT OR REPLACE INTO pending VALUES (?, ?, ?)", (draft.round, value, digest))
             db.execute("DELETE FROM pending WHERE number < ?", (write.state.saved.rounds,))
-            for record in write.mended:
-                _mend(db, record, stored)
+            changed = [record for record in write.mended if _mend(db, record, stored)]
+            for record in write.originals:
+                _replace(db, record)
+            if changed := [*changed, *write.originals, *filter(is_placeholder, write.records)]:
+                _note_gaps(db, changed)
 
     def check_small_tables(self) -> None:
         """Raises BrokenStoreError for a flaw where no digest shows it: in the order of rows, or an index."""
@@ -388,6 +408,21 @@ class Store(Reader):
 
     def reader(self, complain: Complain) -> Reader:
         return _WritersReader(self, complain)
+
+    def remains(self) -> tuple[bytes | None, list[Draft]]:
+        """Closes a broken file, and searches all its pages for its log's origin and for pending rounds."""
+
+        def is_draft(row: pages.Row) -> bool:
+            return len(row[1]) == 2 and row[1][1] == digest_of("pending", row[1][0])
+
+        def is_first_round(row: pages.Row) -> bool:
+            return row[0] == 0 and len(row[1]) == 3 and Entry(0, *row[1]).intact
+
+        self.close()
+        with translated():
+            rows = list(pages.rows(self.path, lambda row: len(row[1]) == 2 or is_first_round(row)))
+        origin = next((row[1][0] for row in rows if is_first_round(row)), None)
+        return origin, [msgspec.msgpack.decode(row[1][0], type=Draft) for row in rows if is_draft(row)]
 
     def set_aside(self) -> None:
         """Moves the files into a new subfolder, where they stay until an operator deletes them."""
@@ -475,12 +510,13 @@ def _snapshot(path: Path) -> Iterator[sqlite3.Connection]:
 
 @contextmanager
 def reading(path: Path) -> Iterator[sqlite3.Connection]:
-    # SQLite shares its write-ahead log through an index file, which it cannot make in a read-only folder.
-    # A station that ran there would have made one, so this reader is alone, and needs none.
-    alone = not (os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists())
+    # SQLite shares its write-ahead log through an index file, which it cannot make in a read-only folder or
+    # on a full disk. A station that wrote there would have made one, so this reader is alone, and needs none.
+    shared = _shared(path) if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists() else None
+    alone = shared is None
     before = stamp(path) if alone else None
     try:
-        with closing(connect(path, "ro", alone)) as db:
+        with closing(shared or connect(path, "ro", alone)) as db:
             yield db
     finally:
         # It held no lock, so what it read may be part old and part new, and look like damage.
@@ -488,7 +524,21 @@ def reading(path: Path) -> Iterator[sqlite3.Connection]:
             raise StoreError("a station began to write to it meanwhile; try again")
 
 
+def _shared(path: Path) -> sqlite3.Connection | None:
+    """None if there is no room for the index file."""
+    db = connect(path, "ro")
+    try:
+        db.execute("PRAGMA schema_version").fetchall()
+    except sqlite3.DatabaseError as error:
+        db.close()
+        if error.sqlite_errorcode in _NO_ROOM:
+            return None
+        raise
+    return db
+
+
 def connect(path: Path, mode: str, alone: bool = False) -> sqlite3.Connection:
+    """One that is `alone` takes no lock, and keeps the index of the write-ahead log in memory."""
     uri = f"{path.absolute().as_uri()}?mode={mode}"
     if alone:
         uri += "&vfs=unix-none" if Path(f"{path}{WAL}").exists() else "&immutable=1"
@@ -539,8 +589,11 @@ def _progress(state: State) -> tuple[int, int, int]:
     return state.term, state.saved.size, state.proposal.term if state.proposal else -1
 
 
-def _meta(db: sqlite3.Connection, key: str, kind: type[T]) -> T:
-    for value, digest in db.execute("SELECT value, digest FROM meta WHERE key = ?", (key,)).fetchall():
+def _meta(db: sqlite3.Connection, key: str, kind: type[T], absent: T | None = None) -> T:
+    rows = db.execute("SELECT value, digest FROM meta WHERE key = ?", (key,)).fetchall()
+    if not rows and absent is not None:
+        return absent
+    for value, digest in rows:
         if digest == digest_of(key, value):
             return msgspec.msgpack.decode(value, type=kind)
     raise BrokenStoreError(f"the record of {key!r} is damaged")
@@ -579,15 +632,35 @@ def _insert(db: sqlite3.Connection, records: Iterable[LogRecord]) -> None:
         db.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
 
 
-def _mend(db: sqlite3.Connection, record: LogRecord, saved: Tip) -> None:
+def _mend(db: sqlite3.Connection, record: LogRecord, saved: Tip) -> bool:
     chain = chain_of(record)
     table, make = _TABLES[chain]
     if record.number >= saved.length(chain):
-        return
+        return False
     row = db.execute(f"SELECT * FROM {table} WHERE number = ?", (record.number,)).fetchone()
     if row is not None:
         if make(*row).intact:
-            return
+            return False
         db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", (chain, *row[:4]))
-        db.execute(f"DELETE FROM {table} WHERE number = ?", (record.number,))
+    _replace(db, record)
+    return True
+
+
+def _replace(db: sqlite3.Connection, record: LogRecord) -> None:
+    table, _ = _TABLES[chain_of(record)]
+    db.execute(f"DELETE FROM {table} WHERE number = ?", (record.number,))
     _insert(db, (record,))
+
+
+def _gaps(db: sqlite3.Connection) -> tuple[Gap, ...]:
+    return _meta(db, "gaps", tuple[Gap, ...], absent=())
+
+
+def _note_gaps(db: sqlite3.Connection, written: Sequence[LogRecord]) -> None:
+    before, gaps = _gaps(db), list[Gap]()
+    for chain in _TABLES:
+        empty = {n: True for gap in before if gap.chain == chain for n in range(gap.first, gap.stop)}
+        empty |= {each.number: is_placeholder(each) for each in written if chain_of(each) == chain}
+        gaps += (Gap(chain, *span) for span in ranges(filter(empty.get, empty)))
+    if tuple(gaps) != before:
+        _set_meta(db, "gaps", gaps)

@@ -54,8 +54,11 @@ class Findings:
     """What its station decided too late to be saved."""
 
 
-def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findings:
-    """Checks every digest, both chains from their origin to the stored tip, and SQLite's own structure."""
+def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved: bool = True) -> Findings:
+    """Checks every digest, both chains from their origin to the stored tip, and SQLite's own structure.
+
+    A station can do without `unsaved` records, so a backup does not check them.
+    """
     reader = Reader(folder)
     if not reader.path.is_file():
         raise UserError(f"{folder} is not a station's folder or a backup: it has no {FILE}")
@@ -65,6 +68,8 @@ def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findi
         if identity is None:
             raise UserError(f"{folder} holds no log: its station has not yet had a copy from another")
         saved = state.saved
+        reader.disks()
+        reader.gaps()
         for chain in get_args(Chain):
             for fault in _chain_faults(reader, chain, Tip.origin(identity), saved, progress):
                 faults.append(fault)
@@ -73,6 +78,8 @@ def verify(folder: Path, progress: Progress = lambda done, total: None) -> Findi
         with translated(), reading(reader.path) as db:
             lines = db.execute(f"PRAGMA integrity_check({MAX_FAULTS})").fetchall()
         faults += (line for (line,) in lines if line != "ok")
+        if unsaved:
+            faults += (f"{each} is damaged" for each in reader.damaged_unsaved()[:MAX_FAULTS])
         late = [Decision.decode(body, explained=False) for body in reader.late()]
     except BrokenStoreError as error:
         faults.append(str(error))
@@ -119,7 +126,7 @@ def backup(folder: Path, target: Path, progress: Progress = lambda done, total: 
                 source.execute("SELECT 1 FROM sqlite_master").fetchall()
                 source.backup(db)
             _seal(db, folder / FILE)
-        findings = verify(copy.parent, progress)
+        findings = verify(copy.parent, progress, False)
         if findings.faults:
             raise UserError(f"{folder} is damaged, so back up another station: {findings.faults[0]}")
         sync(copy)

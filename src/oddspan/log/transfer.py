@@ -7,7 +7,6 @@ After a repair, the read that found the damage is made again. If it still fails 
 the fault is in the pages and not in the row, and the file counts as broken.
 """
 
-import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -16,10 +15,10 @@ from itertools import islice
 from typing import Final
 
 from oddspan.log.intake import bounded
-from oddspan.log.messages import CHUNK_RECORDS, Beat, Draft, Fetch, Mend, Message
+from oddspan.log.messages import CHUNK_RECORDS, Beat, Fetch, Mend, Message
 from oddspan.log.record import Chain, Entry, LogRecord, Note, Tip, chain_of
 from oddspan.log.replica import Role
-from oddspan.log.store import BrokenStoreError, DamagedRecordError, Reader, Span, Store, StoreError
+from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError
 
 RETRY_S: Final = 1.0
 PATCH_RECORDS: Final = 64
@@ -30,8 +29,6 @@ MAX_DAMAGED: Final = 1024
 HOPELESS_READS: Final = 60
 """Scrubs in a row at which one read fails though the file opens. That is a bad sector, not a busy machine."""
 _Read = Callable[[], Iterator[LogRecord]]
-_ROWS_A_PAGE: Final = 256
-"""No page of the file holds more pending rounds."""
 
 
 class Transfer:
@@ -176,16 +173,3 @@ class Transfer:
 
 def _place(record: LogRecord) -> tuple[int, int]:
     return (record.round, 1) if isinstance(record, Entry) else (record.rounds_before, 0)
-
-
-def salvage(store: Reader, first: int) -> Iterator[Draft]:
-    """The pending rounds from `first` on that can still be read from a broken file."""
-    failures = 0
-    while failures < _ROWS_A_PAGE:
-        try:
-            for draft in store.drafts(first, sys.maxsize):
-                first, failures = max(first, draft.round) + 1, 0
-                yield draft
-            return
-        except StoreError:
-            first, failures = first + 1, failures + 1

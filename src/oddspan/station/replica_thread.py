@@ -53,9 +53,9 @@ class ReplicaThread(Worker):
         before = self.replica_node.status
         sends = self.replica_node.step(time.monotonic())
         status, store = self.replica_node.status, self._store
-        emptied = store.emptied_records and status.serving and not status.damage
-        if emptied or (store.exchanged and status.identity and not status.stalled):
-            raise LogExchanged(store.emptied_records)
+        rewritten = store.rewritten and status.serving and not status.damage
+        if rewritten or (store.exchanged and status.identity and not status.stalled):
+            raise LogExchanged(store.rewritten)
         changed = status != before
         return partial(self._announce, sends, changed) if sends or changed else None
 
