@@ -10,4 +10,7 @@ newest, with exit code 0, and `/api/events?since=` lacked an alarm.
 **Fix.** `api/periods.py` reads every round's time once, and keeps the bounds of each block. A selection may now have
 gaps. The first one by time reads the whole log: once for each start of a station, and each time for a folder.
 
+That made one damaged round stop every selection by time. Such a round is now taken to lie between its sound neighbours,
+and stops only a period that reaches them. If their times go back, it still stops every period.
+
 **Test.** `tests/web/test_periods.py`.

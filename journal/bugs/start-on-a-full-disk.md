@@ -11,4 +11,8 @@ full too it exited.
 whose disk is full. Scratch files stay in memory up to 16 MiB. A larger copy of the readings that is not cached still
 needs room; a station uses it only to count the rounds, but the reader cannot do that without making the copy.
 
-**Test.** `test_a_station_that_starts_on_a_full_disk_hands_over_the_rounds_that_it_alone_holds`.
+That connection at first locked the file, so `backup`, `verify` and `export` refused. It now takes no lock, and the
+commands read in the same way if they have no room for the index file. That also mends them on a stopped station's full disk.
+
+**Tests.** `test_a_station_that_starts_on_a_full_disk_hands_over_the_rounds_that_it_alone_holds`,
+`test_a_store_on_a_full_disk_can_be_checked`.

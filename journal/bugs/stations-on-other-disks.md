@@ -6,6 +6,8 @@ Found by models testing the recovery of stations. The tests are in tests/log/tes
 |---|---|---|
 | After `--accept-loss`, a survivor that had caught up meanwhile exited as replaced, and saving stopped | It took its new number only while it had lost data | The number spares the very disk that answered the command. Two more fields in `disks` |
 | A station on a copy of another's folder never finished its start; one on a snapshot voted beside its old machine, and the log forked | Only a start with lost data made a claim | Every start makes one. That costs one more exchange of beats, and a sync at each peer |
-| Stations with full disks forgot a claim, and the log forked | They confirmed it from memory | Of three stations, one with lost data first needs an answer from one that can write. It waits while both other disks are full. A snapshot does not wait, so that case is open |
+| Stations with full disks forgot a claim, and the log forked | They confirmed it from memory | Of three stations, one that starts first needs an answer from one that can write. At first only one with lost data did, and a snapshot still forked the log. It answers 503 while both other disks are full, when nothing can be saved anyway |
 | A sound disk that was mounted under its station was marked as lost | It was compared with a mere copy, which had never voted | It is compared with the last state that could vote |
-| `backup` hung beside a station that had started on a full disk | SQLite's copy waits for a lock without limit | It reads first, and so refuses after 5 s. The lock remains |
+| `backup` hung beside a station that had started on a full disk | SQLite's copy waits for a lock without limit | It reads first, and so refuses after 5 s. That station now takes no lock |
+| After a rebuild from a backup, an old disk served other rounds. One with a higher number made the present stations exit | The backup knew nothing of later replacements, so their numbers were given out again | Each replacement adds a random mark to a list, and disks whose lists have parted ignore each other. Neither exits, as only a clock could say which is the later. 9 B in each beat for each replacement |
+| A later backup from before a rebuild served other rounds | A station took any shorter log for a beginning of its own | While it catches up, it looks for the peer's last digests in its own log. If nothing has been saved since the rebuild, the backup's rounds continue the log and are taken |

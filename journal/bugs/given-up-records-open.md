@@ -1,0 +1,20 @@
+# Records that `--accept-loss` gave up
+
+**Found by.** A model testing the recovery of stations.
+
+**How it showed.** A station that was later restored from a backup served the lost round, and the others its placeholder,
+for good. Also, events can get other numbers and alarms other ids once a record is given up.
+
+**Cause.** A placeholder has its record's digest, so both logs looked alike. Alarms are worked out from the log alone.
+
+**Fix.** Each station tells where its placeholders are, and fetches those records from a peer that has none there. It
+checks them against the digest that it kept, and starts afresh. The stations differ until that is done. Letting the
+placeholder win was rejected, as it throws away the only copy.
+
+**Open.** The numbers and ids change if the lost round counted towards an alarm's delay, or the lost note made an event.
+The log cannot prevent that: two logs that differ only in the lost record give different events, and are the same log
+afterwards. Guessing the round from its neighbours would mend some cases, and make up evidence in others. A survivor's
+`derived.sqlite` may still know the old numbers, but they would have to be saved in the log. That was not built.
+
+**Tests.** `test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up`, and the known issue in
+`tests/alarms/test_given_up.py`.
