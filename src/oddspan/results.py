@@ -5,7 +5,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, date, datetime, time, timedelta
 from itertools import islice, takewhile
 from pathlib import Path
@@ -125,13 +125,24 @@ class Results:
         return (each for each in alarms if rounds is None or each.raised_round in rounds)
 
     def revisions(self, rounds: Rounds | None = None) -> list[Revision]:
-        """The site's revisions, by number. With `rounds`, only those under which that stretch was judged."""
+        """The site's revisions, by number. With `rounds`, only those under which that stretch was judged.
+
+        One that the next overtook then has that one's round and time, as its changes came into force with it.
+        """
         revisions = [decode(body, Revision) for body in self._source.revisions()]
         if rounds is None:
             return revisions
         within = self._within(rounds)
         ends = [each.revision for n in (*within[:1], *within[-1:]) for each in self.rounds(range(n, n + 1))]
-        return [each for each in revisions[ends[0] : ends[-1] + 1] if each.round is not None] if ends else []
+        found: list[Revision] = []
+        for each in reversed(revisions[: ends[-1] + 1] if ends else []):
+            if each.round is None and found and (found[-1].round or 0) >= within.start:
+                found.append(replace(each, round=found[-1].round, time=found[-1].time))
+            elif each.revision < ends[0]:
+                break
+            elif each.round is not None:
+                found.append(each)
+        return found[::-1]
 
     def overview(self) -> Overview:
         """The site's name and channels, and its batteries."""

@@ -18,7 +18,7 @@ from oddspan.log.decision import ranges
 from oddspan.report.page import report
 from oddspan.web import service
 from tests.web import dashboard
-from tests.web.test_report import act, save_from
+from tests.web.test_report import act, http, save_from
 
 cluster = pytest.fixture(dashboard.one_station)
 
@@ -71,6 +71,38 @@ def test_a_period_inside_an_outage_was_not_monitored(cluster):
     for start, end in ("2027-03-02T08:31:10", "2027-03-02T08:31:20"), ("2027-03-01", "2027-03-01"):
         with pytest.raises(UserError, match="no saved round lies"):
             words(cluster, start, end)
+
+
+def test_outages_count_and_keep_their_dates_after_the_logs_time_has_gone_back(cluster):
+    save_from(cluster, 600, 20)
+    save_from(cluster, 0, 6)
+    save_from(cluster, 3, 4, status="refused")
+    save_from(cluster, 5, 2)
+    save_from(cluster, 9, 2)
+    text = words(cluster)
+    assert "Availability 75.00% 2 gaps, 5 min in all" in text and "18:30:00 to 2027-03-02 08:40:00" in text
+    assert "08:33:00 2027-03-02 08:35:00 2 min" in text and "08:36:00 2027-03-02 08:39:00 3 min" in text
+
+
+def test_a_trend_goes_on_through_a_channels_new_name(cluster):
+    cluster.save(outliers={10: (4000, 3000)}, times=4)
+    cluster.edit(toml={'"strain"': '"hanger"'}, sensors=renamed)
+    cluster.save(outliers={10: (2500, 1500)}, times=4)
+    trend = http.get(f"{cluster.urls[0]}/api/sensor/trend?name=S10").raise_for_status().json()
+    values = trend["series"][0]["values"]
+    assert len(values) == 8 and None not in values + trend["thresholds"] and values[0] != values[-1]
+    assert f"S10 {values[0]:,g} → {values[-1]:,g}" in words(cluster)
+
+
+def test_a_revision_that_the_next_overtook_is_listed_with_it(cluster):
+    cluster.save(times=2)
+    cluster.edit("the first", toml={"k = 3": "k = 2"})
+    cluster.edit("the second", **with_sensor("NEW"))
+    cluster.save(times=2)
+    assert "the first" in words(cluster)
+    results = oddspan.Results(cluster.urls[0])
+    listed = {n: [(each.revision, each.round) for each in results.revisions(range(n, 4))] for n in (0, 2, 3)}
+    assert listed == {0: [(0, 0), (1, 2), (2, 2)], 2: [(1, 2), (2, 2)], 3: [(2, 2)]}
 
 
 def test_one_restart_is_one_gap(cluster):

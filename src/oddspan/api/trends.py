@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Sequence
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import Final, NamedTuple
 
 from oddspan.api import models
@@ -65,21 +65,27 @@ class Trends:
         numbers = sorted({*samples, *rounds[-1:]})
         points = [self._point(number, sensors) for number in numbers]
         channel, series = views.channel_name(sensor), []
-        units = [{each.name: each.unit for each in other.channels}.get(channel) for other in sites]
-        # In another unit or channel, a value would be drawn against the wrong axis.
-        rows = [point.values if units[point.revision] == units[site.revision] else None for point in points]
+
+        @cache
+        def settings(revision: int) -> models.ChannelInfo | None:
+            """Of the sensor's channel then."""
+            then = views.under(revision)
+            name = then.channel_name(sensor) if sensor < sites[revision].sensors else channel
+            return next((each for each in then.channels if each.name == name), None)
+
+        # In another unit, a value would be drawn against the wrong axis.
+        unit = {each.name: each.unit for each in site.channels}[channel]
+        channels = [
+            then if (then := settings(each.revision)) and then.unit == unit else None for each in points
+        ]
         for column, place in enumerate(views.places(sensors)):
             own = [
-                each if row and (each := row[column]) and each.channel == channel else None for row in rows
+                each if then and (each := point.values[column]) and each.channel == then.name else None
+                for point, then in zip(points, channels, strict=True)
             ]
             values = [each.value if each else None for each in own]
             series.append(models.Series(place, values, [each.distance if each else None for each in own]))
-        thresholds = [
-            {each.name: each.threshold for each in views.under(point.revision).channels}.get(channel)
-            if row
-            else None
-            for point, row in zip(points, rows, strict=True)
-        ]
+        thresholds = [then.threshold if then else None for then in channels]
         return models.Trend(
             channel, samples.step, numbers, [point.time for point in points], series, thresholds
         )

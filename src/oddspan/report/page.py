@@ -13,7 +13,7 @@ from oddspan.api.trends import sampled
 from oddspan.errors import UserError
 from oddspan.report.cases import Case, cases, wanting, works_in
 from oddspan.report.losses import Losses
-from oddspan.report.plot import Plot, Tick, plot, time_ticks
+from oddspan.report.plot import Axis, Plot, Tick, plot
 from oddspan.report.service import Period, Service, seconds, usual_interval_s
 from oddspan.results import Results, When, moment
 
@@ -79,7 +79,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
             case.wanting = wanting(case.since, listed.get(case.since.alarm), losses.last_heard, roster)
     outliers = [case for case in found if case.worst.reading]
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
-    trends = [(case, _trend(case, rounds, values, revisions)) for case in outliers[:MOST_TRENDS]]
+    trends = [(case, _trend(case, rounds, values, revisions, usual_s)) for case in outliers[:MOST_TRENDS]]
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
         site=overview,
@@ -87,11 +87,11 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         service=service,
         losses=losses,
         slices=service.slices(_SLICES),
-        times=time_ticks(service.start_s, service.end_s),
+        times=service.axis.ticks(service.start_s, service.end_s),
         gaps=sorted(longest[:MOST_ROWS], key=lambda gap: gap.start_s),
         longest_part=next((gap for gap in longest if gap.what == "part"), None),
         begins_late=since_s is not None and service.start_s - since_s > usual_s,
-        ends_early=until_s is not None and until_s - service.end_s > usual_s,
+        ends_early=until_s is not None and until_s - service.axis.time_s(service.end_s) > usual_s,
         cases=found,
         alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,
@@ -111,7 +111,11 @@ def _listed(found: list[Case]) -> tuple[list[Case], int]:
 
 
 def _trend(
-    case: Case, rounds: range, values: Callable[[range], list[RoundValues]], revisions: list[Revision]
+    case: Case,
+    rounds: range,
+    values: Callable[[range], list[RoundValues]],
+    revisions: list[Revision],
+    usual_s: float,
 ) -> Trend | None:
     """From a little before its first alarm to a little after its last."""
     latest = case.rises[-1]
@@ -123,23 +127,37 @@ def _trend(
     names, samples = [*latest.sensors.names, *latest.neighbours], values(span)
     unit = latest.settings.unit if latest.settings else ""
 
-    def settings(round: int) -> ChannelInfo | None:
-        channels = [each.channels for each in revisions if (each.round or 0) <= round][-1]
-        return next((each for each in channels if (each.name, each.unit) == (latest.channel, unit)), None)
+    under = [[one for one in revisions if (one.round or 0) <= each.round][-1] for each in samples]
+    named = {
+        revision.revision: own.channel
+        for revision, each in zip(under, samples, strict=True)
+        if (own := each.of(names[0]))
+    }
 
-    # In another unit or channel, a value would be drawn against the wrong axis.
-    series = [[each.of(name) if settings(each.round) else None for each in samples] for name in names]
-    series = [[each if each and each.channel == latest.channel else None for each in own] for own in series]
+    def settings(revision: Revision) -> ChannelInfo | None:
+        """Of the sensor's channel then. In another unit, a value would be drawn against the wrong axis."""
+        wanted = named.get(revision.revision, latest.channel), unit
+        return next((each for each in revision.channels if (each.name, each.unit) == wanted), None)
+
+    channels = list(map(settings, under))
+    series = [
+        [
+            own if channel and (own := each.of(name)) and own.channel == channel.name else None
+            for each, channel in zip(samples, channels, strict=True)
+        ]
+        for name in names
+    ]
     known = [[each.value for each in own if each] for own in series]
-    times = [seconds(each.time) for each in samples]
+    axis = Axis([seconds(each.time) for each in samples], span.step * usual_s)
+    times = axis.places_s.tolist()
     xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
-    thresholds = [own.threshold if (own := settings(each.round)) else None for each in samples]
+    thresholds = [channel.threshold if channel else None for channel in channels]
     return Trend(
         names,
         [(own[0], own[-1]) if own else None for own in known],
         plot(xs, [[each.value if each else None for each in own] for own in series]),
         plot(xs, [[each.distance if each else None for each in own] for own in series], thresholds),
-        time_ticks(times[0], times[-1]),
+        axis.ticks(times[0], times[-1]),
         span.step,
         unit,
     )

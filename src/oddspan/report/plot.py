@@ -1,8 +1,10 @@
 """Where a report's lines and ticks go. The template draws them."""
 
 import math
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from datetime import UTC, datetime
+from itertools import pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -23,6 +25,29 @@ class Plot(NamedTuple):
     paths: list[str]
     ticks: list[Tick]
     marks: str
+
+
+class Axis:
+    """Rounds' times as places that never go back. Where the times do, the places go on by `step_s`."""
+
+    def __init__(self, times_s: Sequence[float], step_s: float) -> None:
+        steps_s = np.diff(times_s, prepend=times_s[:1])
+        (turns,) = np.nonzero(steps_s < 0)
+        shifts_s = np.cumsum(np.where(steps_s < 0, step_s - steps_s, 0))
+        self.places_s = times_s + shifts_s
+        self._turns_s: list[float] = self.places_s[turns].tolist()
+        self._shifts_s: list[float] = [0, *shifts_s[turns].tolist()]
+        """How far the places are ahead of the times, at first and after each turn."""
+
+    def time_s(self, place_s: float, end: bool = False) -> float:
+        return place_s - self._shifts_s[(bisect_left if end else bisect_right)(self._turns_s, place_s)]
+
+    def ticks(self, start_s: float, end_s: float) -> list[Tick]:
+        """Only the longest stretch in which time goes on has any."""
+        low_s, high_s = max(pairwise([start_s, *self._turns_s, end_s]), key=lambda ends: ends[1] - ends[0])
+        ticks = _time_ticks(self.time_s(low_s), self.time_s(high_s, end=True))
+        span_s = max(end_s - start_s, 1)
+        return [((low_s - start_s + share * (high_s - low_s)) / span_s, label) for share, label in ticks]
 
 
 def plot(
@@ -50,7 +75,7 @@ def plot(
     return Plot([path(column) for column in columns], ticks, path(marks))
 
 
-def time_ticks(start_s: float, end_s: float) -> list[Tick]:
+def _time_ticks(start_s: float, end_s: float) -> list[Tick]:
     span_s = max(end_s - start_s, 1)
     last_s = start_s + _LAST_TICK * span_s
     steps = (each for each in _TIME_STEPS_S if span_s / each <= _TICKS + 1)

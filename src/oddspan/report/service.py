@@ -2,6 +2,7 @@
 
 Each round stands for the time up to the next one or, before a standstill, for the usual interval. Both
 availability and coverage are means over the period's time, in which a standstill counts as nothing.
+Starts and ends are places on an `Axis`, as a log's times can go back.
 """
 
 from collections import Counter
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 
 from oddspan.api.models import Overview, Round, Status
 from oddspan.report.losses import Losses
+from oddspan.report.plot import Axis
 from oddspan.site import limits
 
 _STANDSTILL: Final = 1.5
@@ -92,6 +94,7 @@ def usual_interval_s(rounds: Iterable[Round], site: Overview, status: Status | N
 
 @dataclass
 class Service:
+    axis: Axis
     start_s: float
     end_s: float
     statuses: Counter[str]
@@ -111,11 +114,14 @@ class Service:
             tallies.append(_tally(each))
             losses.take(each)
         losses.close()
-        starts_s = np.maximum.accumulate([each.time_s for each in tallies])
+        axis = Axis([each.time_s for each in tallies], usual_s)
+        starts_s = axis.places_s
         followed = np.diff(starts_s, append=np.inf) <= _STANDSTILL * usual_s
         ends_s = np.where(followed, np.roll(starts_s, -1), starts_s + usual_s)
         if tallies:
-            start_s, end_s = _reach(period, float(starts_s[0]), float(ends_s[-1]), usual_s)
+            last_s = tallies[-1].time_s + usual_s
+            start_s, end_s = _reach(period, float(starts_s[0]), last_s, usual_s)
+            end_s = float(ends_s[-1]) + (end_s - last_s)
         else:
             start_s, end_s = _reach(period, period.before_s + usual_s, period.before_s + usual_s, usual_s)
             start_s = max(start_s, period.since_s or start_s)
@@ -128,6 +134,7 @@ class Service:
         totals_s = np.cumsum([(0, 0), *(np.reshape(shares, (-1, 2)) * (ends_s - starts_s)[:, None])], axis=0)
         gaps = [*_runs(tallies, lacks, starts_s, ends_s), *_standstills(starts_s, ends_s, start_s, end_s)]
         return cls(
+            axis,
             start_s,
             end_s,
             Counter(each.status for each in tallies),
