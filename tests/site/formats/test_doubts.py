@@ -96,7 +96,7 @@ def test_a_separator_at_the_end_of_the_header_lets_no_row_shift(load, rows):
 
 
 def test_what_lies_after_the_last_heading_can_be_passed_over(load):
-    assert "text after the last heading: row 3" in load("round,007,\n0,1,\n1,2,swapped\n").notes
+    assert "text without a heading: row 3" in load("round,007,\n0,1,\n1,2,swapped\n").notes
     assert values(load("round,007,\n0,1,\n1,2,7\n", headings={"3": ""})) == [1, 2]
 
 
@@ -175,3 +175,22 @@ def test_a_time_zone_that_the_heading_overrules_is_noted(load):
 def test_a_quote_that_runs_from_a_title_into_the_header_is_refused_with_its_row(site_with):
     with pytest.raises(UserError, match="row 1: no column 'x'"):
         site_with(gateways_csv='gateway,"survey\n2026\n"note,x,y,z\nG,1,2,3\n')
+
+
+@pytest.mark.parametrize(("separator", "cell"), [("\t", "101.125"), (";", "101,125")])
+def test_millimetres_beside_whole_metres_of_their_size_are_only_noted(site_with, separator, cell):
+    site = site_with(sensors_csv=roster([0] * 4, separator, xs=[100, cell, 102, 103]))
+    assert f"{cell!r} is taken as decimal" in "\n".join(site.check())
+    assert site.positions([0, 1])[:, 0].tolist() == [100, 101.125]
+
+
+def test_a_filled_column_without_a_heading_is_noted_wherever_it_stands(load, site_with):
+    text, note = "Date,Time,,007\n2027-03-03,08:00:00,PM,1\n", "not read: text without a heading: row 2"
+    assert note in load(text).notes and note not in load(text, headings={"3": ""}).notes
+    assert note in "\n".join(site_with(gateways_csv="gateway,,x,y,z\nG,5,1,2,3\n").check())
+
+
+@pytest.mark.parametrize(("date", "other"), [("2027-03-27", "2027-03-29"), ("2027-03-03", "2027-03-02")])
+def test_two_dates_are_refused_though_they_share_their_numbers(load, date, other):
+    with pytest.raises(UserError, match="row 2"):
+        load(f"Date,Time,007\n{date},{other} 08:00:00,1\n")

@@ -18,6 +18,7 @@ NOT_A_NUMBER: Final = "is not a number"
 _TWO_WAYS: Final = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
 _MAY_BE_TWO_WAYS: Final = re.compile(r"\.\d{3}\b(?<!\d{4}\.\d{3})(?<!\b0\.\d{3})")
 _HUNDREDS: Final = re.compile(r"(?m)^[+-]?[1-9]\d\d(?= *$)")
+_BELOW_HUNDRED: Final = re.compile(r"(?m)^[+-]?[1-9]\d?[.,]\d{3}")
 _PLAIN: Final = re.compile(r"[+-]?(\d+[.,]?\d*|[.,]\d+)(e[+-]?\d+)?|[+-]?inf(inity)?")
 _GROUPED: Final = re.compile(
     r"[+-]?[1-9]\d{0,2}(?P<group>[.,'’ ])\d{3}((?P=group)\d{3})*(?!(?P=group))([.,]\d*)?"
@@ -55,11 +56,13 @@ class Numerals:
 
         If they hold unlike quantities, the cells come in these `columns`, one after the other.
         """
+        # In a roster, `101.125` beside `100` is of its size as a decimal, and a thousand times off if not.
+        unclear = _BELOW_HUNDRED if columns else _TWO_WAYS
         values, columns = self._parsed(cells), columns or [""]
         size = len(cells) // len(columns)
         for place, column in enumerate(() if self._proved else columns):
             own = "\n".join(cells[place * size : (place + 1) * size]).replace("−", "-")
-            for first, pattern in (self._hundreds, _HUNDREDS), (self._unclear, _TWO_WAYS):
+            for first, pattern in (self._hundreds, _HUNDREDS), (self._unclear, unclear):
                 found = (each[0] for each in pattern.finditer(own) if each[0] not in self._markers)
                 if column not in first and (cell := next(found, "")):
                     first[column] = cell
@@ -74,7 +77,8 @@ class Numerals:
 
         Either may be empty. A logger that writes `1,002` for a decimal does not write `998`.
         """
-        pairs = ((cell, self._hundreds.get(column, "")) for column, cell in self._unclear.items())
+        pairs = [(cell, self._hundreds.get(column, "")) for column, cell in self._unclear.items()]
+        pairs += [(cell.strip(), "") for cell in self._first.values() if cell not in self._markers]
         return max(() if self._proved else pairs, key=lambda pair: bool(pair[1]), default=("", ""))
 
     def _parsed(self, cells: Sequence[str]) -> NDArray[np.float64]:

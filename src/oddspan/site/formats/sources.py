@@ -4,6 +4,7 @@ import json
 import re
 import zlib
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from pathlib import Path
@@ -49,7 +50,7 @@ def _joined(date: str, time: str, *milliseconds: str) -> str:
     """A time may repeat its date, or bear the one that a program gives to a bare time of day."""
     date = re.sub(r"[ T]00:00(:00(\.0+)?)?$", "", date)
     if own := re.match(r"([^:]{5,}?)[\sT_]+(?=\d\d?:)", time):
-        ours, theirs = ({int(number[-2:]) for number in re.findall(r"\d+", each)} for each in (own[1], date))
+        ours, theirs = (Counter(int(n[-2:]) for n in re.findall(r"\d+", each)) for each in (own[1], date))
         if re.search("1899|190[04]|1970", own[1]):
             time = time[own.end() :]
         elif theirs <= ours:

@@ -40,12 +40,13 @@ _A_FIGURE: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:
 """What no row of units holds, in a table that is not `logged`. Saved revisions depend on just this."""
 _SETTING: Final = re.compile(r"\s*[^\W\d][^=:]*(=|(?<!\d):)")
 """Such as `T0 =08:50:00` or `Zero: 08:50`, which catman writes for each column under the header."""
+_OPEN_END: Final = re.compile(r"\d([.,]|[eE][-+]?)$")
 _CUT: Final = "left out as unfinished"
 _SHORT: Final = "read, though short; delete what was cut off"
 _REMARK: Final = "left out as a remark"
 _UNWRITTEN: Final = "NUL bytes are left out, with any record that they cut"
 _ABOVE: Final = "left out, though it looks like a record, for lying above the header or first_row"
-_UNHEADED: Final = "not read: text after the last heading"
+_UNHEADED: Final = "not read: text without a heading"
 _QUOTED: Final = "a quote that opens here takes in the records below it"
 
 Rank = tuple[int, ...]
@@ -185,7 +186,8 @@ class Table:
         self.doubts: list[str] = []
         """Once all is read. They are causes to refuse the table, unless a log has it already."""
         self._odd_rows: dict[str, list[int]] = {}
-        named = (n for n, cell in enumerate(header, 1) if cell.strip() or n in (stated.headings or ()))
+        named = {n for n, cell in enumerate(header, 1) if cell.strip() or n in (stated.headings or ())}
+        self._unnamed = [n for n in range(len(header)) if named and n + 1 not in named]
         self._named = max(named, default=len(header))
         """The columns up to the last with a heading."""
         self._is_record: Callable[[list[str]], bool] = partial(_fills, self.headings, self._needed)
@@ -350,7 +352,7 @@ class Table:
                     first, last = first + len(rows), rows[-1]
                     if reader.line_num > first - self.first_row:
                         self._look_within_quotes(numbers, rows)
-                    if self._named < width:
+                    if self._unnamed:
                         self._look_past_the_headings(numbers, rows)
                     filled = ("".join(row[1:]).strip() for row in rows)
                     if set(map(len, rows)) != {width} or not all(filled) or not self._ended:
@@ -383,12 +385,11 @@ class Table:
     def _look_past_the_headings(self, numbers: Sequence[int], rows: list[list[str]]) -> None:
         """A separator at the end of the header makes room for a row with a cell too many."""
         for number, row in zip(numbers, rows, strict=True):
-            if not (cell := next(filter(str.strip, row[self._named :]), "")):
-                continue
-            if is_number(cell) or len(row) > len(self.header):
+            cell = next(filter(str.strip, row[self._named :]), "")
+            if cell and (is_number(cell) or len(row) > len(self.header)):
                 cure = f"a cell with {self.separator!r} needs quotes, and a column needs a heading"
                 self._doubt(number, f"{shown(cell)} lies after the last heading; {cure}")
-            else:
+            elif any(row[n].strip() for n in self._unnamed if n < len(row)):
                 self._note(_UNHEADED, number)
 
     def _records(self, lines: Iterator[str], by_hand: bool) -> Iterator[str]:
@@ -414,7 +415,7 @@ class Table:
             end, unended = len(row) - 1, not self._ended and place == len(rows) - 1
             others = above or [row for _, row in rows[place + 1 : place + 2]]
             like = [len(other[end].strip()) for other in others if any(other[end : end + 1])]
-            clipped = 0 < len(row[end].strip()) < min(like, default=0)
+            clipped = 0 < len(row[end].strip()) < min(like, default=0) or bool(_OPEN_END.search(row[end]))
             short = len(row) < min(read, max(map(len, others), default=read))
             # A cut is one row. Two in a row that end in the same column were written so.
             beside = [*islice(reversed(above), 1), *(other for _, other in rows[place + 1 : place + 2])]
