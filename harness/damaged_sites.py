@@ -4,6 +4,7 @@ Hangers leap, slide, snap, fail alike and are mended, under temperature, outages
 verdicts are exact. As in a mesh, the watch list lags, and few values of a crowd come by name.
 
 A `HarshSite` adds dead gauges, lost readings, sudden loads, long outages while it warms, and resets.
+On an `UnseenSite`, more than k hangers also fail alike at once, and a new zero can displace a sound gauge.
 """
 
 import random
@@ -34,8 +35,7 @@ class DamagedSite:
         self.deck = deck = dice.choice([(), range(40, SENSORS), range(0, SENSORS, 2)])
         self.hangers = [sensor for sensor in range(SENSORS) if sensor not in deck]
         self.offsets, self.unharmed = np.zeros((ROUNDS, SENSORS)), [*self.hangers]
-        for shape in dice.choices([self._leap, self._slide, self._alike, self._row], k=dice.randint(1, 3)):
-            shape(dice.randrange(3, 90))
+        self._damage()
         level = np.where(np.isin(range(SENSORS), deck), HANGER + self.gap, HANGER) + rng.uniform(
             -100, 100, SENSORS
         )
@@ -54,6 +54,11 @@ class DamagedSite:
         links = [(sensor, SENSORS) for sensor in range(SENSORS)]
         self.log = Log(write_site(folder, self.rows[:1], links, channels=channels))
         self.log.edit(toml={"[channels": f"[alarms]\nwatched_sensors = {dice.choice([36, 100])}\n[channels"})
+
+    def _damage(self):
+        dice = self.dice
+        for shape in dice.choices([self._leap, self._slide, self._alike, self._row], k=dice.randint(1, 3)):
+            shape(dice.randrange(3, 90))
 
     def _take(self, sensor=None):
         self.unharmed.remove(sensor := self.dice.choice(self.unharmed) if sensor is None else sensor)
@@ -218,3 +223,26 @@ class HarshSite(DamagedSite):
             tracker.reset(sensor := self.dice.choice(hidden), self.log.site)
             self.unjudged.add(sensor)
             self.vouched[sensor] = offsets[sensor]
+
+
+class UnseenSite(DamagedSite):
+    """Only an outage lists the hangers that fail at once. A new zero is no damage."""
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        dice = self.dice
+        for _ in range(dice.randint(1, 2)):
+            first = dice.randrange(self.start + 1, ROUNDS - CALM_ROUNDS)
+            lost = dice.sample(self.slack, len(self.slack) - dice.randint(1, K))
+            for number in range(first, first + dice.choice([4, 20])):
+                self.gone[number] = ranges(lost, self.gone[number])
+        if dice.random() < 0.5:
+            zero = with_cells("zero", **{f"S{self._take()}": str(-dice.choice(self.losses))})
+            self.edits.setdefault(dice.randrange(1, ROUNDS - CALM_ROUNDS), {"sensors": zero})
+        self.rows[:, dice.sample(self.unharmed, dice.choice([0, 0, K + 1]))] = np.nan
+
+    def _damage(self):
+        self.slack = [self._take() for _ in range(self.dice.choice([K + 2, K + 4, 2 * K + 1]))]
+        self.start = self.dice.randrange(25, 90)
+        self.offsets[self.start :, self.slack] = self.dice.choice(self.losses)
+        self.dice.choice([self._leap, self._slide, self._alike, self._row])(self.dice.randrange(3, 90))

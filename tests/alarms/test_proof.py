@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from harness.damaged_sites import DamagedSite, HarshSite
-from harness.known import known_issue
+from harness.damaged_sites import DamagedSite, HarshSite, UnseenSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide, decide_exactly, served
 from harness.web.helpers import answered, http, small_site
@@ -56,21 +55,25 @@ def test_whatever_the_damage_and_the_outages_no_alarm_clears_wrongly_and_none_is
         7626,
         7658,
         8570,
+        20071,
     ],
 )
 def test_nor_do_loads_warm_outages_dead_gauges_and_resets_clear_an_alarm_or_make_one_up(tmp_path, seed):
     assert list(HarshSite(tmp_path, seed).play()) == []
 
 
-@known_issue("a reset spares a sensor only while the alarms of those that it then read like last")
 @pytest.mark.parametrize("seed", [8573, 8602])
 def test_no_later_alarm_accuses_a_sensor_that_was_reset(tmp_path, seed):
     assert list(HarshSite(tmp_path, seed).play()) == []
 
 
-@known_issue("a crowd of damage that never alarmed looks like a sound crowd that an outage has thinned")
 def test_hangers_that_failed_alike_unseen_keep_the_alarms_that_an_outage_raises(tmp_path):
     assert list(HarshSite(tmp_path, 8088).play()) == []
+
+
+@pytest.mark.parametrize("seed", [*range(16), 57, 73, 99, 141])
+def test_neither_damage_that_was_never_listed_nor_a_new_zero_clears_an_alarm_or_makes_one_up(tmp_path, seed):
+    assert list(UnseenSite(tmp_path, seed).play()) == []
 
 
 def bridge(rounds, deck=DECK):
@@ -158,6 +161,16 @@ def test_a_place_at_which_a_hanger_was_hidden_is_not_its_home(tmp_path):
     assert [sensor for _, sensor in played.rises].count(FIVE[0]) == 1
 
 
+@pytest.mark.parametrize("deck", [0, DECK])
+@pytest.mark.parametrize("since", [0, 5], ids=["a crowd from the first round on", "seven fail at once"])
+def test_a_thinned_crowd_is_excused_only_if_it_was_always_there(tmp_path, since, deck):
+    rows = bridge(60, deck)
+    rows[since:, :7] = 4000
+    played = Played(tmp_path, rows, named=range(7), gone=during(20, 30, (4, 7)))
+    assert [sensor for _, sensor in played.rises] == [0, 1, 2, 3]
+    assert played.active == (dict.fromkeys(range(4), "unknown" if deck else "joined") if since else {})
+
+
 def hidden_in_the_deck(rounds):
     rows = bridge(rounds)
     rows[5:, SLACK], rows[15:, SLACK] = 5000, 1550
@@ -217,12 +230,18 @@ def test_a_new_zero_for_every_gauge_is_not_also_taken_for_temperature(tmp_path):
     assert list(Played(tmp_path, rows, named=[SLACK], edits={20: {"sensors": zeros}}).cleared) == [SLACK]
 
 
-@known_issue("a new zero is taken for a move, if it makes a sensor read like others in alarm")
 def test_a_new_zero_alone_accuses_no_sensor_that_was_never_listed(tmp_path):
     rows = bridge(40, deck=0)
     rows[5:, FIVE] = 5000
     played = Played(tmp_path, rows, named=[25], edits={20: {"sensors": with_cells("zero", S25="1050")}})
     assert [sensor for _, sensor in played.rises] == FIVE
+
+
+def test_a_hanger_with_a_new_zero_still_alarms_when_it_later_fails_like_others(tmp_path):
+    rows = bridge(50, deck=0)
+    rows[5:, FIVE], rows[10:, 20], rows[20:, SLACK], rows[30:, SLACK] = 4000, 4300, 6556, 4500
+    edits = {20: {"sensors": with_cells("zero", S8="500")}}
+    assert Played(tmp_path, rows, named=[SLACK], edits=edits).active[SLACK] == "hides"
 
 
 def with_dead_gauges(rounds):
@@ -263,10 +282,11 @@ def test_an_alarm_that_was_reset_is_not_raised_anew_until_its_sensor_moves(tmp_p
     assert [number for number, sensor in played.rises if sensor == SLACK] == [17, 92]
 
 
-def after_a_lorry(folder):
+def after_a_lorry(folder, then=0):
     rows = bridge(70)
     rows[19, :15] += 700
     rows[20:35, SLACK] += 3000
+    rows[35:, SLACK] += then
     return Played(folder, rows, named=[SLACK])
 
 
@@ -276,9 +296,12 @@ def test_a_value_that_was_read_under_a_lorry_is_no_home(tmp_path):
     assert played.active.get(SLACK) in ("unknown", None)
 
 
-@known_issue("its only earlier value was read under the lorry, so its home is unknown")
 def test_a_gauge_that_failed_just_after_a_lorry_clears_when_it_is_mended(tmp_path):
     assert after_a_lorry(tmp_path).active == {}
+
+
+def test_one_that_then_snaps_keeps_its_alarm(tmp_path):
+    assert after_a_lorry(tmp_path, -4500).active == {SLACK: "moved"}
 
 
 def mended_after_an_upgrade(folder):
@@ -291,9 +314,14 @@ def test_a_hanger_that_has_left_those_that_it_hid_is_not_said_to_hide_sound_ones
     assert mended_after_an_upgrade(tmp_path).active.get(SLACK) in ("unknown", None)
 
 
-@known_issue("the earlier rules only guessed its home")
 def test_a_hanger_that_hid_others_before_an_upgrade_clears_when_it_is_mended(tmp_path):
     assert mended_after_an_upgrade(tmp_path).active == {}
+
+
+def test_one_that_snaps_after_the_upgrade_keeps_its_alarm(tmp_path):
+    rows = bridge(70)
+    rows[5:45, FIVE], rows[15:45, SLACK], rows[45:, SLACK] = 4000, 4000, 1550
+    assert Played(tmp_path, rows, named=[*FIVE, SLACK], old=30).active == {SLACK: "moved"}
 
 
 @pytest.mark.parametrize("rounds", [1, 5])

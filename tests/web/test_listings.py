@@ -5,7 +5,6 @@ import sys
 import pytest
 
 import oddspan
-from harness.known import known_issue
 from harness.sites import with_cells
 from harness.web.helpers import http, without
 from oddspan import client
@@ -64,13 +63,21 @@ def test_a_revision_counts_all_the_alarms_that_it_ended_and_names_retired_sensor
     assert revision["ended_sensors"] == {"outlier-1-2": "S1", "outlier-2-2": "S2"}
 
 
-@known_issue("a pin goes by the revision of the last round")
 def test_a_sensor_that_is_added_again_can_be_pinned_at_once(cluster):
     first = cluster.history.revisions[0].files
     cluster.edit(**without("S1"))
     cluster.save()
     cluster.revise(first, "")
-    assert "retired" not in post(cluster, "sensor/pin", name="S1").text
+    post(cluster, "sensor/pin", name="S1").raise_for_status()
+    cluster.save()
+    assert [each["why"] for each in get(cluster, "watched").json()][:1] == ["pinned"]
+
+
+def test_a_sensor_cannot_be_pinned_once_its_retirement_is_saved(cluster):
+    cluster.save()
+    cluster.edit(**without("S1"))
+    refusal = post(cluster, "sensor/pin", name="S1")
+    assert (refusal.status_code, "retired" in refusal.text) == (422, True)
 
 
 def test_works_on_a_retired_sensor_are_refused(cluster):

@@ -64,6 +64,10 @@ class Home(Struct, omit_defaults=True):
     first: Sighting
     last: Sighting
     """The last listing that was proved or, until there is one, the last of all."""
+    sighted: int = -1
+    """The round of `last`."""
+    adrift: bool = False
+    """Nothing bore out the shift then, so its place may be off by any amount."""
     span: Span | None = None
     crowd: Span | None = None
     """Its channel's only crowd when it was first listed. That tells temperature too."""
@@ -132,10 +136,11 @@ class Home(Struct, omit_defaults=True):
         else:
             self.span = Span(edge - min(max(edge - crowd.low, 0), depth) if crowd else edge, edge)
 
-    def see_listed(self, outlier: Outlier, missing: Ranges, proved: bool) -> None:
+    def see_listed(self, outlier: Outlier, round: Judged, proved: bool) -> None:
         self.place = outlier.value - self.warmth.shift
         if proved or not self.proved:
-            self.last = Sighting(self.place, outlier.distance, missing)
+            self.last = Sighting(self.place, outlier.distance, round.missing)
+            self.sighted, self.adrift = round.decision.round, self.warmth.told != round.decision.round
         self.vouched = None if proved else self.vouched
         self.proved |= proved
         self.unlisted, self.starved, self.away, self.hiding, self.hiders = 0, 0, None, None, []
@@ -190,7 +195,7 @@ class Home(Struct, omit_defaults=True):
         """Whether that sensor has moved here: it was heard in `last`, when only outliers could lie here."""
         place, distance, missing = self.last
         within = abs(other.value - self.warmth.shift - place) <= distance - LEAP * threshold
-        return within and not is_among(other.sensor, missing)
+        return within and not self.adrift and not is_among(other.sensor, missing)
 
     def why_hidden(self, lone: Span | None, threshold: int) -> Hiding:
         if abs(self.place - self.last.place) + LEAP * threshold <= self.last.distance:

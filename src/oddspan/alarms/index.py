@@ -47,7 +47,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 12
+_VERSION: Final = 13
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -287,9 +287,12 @@ class AlarmIndex(Episodes):
         if isinstance(act, Pin) and act.pinned:
             site = self.site
             pins = {s for s in (*self.progress.pins, act.sensor) if s >= site.sensors or site.in_use([s])[0]}
-            if act.sensor not in pins:
+            if act.sensor not in pins and has_former_actions(act.stamp):
                 return "that sensor is retired"
-            if act.sensor not in self.progress.pins and len(pins) > site.alarms.watched_sensors:
+            if (
+                act.sensor not in self.progress.pins
+                and len({*pins, act.sensor}) > site.alarms.watched_sensors
+            ):
                 return (
                     f"at most {site.alarms.watched_sensors} sensors are watched, and all of them are pinned"
                 )

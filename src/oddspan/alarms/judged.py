@@ -141,6 +141,12 @@ class Judged:
 
     def headcounts(self, channel: int, without: Container[int]) -> dict[Span, int]:
         """Where more than k readings lie with no gap of a threshold between them, and at least how many."""
+        settings = self.site.channels[channel]
+        groups = self.groups(channel, without, settings.threshold_steps or 1)
+        return {span: count for span, count in groups.items() if count > settings.k}
+
+    def groups(self, channel: int, without: Container[int], gap: float) -> dict[Span, int]:
+        """Where any number of readings lie with no such gap between them, and at least how many."""
         settings, bands = self.site.channels[channel], self.bands(channel)
         values = self.values_by_channel[channel].values()
         left_out = sorted(each.value for each in values if each.sensor in without)
@@ -149,11 +155,11 @@ class Judged:
             low, count = band.low, band.count - bisect(left_out, band.high) + bisect_left(left_out, band.low)
             if (count := max(count, band.at_least * (settings.k + 1))) <= 0:
                 continue
-            if groups and low - groups[-1][1] < (settings.threshold_steps or 1):
+            if groups and low - groups[-1][1] < gap:
                 low, _, before = groups.pop()
                 count += before
             groups.append((low, band.high, count))
-        return {Span(low, high): count for low, high, count in groups if count > settings.k}
+        return {Span(low, high): count for low, high, count in groups}
 
 
 def is_among(sensor: int, sensors: Ranges) -> bool:

@@ -5,6 +5,7 @@ from typing import Final
 
 from msgspec import Struct, field
 
+from oddspan.alarms.census import Census
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among, without
 from oddspan.alarms.outline import FEW, Outline
 from oddspan.alarms.revised import Terms
@@ -26,6 +27,8 @@ _FRESH_ROUNDS: Final = 8
 class Origins(Struct, omit_defaults=True):
     recent: dict[int, tuple[int, float]] = field(default_factory=dict)
     """By sensor, the last round that saved its value while it was not suspect, and that value in steps."""
+    leapt_from: dict[int, tuple[int, float]] = field(default_factory=dict)
+    """The same from before its last leap, which may have been a passing load's doing."""
     plain: dict[str, bool] = field(default_factory=dict)
     """By channel, whether it has only one crowd. None is judged while a crowd could be missing."""
     counts: dict[str, list[tuple[Span, int]]] = field(default_factory=dict)
@@ -41,21 +44,30 @@ class Origins(Struct, omit_defaults=True):
     dead: Ranges = field(default_factory=list)
     presumed: dict[str, Ranges] = field(default_factory=dict)
     """By channel, the dead without which it was found plain. That holds until one of them returns."""
+    censuses: dict[str, Census] = field(default_factory=dict)
 
     def remember(self, round: Judged, suspect: Container[int], outline: Callable[[int], Outline]) -> None:
         number = round.decision.round
         if not number % MEMORY_ROUNDS:
-            self.recent = {s: known for s, known in self.recent.items() if known[0] >= number - MEMORY_ROUNDS}
+            self.recent, self.leapt_from = (
+                {s: known for s, known in each.items() if known[0] >= number - MEMORY_ROUNDS}
+                for each in (self.recent, self.leapt_from)
+            )
         for sensor, known in round.values.items():
             if sensor not in suspect:
                 before = self.before(sensor, round)
                 if before is not None and _has_deserted(known, before, round):
-                    index, then = round.channel(sensor), self._outline_at(sensor, round)
+                    index, then = (
+                        round.channel(sensor),
+                        self._outline_at(self.recent[sensor][0], sensor, round),
+                    )
                     k, now = round.site.channels[index].k, outline(index)
                     if then and then.move(before, now, k, round.threshold(sensor)) is None:
                         continue  # A later round may tell whether it was the crowds that moved.
                     before = self.before_at_present_warmth(sensor, round, now)
                 if before is None or not _has_deserted(known, before, round):
+                    if before is not None and abs(known.value - before) >= LEAP * round.threshold(sensor):
+                        self.leapt_from[sensor] = self.recent[sensor]
                     before = known.value
                 self.recent[sensor] = number, before
         if not round.has_verdict:
@@ -105,26 +117,25 @@ class Origins(Struct, omit_defaults=True):
 
     def before_at_present_warmth(self, sensor: int, round: Judged, now: Outline) -> float | None:
         """`before`, moved as its crowd has moved since. Else another crowd may have taken its place."""
-        before, channel = self.before(sensor, round), round.site.channels[round.channel(sensor)]
-        if before is None:
-            return None
-        threshold, fresh = (
-            round.threshold(sensor),
-            self.recent[sensor][0] >= round.decision.round - _FRESH_ROUNDS,
-        )
-        if (then := self._outline_at(sensor, round)) is None:
-            return (
-                before if fresh or any(each.gap(before) <= LEAP * threshold for each in now.crowds) else None
-            )
-        if (move := then.move(before, now, channel.k, threshold)) is None and not fresh:
-            return None
-        before += move if move and abs(move) > threshold else 0
-        return None if _has_passed(before, sensor, then, now, round) else before
+        k, threshold = round.site.channels[round.channel(sensor)].k, round.threshold(sensor)
+        for seen, before in filter(None, (self.recent.get(sensor), self.leapt_from.get(sensor))):
+            if seen < round.decision.round - MEMORY_ROUNDS:
+                return None
+            fresh = seen >= round.decision.round - _FRESH_ROUNDS
+            if (then := self._outline_at(seen, sensor, round)) is None:
+                crowded = any(each.gap(before) <= LEAP * threshold for each in now.crowds)
+                return before if fresh or crowded else None
+            if (move := then.move(before, now, k, threshold)) is None and not fresh:
+                return None
+            moved = before + (move if move and abs(move) > threshold else 0)
+            if not _has_passed(moved, sensor, then, now, round):
+                return moved
+        return None
 
-    def _outline_at(self, sensor: int, round: Judged) -> Outline | None:
-        """When its earlier value was saved."""
+    def _outline_at(self, seen: int, sensor: int, round: Judged) -> Outline | None:
+        """Of its channel, in the round `seen`."""
         drawn = self.outlines.get(round.site.channels[round.channel(sensor)].name, [])
-        return next((each for since, each in reversed(drawn) if since <= self.recent[sensor][0]), None)
+        return next((each for since, each in reversed(drawn) if since <= seen), None)
 
     def company(self, sensor: int, round: Judged) -> list[int]:
         """The sensors that read like it when its earlier value was saved."""
@@ -166,6 +177,21 @@ class Origins(Struct, omit_defaults=True):
                 if dead and self.plain[channel.name]:
                     self.presumed[channel.name] = self.dead
 
+    def take_census(self, round: Judged, suspect: Collection[int], proved: Container[int]) -> None:
+        for index, channel in enumerate(round.site.channels):
+            if not round.has_verdict or not channel.threshold_steps:
+                continue
+            if census := self.censuses.get(channel.name):
+                census.recount(round, index, proved)
+            elif round.bands(index):
+                census = self.censuses[channel.name] = Census.of(round, index, proved)
+            due = census and self.plain.get(channel.name) and census.can_place(round, index, suspect)
+            if census and due and (lone := self.lone_crowd(round, index, round.crowds(index, suspect))):
+                census.place(round, index, lone)
+
+    def census(self, sensor: int, round: Judged) -> Census | None:
+        return self.censuses.get(round.site.channels[round.channel(sensor)].name)
+
     def _follow_the_dead(self, round: Judged) -> None:
         heard = without([(0, round.site.sensors)], round.missing)
         absent = without(without(self.missing, self.fitful), heard)
@@ -181,11 +207,17 @@ class Origins(Struct, omit_defaults=True):
         return _narrow(crowds[0], round, channel)
 
     def revise(self, terms: Terms) -> None:
-        scales = {sensor: terms.scale(sensor) for sensor in self.recent if sensor not in terms.moved}
-        self.recent = {
-            sensor: (seen, value * scale)
-            for sensor, (seen, value) in self.recent.items()
-            if (scale := scales.get(sensor))
+        self.recent, self.leapt_from = (
+            {s: (seen, value * terms.scale(s)) for s, (seen, value) in each.items() if s not in terms.moved}
+            for each in (self.recent, self.leapt_from)
+        )
+        # If most sensors are displaced, it is the others that have changed places.
+        self.censuses = {
+            each.after.name: census.revised(each.scale, each.displaced)
+            for each in terms.successions
+            if (census := self.censuses.get(each.before.name))
+            and each.stayed > sum(stop - start for start, stop in each.displaced)
+            and (each.after.threshold_steps or 0) <= LEAP * census.gap * each.scale
         }
         kept = [*terms.kept_channels()]
         self.plain = {new: self.plain[old] for old, new in kept if old in self.plain}

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple, get_args
 from msgspec import Struct, field
 
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
-from oddspan.alarms.judged import Judged, Span
+from oddspan.alarms.judged import Judged, Span, is_among
 from oddspan.alarms.origins import Origins
 from oddspan.alarms.outline import Outline
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
@@ -38,6 +38,15 @@ class Remarks(NamedTuple):
     hiding: Hiding | None = None
     """Set once it has been hidden for as long as it takes to clear."""
     hiders: tuple[int, ...] = ()
+
+
+class View(NamedTuple):
+    """A channel in one round."""
+
+    crowds: list[Span]
+    lone: Span | None
+    sound: bool
+    """None of its crowds can be damage that was never listed."""
 
 
 class Episodic(Struct, omit_defaults=True, tag_field="v"):
@@ -77,8 +86,8 @@ class Outliers(Episodic, tag=4):
     origins: Origins = field(default_factory=Origins)
     valued: bool = False
     """A round has saved values beside its lists. In a mesh that watches nobody, none ever will."""
-    spared: dict[int, list[int]] = field(default_factory=dict)
-    """By sensor whose alarm was reset, those that it read like. It is not accused of hiding them."""
+    spared: dict[int, int] = field(default_factory=dict)
+    """By sensor, the round in which its alarm ended. No earlier listing shows that it has come anywhere."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
@@ -90,17 +99,24 @@ class Outliers(Episodic, tag=4):
         self.homes = {sensor: home for sensor, home in self.homes.items() if sensor in timed}
         suspect = {*timed, *round.listed}
         self.origins.recall(round, timed)
-        self.origins.survey(round, suspect, {*round.listed, *(s for s, h in self.homes.items() if h.proved)})
+        proved = {sensor for sensor, home in self.homes.items() if home.proved}
+        proved |= {sensor for sensor, outlier in round.listed.items() if round.proves(outlier)}
+        self.origins.survey(round, suspect, {*round.listed, *proved})
+        self.origins.take_census(round, suspect, proved)
 
         @cache
         def crowds(channel: int) -> tuple[list[Span], Span | None]:
             found = round.crowds(channel, suspect)
             return found, self.origins.lone_crowd(round, channel, found)
 
+        @cache
+        def has_sound_crowds(channel: int) -> bool:
+            census = self.origins.censuses.get(round.site.channels[channel].name)
+            return census is None or census.explains_crowds(round, channel, proved)
+
         def outline(channel: int) -> Outline:
             return Outline.of(round, channel, crowds(channel)[0])
 
-        self.spared = {s: peers for s, peers in self.spared.items() if self._is_still_with(s, peers, round)}
         for sensor, outlier in round.listed.items():
             if sensor not in self.homes:
                 self._find_home(outlier, round, *crowds(round.channel(sensor)), round.proves(outlier))
@@ -113,7 +129,7 @@ class Outliers(Episodic, tag=4):
             else:
                 home.warmth.lapse()
             if sensor not in self.courses and (pending := round.listed.get(sensor)):
-                home.see_listed(pending, round.missing, round.proves(pending))
+                home.see_listed(pending, round, round.proves(pending))
         wrong: dict[int, bool | None] = {}
         for sensor, home in list(self.homes.items()):
             if sensor not in judged or not (sensor in self.courses or home.hider):
@@ -121,10 +137,15 @@ class Outliers(Episodic, tag=4):
             home.see_unlisted(round)
             self.returns.pop(sensor, None)
             if known := round.values.get(sensor):
-                around = crowds(round.channel(sensor))
-                for hider in self._see_value(known, round, *around):
-                    wrong |= self._accuse(hider, home, round, *around)
+                around = View(*crowds(channel := round.channel(sensor)), has_sound_crowds(channel))
+                for hider in self._see_value(known, round, around):
+                    wrong |= self._accuse(hider, home, round, around)
             wrong[sensor] = self._is_wrong(sensor, round)
+            if wrong[sensor] is False and sensor in self.courses:
+                self._spare(sensor, round)
+        self.spared = {
+            s: since for s, since in self.spared.items() if self._could_be_accused(s, since, round)
+        }
         self.origins.remember(round, self.homes, outline)
         return wrong
 
@@ -137,7 +158,7 @@ class Outliers(Episodic, tag=4):
                 self.courses[sensor] = Course.starting(outlier.distance, outlier, number)
             else:
                 raised = self._grow(outlier, round, proved)
-                home.see_listed(outlier, round.missing, proved)
+                home.see_listed(outlier, round, proved)
             raised = self.note_listing(outlier, round, raised, proved)
         elif sensor not in self.courses:
             value, size = known.value if known else int(home.place), int(home.last.distance)
@@ -187,9 +208,6 @@ class Outliers(Episodic, tag=4):
     def reset(self, sensor: int) -> None:
         home = self.homes[sensor]
         home.vouched, home.away, home.starved = home.place, False, 0
-        value, reach = self.remarks[sensor].value, SLACK * home.threshold
-        alike = (s for s, each in self.remarks.items() if s != sensor and abs(each.value - value) <= reach)
-        self.spared[sensor] = sorted({*home.hiders, *alike})
 
     def carry_over(self, terms: Terms) -> None:
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
@@ -247,11 +265,25 @@ class Outliers(Episodic, tag=4):
             home.company = self.origins.company(sensor, round)
         return home
 
-    def _is_still_with(self, sensor: int, peers: list[int], round: Judged) -> bool:
-        """Whether any of them is still suspect, and the round does not show that it has left them all."""
-        peers, known = [each for each in peers if each in self.homes], round.values.get(sensor)
-        near = {each.sensor for each in round.near(known)} if known else {*peers}
-        return any(each in near or each not in round.values for each in peers)
+    def _spare(self, sensor: int, round: Judged) -> None:
+        """Its alarm is ending where it lies, so only a later move is held against it."""
+        self.spared[sensor] = round.decision.round
+        if census := self.origins.census(sensor, round):
+            census.unplace(sensor)
+
+    def _could_be_accused(self, sensor: int, since: int, round: Judged) -> bool:
+        """Whether a sensor that was last listed before then may still lie near it."""
+        known, reach = round.values.get(sensor), (1 + LEAP) * round.threshold(sensor)
+
+        def value(other: int, home: Home) -> float:
+            return round.values[other].value if other in round.values else home.place + home.warmth.shift
+
+        return any(
+            home.sighted < since
+            and other != sensor
+            and (not known or abs(value(other, home) - known.value) <= reach)
+            for other, home in self.homes.items()
+        )
 
     def _hidden_one_leaps(self, round: Judged, channel: int) -> bool:
         """Then it may be that one which a crowd has lost."""
@@ -261,10 +293,10 @@ class Outliers(Episodic, tag=4):
             if home.unlisted and (known := round.values_by_channel[channel].get(sensor))
         )
 
-    def _see_value(self, known: Value, round: Judged, crowds: list[Span], lone: Span | None) -> list[Value]:
+    def _see_value(self, known: Value, round: Judged, view: View) -> list[Value]:
         """Of a sensor that is not listed. Returns those that are shown to have come to hide it."""
         sensor, threshold = known.sensor, round.threshold(known.sensor)
-        home, near = self.homes[sensor], round.near(known)
+        home, near, (crowds, lone, sound) = self.homes[sensor], round.near(known), view
         home.place, home.starved = known.value - home.warmth.shift, 0
         stayed = home.is_near(home.last.place, threshold)
         if not stayed:  # Its last listing shows nothing about another place, even if it should return.
@@ -274,15 +306,21 @@ class Outliers(Episodic, tag=4):
         if hides and home.cause == "threshold":
             home.cause = None
         come = list(self._come(home, known, near, round)) if stayed else []
-        # All that were never listed once lay in the only crowd, so those that lie here have left it.
+        # Those that once lay in the only crowd, and lie here, have left it.
         if (outside := lone is not None and lone.gap(known.value) > (1 + LEAP) * threshold) and home.proved:
-            come = near
+            census = self.origins.census(sensor, round)
+            come = [
+                each
+                for each in near
+                if each in come or (census and not is_among(each.sensor, census.unplaced))
+            ]
         joined = any(each.sensor not in self.homes or self.homes[each.sensor].hider for each in come)
-        if not outside and home.is_excused(known, round, crowds, joined or hides):
+        excusable = not outside and home.is_excused(known, round, crowds, joined or hides)
+        if excusable and sound:
             home.vouched = home.first.place
         there = home.holds(known.value, crowds, lone, threshold)
         home.away = not (self._is_let_off(sensor, round) or (there and not home.warmth.doubted))
-        hiding: Hiding = "joined" if come else home.why_hidden(lone, threshold)
+        hiding: Hiding = "unknown" if excusable else "joined" if come else home.why_hidden(lone, threshold)
         home.hiding = "unsure" if there and home.away else "hides" if home.hider and stayed else hiding
         unheard = (each for each in home.hiders if stayed and each not in round.values)
         home.hiders = [*(each.sensor for each in near), *unheard][:MOST_HIDERS]
@@ -307,19 +345,18 @@ class Outliers(Episodic, tag=4):
         )
         told = home.warmth.told == round.decision.round
         if told and not home.hider and min(gaps, default=0) <= min(distance / 2, DEPTH * threshold):
-            yield from (each for each in near if home.has_come(each, threshold))
+            unspared = (each for each in near if self.spared.get(each.sensor, -1) <= home.sighted)
+            yield from (each for each in unspared if home.has_come(each, threshold))
 
-    def _accuse(
-        self, hider: Value, hidden: Home, round: Judged, crowds: list[Span], lone: Span | None
-    ) -> dict[int, bool]:
+    def _accuse(self, hider: Value, hidden: Home, round: Judged, view: View) -> dict[int, bool]:
         sensor, home = hider.sensor, self.homes.get(hider.sensor)
-        if sensor in round.listed or sensor in self.courses or sensor in self.spared or (home and home.hider):
+        if sensor in round.listed or sensor in self.courses or (home and home.hider):
             return {}
         first = Outlier(sensor, hider.value, int(hidden.last.distance))
-        home = home or self._find_home(first, round, crowds, lone, hidden.proved)
-        home.see_listed(first, round.missing, True)
+        home = home or self._find_home(first, round, view.crowds, view.lone, hidden.proved)
+        home.see_listed(first, round, True)
         home.hider, home.proved, home.unlisted = True, hidden.proved, 1
-        self._see_value(hider, round, crowds, lone)
+        self._see_value(hider, round, view)
         return {sensor: bool(home.away)}
 
     def _is_let_off(self, sensor: int, round: Judged) -> bool:

@@ -51,6 +51,8 @@ class Outline(NamedTuple):
         if (lost and regained) or ((lost or regained) and abs(self.missing - now.missing) > k):
             return None
         if len(self.crowds) == len(now.crowds):
+            if self._has_changed_ranks(now, threshold):
+                return None
             was, heir = min(zip(self.crowds, now.crowds, strict=True), key=lambda pair: pair[0].gap(place))
         else:
             was, heir = (Span(each.crowds[0].low, each.crowds[-1].high) for each in (self, now))
@@ -58,6 +60,18 @@ class Outline(NamedTuple):
             if abs(self.missing - now.missing) > k or abs(growth) > _RAGGED * threshold:
                 return None
         return _move(was, heir, guess)
+
+    def _has_changed_ranks(self, now: "Outline", threshold: int) -> bool:
+        """Whether a crowd lies where another did, and no common move explains that.
+
+        Then one may have gone at one end, and another have come at the other.
+        """
+        moves = [_move(*pair, 0) for pair in zip(self.crowds, now.crowds, strict=True)]
+        return max(moves) - min(moves) > _RAGGED * threshold and any(
+            max(abs(heir.low - was.low), abs(heir.high - was.high)) <= threshold
+            for ones, others in ((self.crowds, now.crowds), (now.crowds, self.crowds))
+            for was, heir in zip(ones, others[1:], strict=False)
+        )
 
 
 def _move(was: Span, now: Span, guess: float) -> float:

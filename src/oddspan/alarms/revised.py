@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.alarms.severity import Course
+from oddspan.log.decision import Ranges
 from oddspan.site.model import Channel, Site, ranges_of
 
 SETTLING_ROUNDS: Final = 10
@@ -51,6 +52,19 @@ class Ending(NamedTuple):
 
     def __str__(self) -> str:
         return _WORDS[self.cause].format(self.revision)
+
+
+class Succession(NamedTuple):
+    """A channel on both sides of a revision."""
+
+    before: Channel
+    after: Channel
+    scale: float
+    displaced: Ranges
+    """The sensors that are new to it, or that a zero has moved by over half a threshold."""
+    changed: int
+    """How many those are, together with the sensors that it has lost."""
+    stayed: int
 
 
 class Sensors:
@@ -135,23 +149,28 @@ class Terms:
                 yield before.name, after.name
 
     @cached_property
-    def kept_crowds(self) -> dict[str, tuple[str, float]]:
-        """By new name, the old name and the scale of each channel whose crowds lie where they did.
-
-        That is, no more than k sensors have come, gone, or been moved by over half a threshold.
-        """
+    def successions(self) -> list[Succession]:
+        """Of each channel whose values can be compared across it."""
         old, new = self._sites
-        kept = {}
+        found = []
         for index, (before, heir) in enumerate(zip(old.channels, self._heirs, strict=True)):
             if heir < 0 or not (scale := _scale(before, after := new.channels[heir])):
                 continue
             were, are = _members(old, index), _members(new, heir)
             both = np.intersect1d(were, are, assume_unique=True)
             jumps = abs(old.zeros(both) / before.resolution * scale - new.zeros(both) / after.resolution)
-            changed = len(were) + len(are) - 2 * len(both) + (2 * jumps > (after.threshold_steps or 1)).sum()
-            if changed <= after.k:
-                kept[after.name] = before.name, scale
-        return kept
+            displaced = np.zeros(new.sensors, bool)
+            displaced[are], displaced[both] = True, 2 * jumps > (after.threshold_steps or 1)
+            count = int(displaced.sum())
+            changed, stayed = len(were) - len(both) + count, len(are) - count
+            found.append(Succession(before, after, scale, ranges_of(displaced), changed, stayed))
+        return found
+
+    @cached_property
+    def kept_crowds(self) -> dict[str, tuple[str, float]]:
+        """By new name, the old name and the scale of each channel whose crowds lie where they did."""
+        kept = (each for each in self.successions if each.changed <= each.after.k)
+        return {each.after.name: (each.before.name, each.scale) for each in kept}
 
     def keeps_crowds(self, sensor: int) -> bool:
         before, after = self._channels(sensor)

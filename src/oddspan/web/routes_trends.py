@@ -3,7 +3,7 @@
 import asyncio
 from typing import Annotated, Final
 
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, HTTPException, Query, Response
 
 from oddspan.alarms.notes import Pin
 from oddspan.api.models import RoundValues, SensorValue, Trend, Watched
@@ -84,5 +84,11 @@ async def pin(station: Station, request: Pinning, idempotency_key: Key = None) -
     await station.know(request.name)
     sensor = await asyncio.to_thread(sensor_number, station, request.name)
     note = Pin(nonce_for(idempotency_key), sensor, request.pinned, request.operator, request.comment)
-    await save_once(station, note)
+
+    async def check() -> None:
+        site = (await asyncio.to_thread(station.backend.history)).site
+        if request.pinned and not site.in_use([sensor])[0]:
+            raise HTTPException(422, "nothing was changed, because that sensor is retired")
+
+    await save_once(station, note, check)
     return await watched(station)

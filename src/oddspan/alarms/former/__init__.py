@@ -31,7 +31,10 @@ def guesses_homes(decision: Decision) -> bool:
 
 
 def has_former_actions(stamp: Stamp | None) -> bool:
-    """Only the alarms that an action named had an event, and works ended only with a round."""
+    """Only the alarms that an action named had an event, and works ended only with a round.
+
+    A pin went by the last round's roster. Now the station that takes it goes by the latest revision's.
+    """
     return stamp is None or stamp.step_ms is None
 
 

@@ -6,7 +6,7 @@ from msgspec import field, structs
 
 from oddspan.alarms import homes
 from oddspan.alarms.former import former_course, has_former_rules
-from oddspan.alarms.former.homes import Home
+from oddspan.alarms.former.homes import LEAP, Home
 from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.outliers import Episodic, Outliers, Reading, Remarks
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
@@ -39,12 +39,15 @@ class FormerOutliers(Episodic, tag=3):
     """Without one, the verdict alone clears the alarm."""
     origins: dict[int, int] = field(default_factory=dict)
     """For a sensor on its way to an alarm, its value in the round before it was first listed."""
+    leapt_from: dict[int, int] = field(default_factory=dict)
+    """The same for one that has leapt to hide others. Only the present rules use it."""
     previous: Decision | None = None
     """The last round, for its values."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         if has_former_rules(round.decision):
             return {}
+        previous = self.previous
         self._note_origins(round, timed)
         wrong: dict[int, bool | None] = {}
         suspect = {*timed, *round.listed}
@@ -69,7 +72,9 @@ class FormerOutliers(Episodic, tag=3):
                 self.returns.pop(sensor, None)
                 # A round without any values is of a mesh that watches nobody, where none will ever come.
                 wrong[sensor] = home.away if round.decision.values else bool(home.away)
-        return dict.fromkeys(self._hiders().keys() - self.courses.keys(), True) | wrong
+        hiders = self._hiders().keys() - self.courses.keys()
+        self._note_leaps(hiders, previous, round)
+        return dict.fromkeys(hiders, True) | wrong
 
     def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
         raised = self._follow(sensor, round)
@@ -109,7 +114,7 @@ class FormerOutliers(Episodic, tag=3):
         return []
 
     def carry_over(self, terms: Terms) -> None:
-        self.origins, self.previous = {}, None
+        self.origins, self.leapt_from, self.previous = {}, {}, None
 
     def revise(self, sensor: int, terms: Terms) -> Cause | None:
         if not (changes := terms.changes(sensor)):
@@ -186,6 +191,13 @@ class FormerOutliers(Episodic, tag=3):
         lean = structs.replace(round.decision, unreached=[], no_reading=[], explanation=Explanation())
         self.previous = lean if valued else None
 
+    def _note_leaps(self, hiders: Collection[int], previous: Decision | None, round: Judged) -> None:
+        self.leapt_from = {sensor: value for sensor, value in self.leapt_from.items() if sensor in hiders}
+        before = values_of(previous) if previous and hiders else {}
+        for sensor in (each for each in hiders if each in before and each in round.values):
+            if abs(round.values[sensor].value - before[sensor].value) >= LEAP * round.threshold(sensor):
+                self.leapt_from.setdefault(sensor, before[sensor].value)
+
     def _find_home(self, outlier: Outlier, round: Judged) -> None:
         sensor, histograms = outlier.sensor, round.explanation.histograms
         bands = histograms[round.channel(sensor)] if histograms else []
@@ -201,6 +213,7 @@ class FormerOutliers(Episodic, tag=3):
         hidden, threshold = self._hiders()[sensor], round.threshold(sensor)
         known, uncertain = hidden.hiders[sensor], self.remarks[hidden.listed.sensor].uncertain
         home = self.homes[sensor] = hidden.shared_with(known)
+        home.origin = self.leapt_from.pop(sensor, None)
         home.see_company(known.value, round.values_by_channel[round.channel(sensor)], threshold)
         self.courses[sensor] = Course.starting(home.listed.distance, home.listed, round.decision.round)
         self.remarks[sensor] = Remarks(

@@ -1,0 +1,80 @@
+"""What a channel's past shows about where its sensors belong, though their own values were never saved.
+
+More than k sensors that fail alike at once are never listed, and look like any sound crowd. Only their
+channel tells: it has more crowds than its sensors formed when they were first heard.
+"""
+
+from collections.abc import Container, Iterable
+from typing import Self
+
+from msgspec import Struct
+
+from oddspan.alarms.judged import Judged, Span, count_by_channel, without
+from oddspan.alarms.outline import FEW
+from oddspan.log.decision import Ranges, ranges
+
+
+class Census(Struct):
+    """Of one channel. Its ranges may hold other channels' sensors too. Everything is in steps."""
+
+    groups: int
+    """Into so many its readings fell, apart from proved outliers."""
+    gap: float
+    """The threshold that parted them."""
+    uncounted: Ranges
+    """The sensors that had no reading then, or have been displaced since. They may form further crowds."""
+    unplaced: Ranges
+    """Those not known to have lain in its only crowd since their last alarm, or displacement."""
+
+    @classmethod
+    def of(cls, round: Judged, channel: int, proved: Container[int]) -> Self:
+        gap = round.site.channels[channel].threshold_steps or 1
+        return cls(len(_groups(round, channel, proved, gap)), gap, round.missing, [(0, round.site.sensors)])
+
+    def recount(self, round: Judged, channel: int, proved: Container[int]) -> None:
+        """If the round leaves room for fewer unknown crowds."""
+        least = round.site.channels[channel].k + 1
+        room = count_by_channel(round.site, self.uncounted)[channel] // least if self.uncounted else 0
+        if room and round.missing_by_channel[channel] // least < room and round.bands(channel):
+            groups = len(_groups(round, channel, proved, self.gap))
+            self.groups, self.uncounted = min(groups, self._most_crowds(round, channel)), round.missing
+
+    def explains_crowds(self, round: Judged, channel: int, proved: Container[int]) -> bool:
+        """Whether the round shows that no crowd has formed since. One may be missing, if many sensors are."""
+        settings = round.site.channels[channel]
+        groups = _groups(round, channel, proved, max(self.gap, settings.threshold_steps or 1))
+        crowds = sum(count > settings.k for count in groups)
+        lost = count_by_channel(round.site, without(round.missing, self.uncounted))[channel]
+        unseen = lost > max(settings.k, FEW * round.size(channel))
+        return crowds + unseen <= self._most_crowds(round, channel)
+
+    def _most_crowds(self, round: Judged, channel: int) -> int:
+        heard = count_by_channel(round.site, without(self.uncounted, round.missing))[channel]
+        return self.groups + heard // (round.site.channels[channel].k + 1)
+
+    def can_place(self, round: Judged, channel: int, suspect: Iterable[int]) -> bool:
+        return bool(self.unplaced) and round.has_regained(without(self.unplaced, ranges(suspect)), channel)
+
+    def place(self, round: Judged, channel: int, lone: Span) -> None:
+        """If every reading outside the only crowd has come by name, all other sensors lie in it."""
+        threshold = round.site.channels[channel].threshold_steps or 1
+        bands = [b for b in round.bands(channel) if max(lone.gap(b.low), lone.gap(b.high)) > threshold]
+        spans = [Span(band.low, band.high) for band in bands]
+        values = round.values_by_channel[channel].values()
+        named = [each.sensor for each in values if any(not span.gap(each.value) for span in spans)]
+        if not any(band.at_least for band in bands) and sum(band.count for band in bands) <= len(named):
+            self.unplaced = without(self.unplaced, without(self.unplaced, ranges(named, round.missing)))
+
+    def unplace(self, sensor: int) -> None:
+        self.unplaced = ranges([sensor], self.unplaced)
+
+    def revised(self, scale: float, displaced: Ranges) -> "Census":
+        uncounted, unplaced = (ranges((), [*each, *displaced]) for each in (self.uncounted, self.unplaced))
+        return Census(self.groups, self.gap * scale, uncounted, unplaced)
+
+
+def _groups(round: Judged, channel: int, proved: Container[int], gap: float) -> list[int]:
+    """The size of each group that is not all proved outliers. Noise proves some at the edge of any."""
+    unproved = round.groups(channel, proved, gap)
+    groups = round.groups(channel, (), gap).items()
+    return [count for span, count in groups if any(not span.gap(each.low) for each in unproved)]
