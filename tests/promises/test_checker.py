@@ -12,7 +12,6 @@ from functools import partial
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.promises import reviser
 from harness.promises.alarms import episodes
 from harness.promises.check import PROMISES, judge
@@ -663,9 +662,12 @@ def hiding(tmp_path_factory):
         return Truth(site.folder), get(f"{url}/rounds", limit=200), answered(f"{url}/events", limit=1000)
 
 
-@known_issue("failed neighbours cannot be told from a load on it and them")
-def test_a_gauge_that_is_mended_among_failed_neighbours_clears(hiding):
-    assert ("cleared", "outlier-4-7") in {(each["change"], each["alarm"]) for each in hiding[2]}
+def test_a_gauge_that_is_mended_as_its_neighbours_fail_says_why_its_alarm_stands(hiding):
+    """A load that reaches them all, and only makes it seem mended, gives the same readings."""
+    raised, hidden = (each for each in hiding[2] if each["alarm"] == "outlier-4-7")
+    assert (raised["change"], hidden["change"], hidden["round"]) == ("raised", "hidden", 39)
+    assert "the sensors round it have moved" in hidden["reason"]
+    assert "reset the alarm" in hidden["reason"]
 
 
 def silent(alarm):

@@ -25,6 +25,8 @@ class Census(Struct):
     """The sensors that had no reading then, or have been displaced since. They may form further crowds."""
     unplaced: Ranges
     """Those not known to have lain in its only crowd since their last alarm, or displacement."""
+    parted: Ranges | None = None
+    """While its only crowd is split, who was missing when that last showed."""
 
     @classmethod
     def of(cls, round: Judged, channel: int, proved: Container[int]) -> Self:
@@ -39,14 +41,22 @@ class Census(Struct):
             groups = len(_groups(round, channel, proved, self.gap))
             self.groups, self.uncounted = min(groups, self._most_crowds(round, channel)), round.missing
 
-    def explains_crowds(self, round: Judged, channel: int, proved: Container[int]) -> bool:
-        """Whether the round shows that no crowd has formed since. One may be missing, if many sensors are."""
+    def has_new_crowd(self, round: Judged, channel: int, proved: Container[int]) -> bool | None:
+        """None if so many sensors are missing that it may stand in for one of the old."""
         settings = round.site.channels[channel]
-        groups = _groups(round, channel, proved, max(self.gap, settings.threshold_steps or 1))
-        crowds = sum(count > settings.k for count in groups)
+        gap = max(self.gap, settings.threshold_steps or 1)
+        if count_crowds(round, channel, proved, gap) > self._most_crowds(round, channel):
+            return True
         lost = count_by_channel(round.site, without(round.missing, self.uncounted))[channel]
-        unseen = lost > max(settings.k, FEW * round.size(channel))
-        return crowds + unseen <= self._most_crowds(round, channel)
+        return None if lost > max(settings.k, FEW * round.size(channel)) else False
+
+    def follow_parting(self, round: Judged, channel: int, suspect: Container[int]) -> None:
+        """For a channel that had only one crowd. It has one again only if no second can be missing."""
+        if len(round.crowds(channel, suspect)) > 1:
+            self.parted = round.missing
+        elif self.parted is not None:
+            lost = count_by_channel(round.site, without(round.missing, self.parted))[channel]
+            self.parted = self.parted if lost else None
 
     def _most_crowds(self, round: Judged, channel: int) -> int:
         heard = count_by_channel(round.site, without(self.uncounted, round.missing))[channel]
@@ -70,7 +80,11 @@ class Census(Struct):
 
     def revised(self, scale: float, displaced: Ranges) -> "Census":
         uncounted, unplaced = (ranges((), [*each, *displaced]) for each in (self.uncounted, self.unplaced))
-        return Census(self.groups, self.gap * scale, uncounted, unplaced)
+        return Census(self.groups, self.gap * scale, uncounted, unplaced, self.parted)
+
+
+def count_crowds(round: Judged, channel: int, proved: Container[int], gap: float) -> int:
+    return sum(count > round.site.channels[channel].k for count in _groups(round, channel, proved, gap))
 
 
 def _groups(round: Judged, channel: int, proved: Container[int], gap: float) -> list[int]:

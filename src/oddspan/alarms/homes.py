@@ -137,7 +137,7 @@ class Home(Struct, omit_defaults=True):
             self.span = Span(edge - min(max(edge - crowd.low, 0), depth) if crowd else edge, edge)
 
     def see_listed(self, outlier: Outlier, round: Judged, proved: bool) -> None:
-        self.place = outlier.value - self.warmth.shift
+        self.see_place(outlier.value, round.threshold(outlier.sensor))
         if proved or not self.proved:
             self.last = Sighting(self.place, outlier.distance, round.missing)
             self.sighted, self.adrift = round.decision.round, self.warmth.told != round.decision.round
@@ -145,6 +145,12 @@ class Home(Struct, omit_defaults=True):
         self.proved |= proved
         self.unlisted, self.starved, self.away, self.hiding, self.hiders = 0, 0, None, None, []
         self.returned, self.hider = [], False
+
+    def see_place(self, value: int, threshold: int) -> None:
+        """Once it has left a place that was vouched for, temperature could make it seem to return."""
+        self.place = value - self.warmth.shift
+        if self.vouched is not None and not self.is_near(self.vouched, threshold):
+            self.vouched = None
 
     def see_unlisted(self, round: Judged) -> None:
         if not self.unlisted:

@@ -5,7 +5,7 @@ from typing import Final
 
 from msgspec import Struct, field
 
-from oddspan.alarms.census import Census
+from oddspan.alarms.census import Census, count_crowds
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among, without
 from oddspan.alarms.outline import FEW, Outline
 from oddspan.alarms.revised import Terms
@@ -29,6 +29,8 @@ class Origins(Struct, omit_defaults=True):
     """By sensor, the last round that saved its value while it was not suspect, and that value in steps."""
     leapt_from: dict[int, tuple[int, float]] = field(default_factory=dict)
     """The same from before its last leap, which may have been a passing load's doing."""
+    disputed: set[int] = field(default_factory=set)
+    """Those saved far from their `recent` since. Either they or the crowds have moved."""
     plain: dict[str, bool] = field(default_factory=dict)
     """By channel, whether it has only one crowd. None is judged while a crowd could be missing."""
     counts: dict[str, list[tuple[Span, int]]] = field(default_factory=dict)
@@ -63,6 +65,7 @@ class Origins(Struct, omit_defaults=True):
                     )
                     k, now = round.site.channels[index].k, outline(index)
                     if then and then.move(before, now, k, round.threshold(sensor)) is None:
+                        self.disputed.add(sensor)
                         continue  # A later round may tell whether it was the crowds that moved.
                     before = self.before_at_present_warmth(sensor, round, now)
                 if before is None or not _has_deserted(known, before, round):
@@ -70,6 +73,7 @@ class Origins(Struct, omit_defaults=True):
                         self.leapt_from[sensor] = self.recent[sensor]
                     before = known.value
                 self.recent[sensor] = number, before
+                self.disputed.discard(sensor)
         if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
@@ -88,6 +92,7 @@ class Origins(Struct, omit_defaults=True):
         for sensor, value in round.decision.earlier:
             if sensor not in suspect and self.before(sensor, round) is None:
                 self.recent[sensor] = round.decision.round - 1, value
+                self.disputed.discard(sensor)
 
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
@@ -125,7 +130,9 @@ class Origins(Struct, omit_defaults=True):
             if (then := self._outline_at(seen, sensor, round)) is None:
                 crowded = any(each.gap(before) <= LEAP * threshold for each in now.crowds)
                 return before if fresh or crowded else None
-            if (move := then.move(before, now, k, threshold)) is None and not fresh:
+            if (move := then.move(before, now, k, threshold)) is None and (
+                not fresh or sensor in self.disputed
+            ):
                 return None
             moved = before + (move if move and abs(move) > threshold else 0)
             if not _has_passed(moved, sensor, then, now, round):
@@ -150,8 +157,8 @@ class Origins(Struct, omit_defaults=True):
     def survey(self, round: Judged, suspect: Collection[int], odd: Container[int]) -> None:
         """A channel's first whole view decides. Later, damage could pass for a crowd, or break one up.
 
-        So only a channel without any suspect sensor gets another chance. `odd` are the suspects that
-        make no crowd. The others may have been listed only because one of theirs was missing.
+        So only a channel without any suspect sensor gets another chance, once it has long had one crowd.
+        `odd` are the suspects that make no crowd. The others may be listed because one of theirs was missing.
         """
         if not round.has_verdict:
             return
@@ -162,7 +169,10 @@ class Origins(Struct, omit_defaults=True):
             known = self.plain.get(channel.name)
             if known or (known is False and round.decision.round % MEMORY_ROUNDS):
                 continue
-            if known is False and any(round.channel(sensor) == index for sensor in suspect):
+            if known is False and (
+                any(round.channel(sensor) == index for sensor in suspect)
+                or self._was_parted(channel.name, round)
+            ):
                 continue
             dead = count_by_channel(round.site, self.dead)[index]
             dead *= dead <= FEW * round.size(index)
@@ -173,9 +183,16 @@ class Origins(Struct, omit_defaults=True):
                 continue
             listed = round.decision.channels[index].threshold
             if round.bands(index) and (spare == channel.k or all(len(round.near(o)) < spare for o in listed)):
-                self.plain[channel.name] = len(round.crowds(index, odd)) == 1
+                self.plain[channel.name] = count_crowds(round, index, odd, channel.threshold_steps) == 1
                 if dead and self.plain[channel.name]:
                     self.presumed[channel.name] = self.dead
+
+    def _was_parted(self, channel: str, round: Judged) -> bool:
+        """Whether it has had several crowds within `MEMORY_ROUNDS`."""
+        for since, outline in reversed(self.outlines.get(channel, [])):
+            if len(outline.crowds) > 1 or since <= round.decision.round - MEMORY_ROUNDS:
+                return len(outline.crowds) > 1
+        return False
 
     def take_census(self, round: Judged, suspect: Collection[int], proved: Container[int]) -> None:
         for index, channel in enumerate(round.site.channels):
@@ -185,8 +202,13 @@ class Origins(Struct, omit_defaults=True):
                 census.recount(round, index, proved)
             elif round.bands(index):
                 census = self.censuses[channel.name] = Census.of(round, index, proved)
-            due = census and self.plain.get(channel.name) and census.can_place(round, index, suspect)
-            if census and due and (lone := self.lone_crowd(round, index, round.crowds(index, suspect))):
+            if not census or not self.plain.get(channel.name):
+                continue
+            if census.parted is not None or not round.decision.round % _RECOUNT_ROUNDS:
+                census.follow_parting(round, index, suspect)
+            if census.can_place(round, index, suspect) and (
+                lone := self.lone_crowd(round, index, round.crowds(index, suspect))
+            ):
                 census.place(round, index, lone)
 
     def census(self, sensor: int, round: Judged) -> Census | None:
@@ -204,7 +226,8 @@ class Origins(Struct, omit_defaults=True):
         settings = round.site.channels[channel]
         if len(crowds) != 1 or not self.plain.get(settings.name) or not round.hears_most(channel):
             return None
-        return _narrow(crowds[0], round, channel)
+        census = self.censuses.get(settings.name)
+        return None if census and census.parted is not None else _narrow(crowds[0], round, channel)
 
     def revise(self, terms: Terms) -> None:
         self.recent, self.leapt_from = (

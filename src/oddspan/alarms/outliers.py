@@ -45,8 +45,8 @@ class View(NamedTuple):
 
     crowds: list[Span]
     lone: Span | None
-    sound: bool
-    """None of its crowds can be damage that was never listed."""
+    grown: bool | None
+    """Whether it has a new crowd, which may be damage that was never listed. None if that is not known."""
 
 
 class Episodic(Struct, omit_defaults=True, tag_field="v"):
@@ -110,9 +110,9 @@ class Outliers(Episodic, tag=4):
             return found, self.origins.lone_crowd(round, channel, found)
 
         @cache
-        def has_sound_crowds(channel: int) -> bool:
+        def has_grown(channel: int) -> bool | None:
             census = self.origins.censuses.get(round.site.channels[channel].name)
-            return census is None or census.explains_crowds(round, channel, proved)
+            return census is not None and census.has_new_crowd(round, channel, proved)
 
         def outline(channel: int) -> Outline:
             return Outline.of(round, channel, crowds(channel)[0])
@@ -125,7 +125,8 @@ class Outliers(Episodic, tag=4):
             if not home.span and home.warmth.outline and not home.warmth.outline.crowds:
                 home.warmth.outline = None  # No home can go astray if it starts anew.
             if round.has_verdict:
-                home.warmth.follow(sensor, round, suspect, place, outline(round.channel(sensor)))
+                lone = home.crowd is not None and crowds(round.channel(sensor))[1] is not None
+                home.warmth.follow(sensor, round, suspect, place, outline(round.channel(sensor)), lone)
             else:
                 home.warmth.lapse()
             if sensor not in self.courses and (pending := round.listed.get(sensor)):
@@ -137,7 +138,7 @@ class Outliers(Episodic, tag=4):
             home.see_unlisted(round)
             self.returns.pop(sensor, None)
             if known := round.values.get(sensor):
-                around = View(*crowds(channel := round.channel(sensor)), has_sound_crowds(channel))
+                around = View(*crowds(channel := round.channel(sensor)), has_grown(channel))
                 for hider in self._see_value(known, round, around):
                     wrong |= self._accuse(hider, home, round, around)
             wrong[sensor] = self._is_wrong(sensor, round)
@@ -296,16 +297,19 @@ class Outliers(Episodic, tag=4):
     def _see_value(self, known: Value, round: Judged, view: View) -> list[Value]:
         """Of a sensor that is not listed. Returns those that are shown to have come to hide it."""
         sensor, threshold = known.sensor, round.threshold(known.sensor)
-        home, near, (crowds, lone, sound) = self.homes[sensor], round.near(known), view
-        home.place, home.starved = known.value - home.warmth.shift, 0
+        home, near, (crowds, lone, grown) = self.homes[sensor], round.near(known), view
+        home.see_place(known.value, threshold)
+        home.starved = 0
         stayed = home.is_near(home.last.place, threshold)
         if not stayed:  # Its last listing shows nothing about another place, even if it should return.
             home.last = home.last._replace(missing=[(0, round.site.sensors)])
             home.cause = home.cause if home.cause in OWN_CAUSES else None
-        hides = self._hides_damage(known, near, crowds, threshold)
-        if hides and home.cause == "threshold":
+        crowded = any(crowd.gap(known.value) <= threshold for crowd in crowds)
+        hides = not crowded and self._has_damage(near, threshold)
+        if (hides or (grown and not crowded)) and home.cause == "threshold":
             home.cause = None
-        come = list(self._come(home, known, near, round)) if stayed else []
+        # A crowd that was always there has been carried to it by a load, or it to the crowd.
+        come = list(self._come(home, known, near, round)) if stayed and (grown or not crowded) else []
         # Those that once lay in the only crowd, and lie here, have left it.
         if (outside := lone is not None and lone.gap(known.value) > (1 + LEAP) * threshold) and home.proved:
             census = self.origins.census(sensor, round)
@@ -316,7 +320,7 @@ class Outliers(Episodic, tag=4):
             ]
         joined = any(each.sensor not in self.homes or self.homes[each.sensor].hider for each in come)
         excusable = not outside and home.is_excused(known, round, crowds, joined or hides)
-        if excusable and sound:
+        if excusable and grown is False:
             home.vouched = home.first.place
         there = home.holds(known.value, crowds, lone, threshold)
         home.away = not (self._is_let_off(sensor, round) or (there and not home.warmth.doubted))
@@ -328,12 +332,10 @@ class Outliers(Episodic, tag=4):
             self.note_value(known, round)
         return come if home.away and not there else []
 
-    def _hides_damage(self, known: Value, near: list[Value], crowds: list[Span], threshold: int) -> bool:
-        """Whether it reads like proved damage and no sound crowd, which no return or threshold excuses."""
+    def _has_damage(self, near: list[Value], threshold: int) -> bool:
+        """Whether any is proved damage. Outside a sound crowd, no return or threshold excuses that."""
         alarmed = (each.sensor for each in near if each.sensor in self.courses)
-        return all(crowd.gap(known.value) > threshold for crowd in crowds) and any(
-            self.homes[each].proved and self.courses[each].size >= threshold for each in alarmed
-        )
+        return any(self.homes[each].proved and self.courses[each].size >= threshold for each in alarmed)
 
     def _come(self, home: Home, known: Value, near: list[Value], round: Judged) -> Iterator[Value]:
         """If nothing is left where its nearest readings were, a load has moved their whole crowd."""

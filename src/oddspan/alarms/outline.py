@@ -51,7 +51,7 @@ class Outline(NamedTuple):
         if (lost and regained) or ((lost or regained) and abs(self.missing - now.missing) > k):
             return None
         if len(self.crowds) == len(now.crowds):
-            if self._has_changed_ranks(now, threshold):
+            if self._may_have_regrouped(now, k, threshold):
                 return None
             was, heir = min(zip(self.crowds, now.crowds, strict=True), key=lambda pair: pair[0].gap(place))
         else:
@@ -61,16 +61,23 @@ class Outline(NamedTuple):
                 return None
         return _move(was, heir, guess)
 
-    def _has_changed_ranks(self, now: "Outline", threshold: int) -> bool:
-        """Whether a crowd lies where another did, and no common move explains that.
+    def _may_have_regrouped(self, now: "Outline", k: int, threshold: int) -> bool:
+        """Whether one crowd may have gone and another have come, which leaves as many.
 
-        Then one may have gone at one end, and another have come at the other.
+        No move is common to all, and sensors have come or gone, or a crowd has another's width or place.
         """
-        moves = [_move(*pair, 0) for pair in zip(self.crowds, now.crowds, strict=True)]
-        return max(moves) - min(moves) > _RAGGED * threshold and any(
-            max(abs(heir.low - was.low), abs(heir.high - was.high)) <= threshold
-            for ones, others in ((self.crowds, now.crowds), (now.crowds, self.crowds))
-            for was, heir in zip(ones, others[1:], strict=False)
+        pairs, slack = [*zip(self.crowds, now.crowds, strict=True)], _RAGGED * threshold
+        moves = [_move(*pair, 0) for pair in pairs]
+        others = [
+            *zip(self.crowds, now.crowds[1:], strict=False),
+            *zip(self.crowds[1:], now.crowds, strict=False),
+        ]
+        return max(moves) - min(moves) > slack and (
+            abs(self.missing - now.missing) > k
+            or any(abs((heir.high - heir.low) - (was.high - was.low)) > slack for was, heir in pairs)
+            or any(
+                max(abs(heir.low - was.low), abs(heir.high - was.high)) <= threshold for was, heir in others
+            )
         )
 
 

@@ -46,8 +46,10 @@ class Warmth(Struct, omit_defaults=True):
     doubted: bool = False
     """Nothing bears out the shift in this round, or most neighbours gainsay it, as under a local load."""
 
-    def follow(self, sensor: int, round: Judged, suspect: Container[int], home: float, now: Outline) -> None:
-        """`home` picks the crowd to follow."""
+    def follow(
+        self, sensor: int, round: Judged, suspect: Container[int], home: float, now: Outline, lone: bool
+    ) -> None:
+        """`home` picks the crowd to follow. If it is `lone`, no other can pass for it."""
         number, threshold = round.decision.round, round.threshold(sensor)
         neighbours = nearest(round.site, sensor) if round.decision.values else ()
         heard = {each: round.values[each].value for each in neighbours if each in round.values}
@@ -56,6 +58,8 @@ class Warmth(Struct, omit_defaults=True):
         self.stir = median([abs(moves[each] - witness.move) for each, witness in known.items()] or [0])
         before, k = self.shift, round.site.channels[round.channel(sensor)].k
         was = self.outline = self.outline or now.shifted(-before)
+        if lone and len(was.crowds) == 1:
+            was = now._replace(crowds=was.crowds)
         told = was.move(home, now, k, threshold, before)
         unbroken = self.told == number - 1
         unstirred = (each.is_in_place(now, threshold) for each in (was.shifted(before), self.latest or now))
