@@ -33,7 +33,8 @@ ROLE = Role(650, 80, 12, 200, (Branch(731, 11), Branch(690, 23)))
 
 def test_an_update():
     route = Route(
-        *HEADING,
+        HEADING.schedule,
+        HEADING.start,
         Seat(710, Family(120, 7, 6), 4, 2),
         (Family(30, 12, 5),),
         (Backup(699, 40, 8, 4, 3), Backup()),
@@ -53,6 +54,13 @@ def test_a_parcel():
     below = [Parcel(Neighbour(2, 90), b"\0ab", []), Parcel(Neighbour(900, 30), b"c", [])]
     parcel = Parcel(Neighbour(NODE, 40), b"", [Parcel(Neighbour(720, 70), b"d" * 300, below)])
     assert downlink.decode(downlink.encode(HEADING, parcel, ROUND), parcel.to, ROUND) == (HEADING, parcel)
+
+
+def test_a_ranked_parcel_is_read_alike_in_either_of_its_receivers_cells():
+    heading = HEADING._replace(ranked=True, rousing=True)
+    parcel = Parcel(Neighbour(NODE, 40), b"a", [Parcel(Neighbour(720, 70), b"d", [])])
+    body = downlink.encode(heading, parcel, ROUND)
+    assert downlink.decode(body, Neighbour(NODE, 300), ROUND) == (heading, parcel)
 
 
 def test_a_call():

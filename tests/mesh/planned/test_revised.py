@@ -7,7 +7,7 @@ import pytest
 from harness.known import known_issue
 from harness.log.stations import BrokenPromise
 from harness.scenes import power, unreached
-from harness.sites import edit_site, random_site
+from harness.sites import edit_site, random_site, site_with_hubs
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.gateway.files import Files
@@ -56,7 +56,6 @@ def test_the_mesh_is_whole_again_after_its_links_or_gateways_have_changed(tmp_pa
     assert {each.status for each in decisions[50:]} == {"complete"}
 
 
-@known_issue("its sensors drift off together, and go on confirming each other")
 def test_the_sensors_of_a_retired_gateway_are_all_taken_in_within_50_rounds(tmp_path):
     _, decisions = revised(tmp_path, "retire_gateway", rounds=51, gateways=2, shape="disc")
     assert decisions[-1].status == "complete"
@@ -67,11 +66,25 @@ def test_a_mesh_that_is_installed_afresh_at_28_hops_is_whole_within_50_rounds(tm
     assert decisions[-1].status == "complete"
 
 
-@known_issue("the old gateway's neighbours rest, and parcels that go against the depths take a round a hop")
 def test_a_gateway_that_is_moved_to_the_other_end_of_the_deck_is_joined_within_40_rounds(tmp_path):
     site = random_site(tmp_path, "strip", 60, rounds=48, degree=12)
     edit_site(tmp_path, tmp_path / "revisions/8", links=moved)
     assert play(load_site(site.folder), "planned").decisions[-1].status == "complete"
+
+
+def test_a_mesh_with_hubs_is_whole_within_60_rounds_of_its_gateways_move_by_half_its_length(tmp_path):
+    def without(gateway):
+        def kept(rows):
+            return [row for row in rows if gateway not in row.values()]
+
+        return {"gateways": kept, "links": kept}
+
+    site_with_hubs(tmp_path, 600, 68, gateways=2)
+    edit_site(tmp_path, tmp_path / "revisions/8", **without("G0"))
+    edit_site(tmp_path, tmp_path, **without("G1"))
+    played = play(load_site(tmp_path), "planned")
+    assert played.history.site.installed == {601}
+    assert played.decisions[-1].status == "complete"
 
 
 @known_issue("each gateway plans for its own sensors only")

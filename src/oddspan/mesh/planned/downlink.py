@@ -1,8 +1,9 @@
 """The way down, from the gateway to any sensor that has the clock.
 
-Every sensor listens in one cell of each round, at the time of its rank. A *parcel* is a tree of updates,
-which names the way to each of them. A sensor takes its own update, and hands each branch to the next
-sensor. It tries in five rounds and then gives up: the gateway sends again whatever shows no effect.
+Every sensor listens in one cell of each round, at the time of its depth, and in a second if a revision has
+given it another rank. A *parcel* is a tree of updates, which names the way to each of them. A sensor takes
+its own update, and hands each branch to the next sensor. It tries in five rounds and then gives up: the
+gateway sends again whatever shows no effect.
 """
 
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import draw
 from oddspan.mesh.planned.mac.link import Link, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Notice, ScheduleId
+from oddspan.mesh.planned.timetable import TRAIN_LANES
 from oddspan.mesh.radio import BROADCAST, Steps
 
 _TRIES: Final = 4
@@ -36,6 +38,10 @@ class Heading(NamedTuple):
 
     schedule: ScheduleId
     start: int
+    ranked: bool = False
+    """Some sensors are sought at the time of their ranks, so each is told at which time it was."""
+    rousing: bool = False
+    """Strays are being taken in: whoever does not take its update is hailed, and relays stay busy."""
 
 
 @dataclass(slots=True)
@@ -47,11 +53,13 @@ class Parcel:
 
 def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
     out = Writer()
-    out.number(heading.schedule[0])
+    out.number(heading.schedule[0] << 2 | heading.rousing << 1 | heading.ranked)
     out.number(number - heading.schedule[1], 5)
     out.flag(heading.start != UNDECIDED)
     if heading.start != UNDECIDED:
         out.signed(heading.start - number, 6)
+    if heading.ranked:
+        out.number(parcel.to.rank, 8)
     pending = [(parcel.to, parcel)]
     while pending:
         before, this = pending.pop()
@@ -70,9 +78,12 @@ def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
 
 def decode(body: bytes, receiver: Neighbour, number: int) -> tuple[Heading, Parcel]:
     source = Reader(body)
-    schedule = source.number(), number - source.number(5)
-    heading = Heading(schedule, number + source.signed(6) if source.flag() else UNDECIDED)
-    return heading, _read(source, receiver, _MOST_DEPTH)
+    row, flags = divmod(source.number(), 4)
+    schedule = row, number - source.number(5)
+    start = number + source.signed(6) if source.flag() else UNDECIDED
+    heading = Heading(schedule, start, bool(flags & 1), bool(flags & 2))
+    to = Neighbour(receiver.node, source.number(8)) if heading.ranked else receiver
+    return heading, _read(source, to, _MOST_DEPTH)
 
 
 def _read(source: Reader, to: Neighbour, depth: int) -> Parcel:
@@ -96,7 +107,7 @@ class _Held(NamedTuple):
 class Porter:
     """A node's part in the downlink."""
 
-    __slots__ = ("_busy", "_held", "_link", "blocked")
+    __slots__ = ("_busy", "_held", "_link", "asleep", "blocked")
 
     def __init__(self, link: Link) -> None:
         self._link, self._held = link, list[_Held]()
@@ -104,6 +115,8 @@ class Porter:
         """The last round in which it expects long parcels."""
         self.blocked: list[int] = []
         """The neighbours that took no part of a parcel in the last downlink, and not at the first attempt."""
+        self.asleep: list[int] = []
+        """Those that it should hail, as they took no part of a rousing parcel. Parents come first."""
 
     def receivers(self) -> list[Neighbour]:
         return [each.to for each in self._held]
@@ -111,36 +124,40 @@ class Porter:
     def add(self, heading: Heading, parcels: list[Parcel]) -> None:
         self._held += [_Held(self._link.round, parcel.to, heading, parcel) for parcel in parcels]
 
-    def serve(self, rank: int, take: Callable[[bytes, Heading], None]) -> Steps[None]:
-        """Listen at the time of this rank, unless it is a gateway's, and hand on what it holds."""
+    def serve(self, depth: int, rank: int, take: Callable[[bytes, Heading], None]) -> Steps[None]:
+        """Listen at the times of both, unless they are a gateway's, and hand on what it holds."""
         link, waiting, self._held = self._link, self._held, []
-        own = _slots(link, rank, link.round <= self._busy) if rank else range(0)
+        busy = link.round <= self._busy
+        own = sorted({slot for each in {depth, rank} if each for slot in _slots(link, each, busy)})
         due: list[tuple[_Held, Outgoing]] = []
         while True:
             due, waiting = due + self._prepare(waiting, due) if waiting else due, []
             chance = link.next_chance(each for _, each in due) if due else None
             if messages := (
-                yield from link.receive(
-                    range(own.start, min(own.stop, chance[0]), own.step) if chance else own
-                )
+                yield from link.receive([each for each in own if each < chance[0]] if chance else own)
             ):
                 for body in (each.body for each in messages if each.kind == frames.PARCEL):
-                    waiting += self._open(body, rank, take)
+                    waiting += self._open(body, depth, take)
             elif not chance:
                 break
             elif chance[0] >= link.now:
                 yield from link.start(chance[1], chance[0])
         self._held = [held for held, outgoing in due if outgoing.unacknowledged]
-        if due or self.blocked:
+        if due or self.blocked or self.asleep:
+            silent = [held.parcel for held, outgoing in due if held.heading.rousing and not outgoing.answered]
+            silent.sort(key=lambda parcel: (not parcel.onward, -len(parcel.update)))
+            self.asleep = list({parcel.to.node: None for parcel in silent if parcel.update})[:TRAIN_LANES]
             failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
             self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]
 
-    def _open(self, body: bytes, rank: int, take: Callable[[bytes, Heading], None]) -> list[_Held]:
+    def _open(self, body: bytes, depth: int, take: Callable[[bytes, Heading], None]) -> list[_Held]:
         link = self._link
         if len(body) > LONG_BYTES:
             self._busy = link.round + BUSY_ROUNDS
         try:
-            heading, parcel = decode(body, Neighbour(link.node, rank), link.round)
+            heading, parcel = decode(body, Neighbour(link.node, depth), link.round)
+            if heading.rousing:
+                self._busy = link.round + BUSY_ROUNDS
             if parcel.update:
                 take(parcel.update, heading)
         except DecodeError:
@@ -150,13 +167,19 @@ class Porter:
     def _prepare(
         self, waiting: list[_Held], due: list[tuple[_Held, Outgoing]]
     ) -> list[tuple[_Held, Outgoing]]:
-        """Two senders that have collided part by leaving out a round now and then."""
+        """Two senders that have collided part by leaving out a round now and then, or rousing cells."""
         link, ready = self._link, []
         size = sum(len(payload) for _, each in due for payload in each.unacknowledged)
         for held in waiting:
             body, age = encode(held.heading, held.parcel, link.round), link.round - held.came
             if age <= _TRIES and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
-                size, slots = size + len(body), _slots(link, held.to.rank, len(body) > LONG_BYTES)
+                size, rousing = size + len(body), held.heading.rousing
+                cells = _slots(link, held.to.rank, rousing or len(body) > LONG_BYTES)
+                slots = [
+                    slot
+                    for slot in cells
+                    if not rousing or slot == cells[0] or draw(2, link.node, link.base + slot)
+                ]
                 rests = age > 1 and not draw(6, link.node, link.round)
                 ready.append((held, link.prepare(held.to.node, frames.PARCEL, body, () if rests else slots)))
         return ready

@@ -47,11 +47,18 @@ class Absences:
         self._served: dict[int, tuple[int, int, int]] = {}
         """Those for which trains are being sent: until which round, with which effort, and among how many."""
         self._elsewhere: Set[int] = frozenset()
+        self.strays: Set[int] = frozenset()
+        """These are best left to rest."""
 
     @property
     def hailing(self) -> bool:
         """Whether a sensor may be about to come back."""
         return bool(self._served)
+
+    @property
+    def lacking(self) -> Set[int]:
+        """The missing sensors that no other gateway covers."""
+        return self.since.keys() - self._elsewhere
 
     def expected(self, number: int) -> frozenset[int]:
         return self.own.difference(
@@ -73,7 +80,7 @@ class Absences:
             self._elsewhere = set(missing[np.searchsorted(edges, missing, "right") % 2 == 0].tolist())
 
     def lacks_a_region(self, number: int) -> bool:
-        lacking = [since for node, since in self.since.items() if node not in self._elsewhere]
+        lacking = [self.since[node] for node in self.lacking - self.strays]
         lately = sum(number - since < _EFFORTS[0].until_rounds for since in lacking)
         return max(lately, len(lacking) // 10) * _REGION_PART > len(self.own)
 
@@ -89,7 +96,7 @@ class Absences:
             key=lambda each: (-self.since[each], draw(999, each, number)),
         ):
             age = number - self.since[sensor]
-            if (flurry and not age) or sensor in self._elsewhere:
+            if (flurry and not age) or sensor in self._elsewhere or sensor in self.strays:
                 continue
             row, effort = next(
                 (row, each)

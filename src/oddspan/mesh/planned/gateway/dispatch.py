@@ -44,6 +44,7 @@ class Dispatch:
     def __init__(
         self,
         graph: Graph,
+        ranked: Collection[int],
         tries: Floats,
         blocked: Floats,
         wear: Wear,
@@ -53,10 +54,13 @@ class Dispatch:
     ) -> None:
         """`blocked` and `tolls` are in hops: by edge, and for sensors that may not be there.
 
-        `busy` have lately had long parcels, so they listen more often.
+        `busy` have lately had long parcels, so they listen more often. `ranked` are sought at the time of
+        their ranks, and others at that of their depths.
         """
         self._graph, self._wear, self._rng = graph, wear, np.random.default_rng(number)
-        self._ranks: list[int] = graph.depths.tolist()
+        self._ranks: list[int] = np.where(
+            np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths
+        ).tolist()
         self._cells = np.array([graph.timetable.downlink_cell(rank) for rank in self._ranks])
         gaps = self._cells[graph.heads] - self._cells[graph.tails]
         early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * _PARCEL_SLOTS))

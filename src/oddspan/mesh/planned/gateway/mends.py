@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.planned.collect.reports import Report
+from oddspan.mesh.planned.gateway import strays
 from oddspan.mesh.planned.gateway.shifts import Shifts
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.planner.graph import Floats, Graph
@@ -95,6 +96,7 @@ class Mends:
         silent = {
             node for node in aggregators.unheard(reports) if roles[node].parent in {*sound, *self._broken}
         }
+        silent.difference_update(strays.left(shifts))
         self._broken = {
             node: self._broken.get(node, number) for node in (trailed - sound | silent) & roles.keys()
         }

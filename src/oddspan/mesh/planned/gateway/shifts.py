@@ -117,6 +117,10 @@ class Ledger(Struct, array_like=True):
     estimates: bytes = b""
     wear: bytes = b""
     """These two are by addresses, so that they outlast a new survey."""
+    ranked: set[int] = set()
+    """The displaced sensors that are known to hold their ranks."""
+    strays: dict[int, int] = {}
+    """Each with how often it has been sent its route."""
 
 
 def _record(rows: Floats) -> np.dtype[np.void]:
@@ -146,6 +150,14 @@ class Shifts:
         if self.latest.graph != self._fingerprint and self.latest.start == UNDECIDED:
             ledger.coming, ledger.owed = None, set()
         ledger.owed &= graph.positions.keys()
+        self.displaced = frozenset(graph.nodes[graph.ranks != graph.depths].tolist())
+        """A revision has left these much nearer to a gateway than they were installed, or much further."""
+        ledger.strays = {node: each for node, each in ledger.strays.items() if node in graph.positions}
+        ledger.ranked = {
+            node
+            for node in ledger.ranked & self.displaced
+            if ledger.fallbacks[node].rank == graph.ranks[graph.positions[node]]
+        }
         self.tries = self.estimates.tries()
         self._planning: Generator[None, None, Draft] | None = None
         self._strained_rounds = 0
@@ -188,6 +200,8 @@ class Shifts:
 
     def note_trouble(self, sensor: int, trouble: Trouble) -> None:
         current, positions = self.ledger.current, self.graph.positions
+        if trouble.schedule == self.latest.name != current.name:
+            return  # It was a stray, and its parent has yet to begin.
         if trouble.schedule != current.name:
             self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
         elif (
@@ -279,3 +293,7 @@ class Shifts:
         self.ledger.owed -= sensors
         self.ledger.owed_fallback -= sensors
         self.ledger.owed_links -= sensors
+        for node in sensors & self.ledger.strays.keys():
+            del self.ledger.strays[node]
+        if self.latest.graph == self._fingerprint:
+            self.ledger.ranked |= sensors & self.displaced

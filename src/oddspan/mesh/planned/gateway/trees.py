@@ -29,6 +29,10 @@ class Aggregators:
         """Its own schedule, from now on."""
         self._current, self.unsure = name, set()
         self.roles = {node: route.role for node, route in routes.items() if route.role}
+        self.expect(name, routes)
+
+    def expect(self, name: ScheduleId, routes: dict[int, Route]) -> None:
+        """Be able to read this schedule's labels."""
         for node, route in routes.items():
             if (cluster := route.cluster) and route.role:
                 self.learn(node, Roster(name, cluster, route.role.parent))
