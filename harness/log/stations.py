@@ -109,6 +109,11 @@ class Stations:
 
     def decide(self, name, decision):
         self._decided.add(decision.encode())
+        if decision.withheld:
+            self._decided |= {
+                decision.withheld.body,
+                msgspec.structs.replace(decision, withheld=None).encode(),
+            }
         self.machines[name].replica_node.decide(decision)
 
     def submit(self, name, note_id, body=b"note"):

@@ -220,7 +220,7 @@ class World:
 
     def _decide(self, name, decision):
         self._tell(f"{name} decides {_gist(decision)}")
-        check_round(self.scenario, decision)
+        check_round(self.scenario, decision)  # A verdict that it withholds is checked if it is ever saved.
         self.stations.decide(name, decision)
 
 

@@ -4,7 +4,7 @@ import asyncio
 import os
 import threading
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -19,9 +19,10 @@ from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, StationToGateway
-from oddspan.net.revisions import Follower
+from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import Handler
 from oddspan.net.uplink import Uplink
+from oddspan.site.history import Revision
 from oddspan.site.load import load_site
 from oddspan.site.model import Site, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
@@ -157,9 +158,11 @@ class Port:
                 await self._news.wait()
         self._news.clear()
 
-    def _report(self, told: list[Answer]) -> None:
+    def _report(self, told: list[Answer], revisions: Sequence[Revision] = ()) -> None:
         with self._reporting:
-            report = GatewayToStation(self.slot, self._zero_s is not None, told, log=self._log)
+            report = GatewayToStation(
+                self.slot, self._zero_s is not None, told, log=self._log, revisions=[*revisions]
+            )
             history = self._follower.history
             report.revision, report.digest = history.site.revision, history.digests[-1]
             if report.running:
@@ -182,8 +185,8 @@ class Port:
         self._log = reply.log or self._log
         if self._follower.take(reply):
             self._told = []
-        if reply.revisions or reply.kept:
-            self._report([])
+        if (revisions := lent(self._follower.history, reply)) or reply.revisions or reply.kept:
+            self._report([], revisions)
         if reply.clock is not None and (not reply.more if self._zero_s is None else reply.clock > self.slot):
             if self._zero_s is None:
                 self._next_round = -(-reply.clock // self.site.round_slots)

@@ -3,12 +3,17 @@
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
+from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
+from oddspan.detect.query import Query
+from oddspan.detect.summary import encode_summary, summarize
 from oddspan.log.decision import LACKS_REVISION
+from oddspan.log.revisions import notes_of
 from oddspan.net.config import Cluster, Station
+from oddspan.net.revisions import lent
 from oddspan.site.history import History
 from oddspan.station.pacing import gateway_desk
+from oddspan.station.setup import settings_for
 from tests.station.test_clocks import report
 from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
 
@@ -53,13 +58,74 @@ def test_a_station_that_lacks_a_gateway_s_revision_leaves_it_to_the_others(histo
     assert (report(desk, 0, 1, 100, revision=1)[0].term, desk.gateways_up) == (claimed, 0)
 
 
-@known_issue("a station learns of revisions only from other stations")
+def borrowing(history):
+    """A lone station that has revision 1 from its gateway alone, that one's stamp, and the last reply."""
+    desk, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
+    reply, _ = report(desk, 0, 0, 0, **stamp)
+    reply, _ = report(desk, 0, 1, 100, revisions=lent(history, reply), **stamp)
+    return desk, stamp, reply
+
+
+def judged_alone(history):
+    desk, stamp, _ = borrowing(history)
+    plan = settings_for(history.site, "detector").first_plan
+    query, sensors = Query.decode(plan), range(history.site.sensors)
+    summary = encode_summary(query, summarize(query, [(each, 0, 5) for each in sensors]), wired=True)
+    told = structs.replace(answer(0, 0), queries=[plan], summaries=[summary], **stamp)
+    (decision,) = report(desk, 0, 4, 400, told=[told], **stamp)[1]
+    return decision
+
+
+def saved_by_a_log_with(history, decision):
+    stations = Stations()
+    saves = [stations.submit("a", *note) for each in history.revisions for note in notes_of(each)]
+    assert stations.run_until(lambda: all(each.done() for each in saves) and stations.leader(), 30)
+    stations.decide(next(name for name in "abc" if name != stations.leader()), decision)
+    assert stations.run_until(lambda: stations.rounds, 30)
+    return stations.decisions()[0]
+
+
 def test_a_lone_station_judges_under_a_revision_that_only_its_gateway_has(history):
-    desk = wired(history.first(1), term=2)
-    told = [structs.replace(answer(0, 0), revision=1, digest=history.digests[1])]
-    report(desk, 0, 0, 300, told=told, revision=1, digest=history.digests[1])
-    (decision,) = report(desk, 0, 30, ROUND, revision=1, digest=history.digests[1])[1]
-    assert decision.revision == 1
+    saved = saved_by_a_log_with(history, judged_alone(history))
+    assert (saved.revision, saved.status, saved.covered, saved.withheld) == (1, "complete", 8, None)
+
+
+@pytest.mark.parametrize("revised_again", [False, True])
+def test_a_verdict_under_a_revision_that_a_restore_has_lost_is_never_saved(history, tmp_path, revised_again):
+    restored, site = history.first(1), history.sites[0]
+    if revised_again:
+        edited = edit_site(site.folder, tmp_path / "other", toml={"k = 3": "k = 2"})
+        restored = restored.then(restored.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
+    saved = saved_by_a_log_with(restored, judged_alone(history))
+    assert (saved.revision, saved.status, saved.reason, saved.withheld) == (
+        0,
+        "refused",
+        LACKS_REVISION,
+        None,
+    )
+
+
+def test_a_borrowed_revision_is_passed_to_no_gateway_and_ranks_below_a_saved_one(history):
+    desk, _, reply = borrowing(history)
+    assert (reply.term, desk.gateways_up) == (-1, 0)
+    assert report(desk, 1, 2, 200, digest=history.digests[0])[0].revisions == []
+
+
+@pytest.mark.parametrize("paired", [False, True])
+def test_a_station_goes_back_to_its_log_when_a_borrowed_revision_is_taken_back(history, paired):
+    desk, stamp, _ = borrowing(history)
+    report(desk, 0, 4, 400, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
+    if paired:
+        desk.saving = True
+        desk.lead(3, 1)
+    told = [structs.replace(answer(0, 1), digest=history.digests[0])]
+    report(desk, 0, 33, ROUND + 300, told=told, digest=history.digests[0])
+    last = report(desk, 0, 60, 2 * ROUND, digest=history.digests[0])[1][-1]
+    assert (last.round, last.revision, last.withheld) == (1, 0, None) and "counted" in last.reason
+
+
+def test_a_station_with_a_pair_borrows_nothing(history):
+    assert report(wired(history.first(1)), 0, 0, 0, revision=1, digest=history.digests[1])[0].wants is None
 
 
 def test_a_station_that_lacks_its_gateways_revision_says_so_as_it_refuses(history):

@@ -21,12 +21,14 @@ __all__ = [
     "Pass",
     "Ranges",
     "Status",
+    "Withheld",
     "dated",
     "members",
     "ranges",
     "refused",
     "revision_of",
     "time_of",
+    "withholds",
 ]
 
 _VERSION: Final = 4
@@ -37,6 +39,8 @@ _REVISED: Final = 2
 """These two are bits of the second byte. The time follows it, and then the revision, if they are set."""
 _RECALLS: Final = 4
 """A third bit. Earlier readings follow the values."""
+_WITHHOLDS: Final = 8
+"""A fourth, which no saved round has."""
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
@@ -73,6 +77,14 @@ class Explanation(Struct, frozen=True):
     passes: list[Pass] = []
 
 
+class Withheld(Struct, frozen=True):
+    """A verdict under revisions that its station had only from a gateway. The log may lack them."""
+
+    seal: bytes
+    """Of those revisions, as `revisions.seal_of` makes it."""
+    body: bytes
+
+
 class Decision(Struct, frozen=True):
     round: int
     status: Status
@@ -97,12 +109,15 @@ class Decision(Struct, frozen=True):
     """Further exact readings, in the code of `values.py`. Few readers want them, so they stay encoded."""
     earlier: list[tuple[int, int]] = []
     """By rising sensor, what some of its new outliers read in the round before."""
+    withheld: Withheld | None = None
+    """Only in a refusal that is not saved yet."""
 
     def encode(self) -> bytes:
         out = Writer()
         out.fixed(self.version, 8)
         if self.version > 1:
-            out.fixed(_REVISED * (self.revision > 0) | _RECALLS * bool(self.earlier), 8)
+            extras = _RECALLS * bool(self.earlier) | _WITHHOLDS * bool(self.withheld)
+            out.fixed(_REVISED * (self.revision > 0) | extras, 8)
             for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
                 out.fixed(byte, 8)
         out.number(self.round, 16)
@@ -124,6 +139,9 @@ class Decision(Struct, frozen=True):
         if self.earlier:
             out.rising(sensor for sensor, _ in self.earlier)
             out.numbers([zigzag(value) for _, value in self.earlier])
+        if self.withheld:
+            out.blob(self.withheld.seal)
+            out.blob(self.withheld.body)
         out.number(len(self.explanation.histograms))
         for bands in self.explanation.histograms:
             _write_bands(out, bands)
@@ -157,6 +175,7 @@ class Decision(Struct, frozen=True):
         earlier = (
             list(zip(recalled, map(unzigzag, source.numbers(len(recalled))), strict=True)) if recalled else []
         )
+        withheld = Withheld(source.blob(), source.blob()) if flags & _WITHHOLDS else None
         return Decision(
             number,
             status,
@@ -170,6 +189,7 @@ class Decision(Struct, frozen=True):
             revision_of(data),
             values,
             earlier,
+            withheld,
         )
 
 
@@ -191,6 +211,10 @@ def revision_of(body: bytes) -> int:
     """The same for its `revision`."""
     start = 2 + _TIME_BYTES * (_flags(body) & _DATED)
     return int.from_bytes(body[start : start + _REVISION_BYTES]) if _flags(body) & _REVISED else 0
+
+
+def withholds(body: bytes) -> bool:
+    return bool(_flags(body) & _WITHHOLDS)
 
 
 def _flags(body: bytes) -> int:

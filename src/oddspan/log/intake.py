@@ -3,7 +3,8 @@
 Every decision is first synced as a *draft* by the station that made it. A station offers its drafts to the
 leader, a window at a time. For each round the leader proposes the best draft that it and the stations present
 hold, and a refusal if they have none but one of them has a later round. Revisions never go back, so a
-draft that was judged under an earlier one than the round before it does not count.
+draft that was judged under an earlier one than the round before it does not count. A refusal that withholds a
+verdict stands for that verdict if the log has its revisions.
 
 A draft is *late* if its round was saved from a worse record, or from later readings: a gateway that restarts
 while the holder is away is given numbers that are taken. The holder's further drafts from before those
@@ -14,6 +15,7 @@ of a note until it is saved.
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import replace
 from itertools import takewhile
 from typing import Final, TypeVar
@@ -21,11 +23,12 @@ from typing import Final, TypeVar
 from msgspec import structs
 
 from oddspan.log.calendar import AGREEMENT_MS, Calendar, Sighting
-from oddspan.log.decision import Decision, dated, revision_of, time_of
+from oddspan.log.decision import Decision, dated, revision_of, time_of, withholds
 from oddspan.log.messages import BATCH_ROUNDS, MESSAGE_BYTES, Beat, Draft, Offer, Standing
 from oddspan.log.patience import Patience
 from oddspan.log.record import MAX_NOTE_BYTES, Entry, LogRecord, Note, Tip
-from oddspan.log.store import Reader, Write
+from oddspan.log.revisions import revision_id, seal_of
+from oddspan.log.store import Reader, StoreError, Write
 
 MAX_WAITING_NOTES: Final = 256
 NOTES_IN_A_BEAT: Final = 16
@@ -84,6 +87,8 @@ class Intake:
         self._store = store
         self._refusal = refusal
         self._notes: dict[str, bytes] = {}
+        self._saved_notes: dict[str, Note] = {}
+        """Those that the store has not taken yet."""
         self._unstored: dict[int, Draft] = {}
         self._late: dict[int, Draft] = {}
         self._stale: set[int] = set()
@@ -122,8 +127,20 @@ class Intake:
 
     def add_belated(self, draft: Draft, saved: Iterable[LogRecord]) -> None:
         """For a round that is saved already, with its record if that can be read."""
+        draft = self._opened(draft)
         if all(_outdoes(draft, record.body) for record in saved):
             self._set_aside(draft)
+
+    def _opened(self, draft: Draft) -> Draft:
+        """The verdict that it withholds if the log has that one's revisions, or else the bare refusal."""
+        if not (withholds(draft.body) and (held := (refusal := Decision.decode(draft.body)).withheld)):
+            return draft
+        ids = map(revision_id, range(refusal.revision + 1, revision_of(held.body) + 1))
+        with suppress(StoreError):
+            notes = (self._saved_notes.get(each) or self._store.note(each) for each in ids)
+            if seal_of(note.body for note in notes if note) == held.seal:
+                return draft_of(Decision.decode(dated(held.body, refusal.time_ms)))
+        return draft_of(structs.replace(refusal, withheld=None))
 
     def _set_aside(self, draft: Draft) -> None:
         if draft.merit[0] > _GRADES["refused"]:
@@ -146,6 +163,7 @@ class Intake:
         for record in records:
             if isinstance(record, Note):
                 self._notes.pop(record.id, None)
+                self._saved_notes[record.id] = record
             else:
                 entries[record.round] = record
                 self._calendar.saved = Sighting.of(record.round, time_of(record.body))
@@ -164,7 +182,7 @@ class Intake:
         end = first
         for draft in list(self._drafts(first, self.pending_end)):
             if _precedes(draft.body, self._saved_ms):
-                self._set_aside(draft)
+                self._set_aside(self._opened(draft))
                 self._stale.add(draft.round)
                 self._unstored.pop(draft.round, None)
             else:
@@ -193,7 +211,7 @@ class Intake:
         return replace(write, drafts=drafts, stale=sorted(self._stale), late=late)
 
     def stored(self) -> None:
-        self._unstored, self._late, self._stale = {}, {}, set()
+        self._unstored, self._late, self._stale, self._saved_notes = {}, {}, set(), {}
 
     @property
     def notes(self) -> tuple[tuple[str, bytes], ...]:
@@ -256,7 +274,7 @@ class Intake:
             if holder.offer is None or holder.offer.first > first:
                 return
             offers.append(holder.offer)
-        held = [{draft.round: draft for draft in offer.drafts} for offer in offers]
+        held = [{draft.round: self._opened(draft) for draft in offer.drafts} for offer in offers]
         # The holders that have yet to see the record before, and give up what is older.
         unaware = {index for index, holder in enumerate(holders, 1) if holder.saved < first}
         revision, last_ms = self.revision, self._saved_ms

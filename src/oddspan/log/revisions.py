@@ -7,7 +7,7 @@ propose a revision N exactly one succeeds, and the other finds that the note is 
 
 import hashlib
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Final
 
 import msgspec
@@ -63,6 +63,12 @@ def notes_of(revision: Revision) -> list[tuple[str, bytes]]:
         in_pieces(revision.effect),
     )
     return [*notes, (revision_id(revision.number), msgspec.msgpack.encode(record))]
+
+
+def seal_of(bodies: Iterable[bytes]) -> bytes:
+    """A digest of the files of some revisions, from the last note of each."""
+    pieces = [msgspec.msgpack.decode(body, type=_Record).pieces for body in bodies]
+    return hashlib.sha256(msgspec.msgpack.encode(pieces, order="sorted")).digest()
 
 
 def read_revisions(reader: Reader, first: int = 0) -> Iterator[Revision]:

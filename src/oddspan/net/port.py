@@ -47,6 +47,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """Of all revisions up to that. A peer that leaves it empty vouches for them itself."""
     log: str = ""
     """The log whose rounds its clock counts. A peer that leaves it empty vouches for that too."""
+    revisions: list[Revision] = []
+    """The first few of those that a station `wants`. A file that is as in the one before is left empty."""
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""
@@ -72,6 +74,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """Others follow, once the peer has reported again."""
     kept: Annotated[int, Meta(ge=1)] | None = None
     """The log has only so many revisions, as after a restore. The peer must forget the others."""
+    wants: tuple[Annotated[int, Meta(ge=0)], bytes] | None = None
+    """It has no other station to learn from, and asks for those after this revision with this digest."""
     log: str = ""
     """The id of the station's log."""
     afresh: bool = False

@@ -2,9 +2,12 @@
 
 Each report says how far its peer knows the site's revisions, with a digest of them all. A station sends what
 the peer lacks, or everything if the digest is not its log's. So a peer's own folder is only a first guess.
-One that has more than the log, as after a restore, is told to forget the rest.
+One that has more than the log, as after a restore, is told to forget the rest. A station that is alone cannot
+tell that from having missed some, so it borrows them.
 """
 
+import math
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Final
 
@@ -13,7 +16,7 @@ from msgspec import structs
 from oddspan.errors import DecodeError, UserError
 from oddspan.net.port import GatewayToStation, Notice, StationToGateway
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import History
+from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
 
 BATCH_BYTES: Final = 1 << 20
@@ -21,6 +24,43 @@ BATCH_REVISIONS: Final = 10
 """A reply takes no further revision once it has reached either."""
 AHEAD_S: Final = 2.0
 """The leader's partner may tell a peer of a revision a moment before the leader has read it."""
+LENDING_S: Final = 5.0
+"""After so long without a batch, a station asks whichever peer is next."""
+
+
+def _batch(revisions: Sequence[Revision], first: int) -> Iterator[Revision]:
+    """As many as fit in a message, each without the files that are as in the one before."""
+    size = 0
+    for revision in revisions[first : first + BATCH_REVISIONS]:
+        before = revisions[revision.number - 1].files.packed if revision.number else {}
+        packed = {
+            name: b"" if before.get(name) == data else data for name, data in revision.files.packed.items()
+        }
+        size += sum(map(len, packed.values())) + len(revision.effect)
+        if revision.number > first and size > BATCH_BYTES:
+            return
+        yield structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
+
+
+def _taken(history: History, revision: Revision) -> History:
+    """With this one of a batch as its last, unless it has that already. Raises DecodeError."""
+    number = revision.number
+    before = history.revisions[number - 1].files.packed if number else {}
+    packed = {name: data or before.get(name, b"") for name, data in revision.files.packed.items()}
+    if number < len(history.revisions) and packed == history.revisions[number].files.packed:
+        return history
+    revision = structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
+    try:
+        return history.first(number).then(revision) if number else History.begin(history.local, revision)
+    except UserError as error:
+        raise DecodeError(f"an unfit revision: {error}") from error
+
+
+def lent(history: History, reply: StationToGateway) -> list[Revision]:
+    """What a peer with this history owes that station."""
+    if reply.wants and history.has(*reply.wants):
+        return list(_batch(history.revisions, reply.wants[0] + 1))
+    return []
 
 
 @dataclass
@@ -82,23 +122,55 @@ class Dispatch:
         """With what the peer is owed."""
         if (peer := self._peers.get(index)) is None:
             return
-        revisions, reply.revisions, size = self._history.revisions, [], 0
+        revisions = self._history.revisions
         if peer.cut and peer.knows > len(revisions):
             reply.kept = len(revisions)
-        for revision in () if peer.busy else revisions[peer.told : peer.told + BATCH_REVISIONS]:
-            before = revisions[revision.number - 1].files.packed if revision.number else {}
-            packed = {
-                name: b"" if before.get(name) == data else data
-                for name, data in revision.files.packed.items()
-            }
-            size += sum(map(len, packed.values())) + len(revision.effect)
-            if reply.revisions and size > BATCH_BYTES:
-                break
-            files = SiteFiles(revision.files.folder_name, packed)
-            reply.revisions.append(Notice(structs.replace(revision, files=files), self._due[revision.number]))
+        batch = () if peer.busy else _batch(revisions, peer.told)
+        reply.revisions = [Notice(each, self._due[each.number]) for each in batch]
         peer.told, peer.cut = peer.told + len(reply.revisions), False
         reply.more = peer.told < len(revisions)
         peer.busy = reply.more
+
+
+class Loan:
+    """The revisions that a station without a pair has from its peers. It passes none of them on."""
+
+    def __init__(self, logged: History) -> None:
+        self.logged = self.history = logged
+        """Those of its log; and those followed by the borrowed ones."""
+        self._lender: int | None = None
+        self._asking: int | None = None
+        self._asked_s = -math.inf
+
+    def follow(self, logged: History) -> None:
+        self.logged = logged
+        if not self.history.has(logged.site.revision, logged.digests[-1]) or not self.is_open:
+            self.end()
+
+    @property
+    def is_open(self) -> bool:
+        return self.history.site.revision > self.logged.site.revision
+
+    def end(self) -> None:
+        self.history, self._lender = self.logged, None
+
+    def hear(self, index: int, report: GatewayToStation, now_s: float) -> None:
+        """Raises DecodeError."""
+        for revision in report.revisions:
+            if revision.number == len(self.history.revisions):
+                self.history, self._lender, self._asked_s = _taken(self.history, revision), index, -math.inf
+        last = self.history.site.revision
+        if report.revision > last:
+            if report.running and now_s - self._asked_s > LENDING_S:
+                self._asking, self._asked_s = index, now_s
+        elif index == self._lender and not (
+            report.revision == last and self.history.has(last, report.digest)
+        ):
+            self.end()  # Other stations may have taken them back.
+
+    def fill(self, index: int, reply: StationToGateway) -> None:
+        if index == self._asking:
+            reply.wants, self._asking = (self.history.site.revision, self.history.digests[-1]), None
 
 
 class Follower:
@@ -114,20 +186,11 @@ class Follower:
         if replaced := reply.kept is not None and reply.kept < len(self.due):
             self.history, self.due = self.history.first(reply.kept or 1), self.due[: reply.kept]
         for notice in reply.revisions:
-            history, revision, number = self.history, notice.revision, notice.revision.number
-            if not 0 <= number <= len(self.due):
+            if not 0 <= (number := notice.revision.number) <= len(self.due):
                 break  # Another station has had it forget some. They come again once it has reported that.
-            before = history.revisions[number - 1].files.packed if number else {}
-            packed = {name: data or before.get(name, b"") for name, data in revision.files.packed.items()}
-            if number < len(self.due) and packed == history.revisions[number].files.packed:
+            before, self.history = self.history, _taken(self.history, notice.revision)
+            if self.history is before:
                 continue
-            revision = structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
-            try:
-                self.history = (
-                    history.first(number).then(revision) if number else History.begin(history.local, revision)
-                )
-            except UserError as error:
-                raise DecodeError(f"an unfit revision: {error}") from error
             replaced |= number < len(self.due)
             self.due[number:] = [max([notice.due, *self.due[:number]]) if number else 0]
         return replaced

@@ -15,12 +15,13 @@ from msgspec import structs
 
 from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
-from oddspan.log.decision import Decision
+from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused
+from oddspan.log.revisions import notes_of, seal_of
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster
 from oddspan.net.health import HostHealth
 from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway, Words
-from oddspan.net.revisions import Dispatch
+from oddspan.net.revisions import Dispatch, Loan
 from oddspan.net.transport import stretch
 from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
@@ -68,6 +69,8 @@ class Desk(ABC, Generic[Report, Reply]):
         settings = settings_for(site, cluster.protocol)
         self._cluster = cluster
         self._history = History.played(site) if cluster.lockstep else History.begin(site)
+        """The revisions that it can judge by."""
+        self._logged, self._judged = self._history, 0
         self._conductor = Succession(self._history, settings, cluster.lockstep)
         self._round_slots, self._lockstep = settings.round_slots, cluster.lockstep
         most = ENDLESS_ROUNDS if cluster.gateways else site.rounds or MAX_ROUNDS
@@ -75,7 +78,7 @@ class Desk(ABC, Generic[Report, Reply]):
         self._peers = len(cluster.peer_names)
         self._assign_gateways()
         self._connected: set[int] = set()
-        """The gateways whose Answers it could judge."""
+        """The gateways whose Answers it could judge by its own log."""
         self._due: set[int] = set()
         """Peers that are owed a reply."""
 
@@ -90,8 +93,12 @@ class Desk(ABC, Generic[Report, Reply]):
 
     def follow(self, history: History, judged: int) -> None:
         """As `Succession.follow`. Its revision 0 must be the site that the desk was made for."""
+        self._logged, self._judged = history, judged
+        self._judge_by(history)
+
+    def _judge_by(self, history: History) -> None:
         self._history = history
-        self._conductor.follow(history, judged)
+        self._conductor.follow(history, self._judged)
         self._assign_gateways()
 
     @property
@@ -136,7 +143,7 @@ class Desk(ABC, Generic[Report, Reply]):
         ):
             raise DecodeError("an answer outside the rounds")
         report.slot = min(report.slot, self._rounds * self._round_slots)
-        if self._history.has(report.revision, report.digest):
+        if self._logged.has(report.revision, report.digest):
             self._connected.update(self._gateways_of[peer])
         else:
             self._connected.difference_update(self._gateways_of[peer])
@@ -189,7 +196,9 @@ class ClockDesk(Desk[Report, Reply]):
     def __init__(self, cluster: Cluster, site: Site) -> None:
         super().__init__(cluster, site)
         self._role = cluster.peer_role
-        self._dispatch = Dispatch(self._history)
+        self._dispatch, self._loan = Dispatch(self._history), Loan(self._history)
+        self._seal = b"", b""
+        """A history's digest, and the seal of its borrowed revisions."""
         self._up = set(range(site.gateways))
         """A new station expects all, for a round, or it would decide on the first peer to connect."""
         self._gather_s = REGATHER_S * stretch(cluster)
@@ -220,7 +229,9 @@ class ClockDesk(Desk[Report, Reply]):
         return None
 
     def follow(self, history: History, judged: int) -> None:
-        super().follow(history, judged)
+        self._logged, self._judged = history, judged
+        self._loan.follow(history)
+        self._judge_by(self._loan.history)
         self._dispatch.follow(
             history, self._latest // self._round_slots + LEAD_ROUNDS if self._running else 0
         )
@@ -230,12 +241,38 @@ class ClockDesk(Desk[Report, Reply]):
         replies = super()._replies(words, common)
         for peer, reply in replies:
             self._dispatch.fill(peer, reply)
-            # Without a pair it cannot get a revision that it lacks, and another stand-in may have that.
-            if not reply.leads(len(self._cluster.stations)) and peer in self._running:
-                reply.term = (
-                    reply.term if self._running[peer].revision <= self._history.site.revision else None
-                )
+            self._loan.fill(peer, reply)
+            if reply.term is not None and self._stands_in and (report := self._running.get(peer)):
+                # Another stand-in may have the peer's revision in its log, and then goes first.
+                if report.revision > self._history.site.revision:
+                    reply.term = None
+                elif report.revision > self._logged.site.revision:
+                    reply.term -= len(self._cluster.stations)
         return replies
+
+    @property
+    def _stands_in(self) -> bool:
+        return self._term is not None and not StationToGateway(self._term).leads(len(self._cluster.stations))
+
+    def _follow_loan(self) -> None:
+        if self._loan.history is not self._history:
+            self._judge_by(self._loan.history)
+
+    def _vouched(self, decision: Decision) -> Decision:
+        """Under a borrowed revision it goes inside a refusal, until a leader finds that one in the log."""
+        site, revision = self._logged.site, decision.revision
+        if revision <= site.revision:
+            return decision
+        key = self._logged.digests[-1] + self._history.digests[revision]
+        if self._seal[0] != key:
+            borrowed = self._history.revisions[site.revision + 1 : revision + 1]
+            self._seal = key, seal_of(notes_of(each)[-1][1] for each in borrowed)
+        return structs.replace(
+            refused(decision.round, LACKS_REVISION, 0, len(site.channels), decision.decided_slot),
+            unreached=site.roster,
+            revision=site.revision,
+            withheld=Withheld(self._seal[1], decision.encode()),
+        )
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._term, self._next_round = term, next_round
@@ -268,6 +305,9 @@ class ClockDesk(Desk[Report, Reply]):
         return slot <= known + passed + SLACK_ROUNDS * self._round_slots
 
     def _receive(self, peer: int, report: Report, now_s: float) -> None:
+        if self._stands_in:
+            self._loan.hear(peer, report, now_s)
+            self._follow_loan()
         sound = self._dispatch.hear(peer, report, now_s, self.saving and self._term is not None)
         if not sound or (self._dispatch.lacks(report) and not report.running):
             self._due.add(peer)
@@ -352,8 +392,11 @@ class ClockDesk(Desk[Report, Reply]):
         self._conductor.gateway_up(gateway)
 
     def drain(self, now_s: float) -> tuple[list[tuple[int, Reply]], list[Decision]]:
+        if self.saving and not self._stands_in:
+            self._loan.end()
+            self._follow_loan()
         words, decisions = self._conductor.drain() if self._gathered(now_s) else ([], [])
-        if decisions:
+        if decisions := [*map(self._vouched, decisions)]:
             self._next_round = max(self._next_round, decisions[-1].round + 1)
         return self._replies(words, self._reply(bool(decisions), now_s)), decisions
 

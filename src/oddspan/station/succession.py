@@ -37,11 +37,21 @@ class Succession:
         """By revision, the first round for which a gateway has answered under it."""
 
     def follow(self, history: History, judged: int) -> None:
-        """It begins with the revisions known so far. `judged` is that of the last saved round."""
-        self._history, self._judged = history, min(judged, history.site.revision)
-        self._begun = {revision: first for revision, first in self._begun.items() if revision > judged}
+        """It begins with the revisions known so far. `judged` is that of the last saved round.
+
+        Later ones than that may be taken back.
+        """
+        digests, self._history = self._history.digests, history
+        self._judged = min(judged, history.site.revision)
+        self._begun = {
+            revision: first
+            for revision, first in self._begun.items()
+            if revision > judged and history.has(revision, digests[revision])
+        }
         for answer in self._kept():
             self._note(answer)
+        if (revision := self._site.revision) and not history.has(revision, digests[revision]):
+            self._hand_over(min(self._in_force(), revision - 1))
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._lead = term

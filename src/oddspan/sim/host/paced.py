@@ -33,7 +33,7 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
 from oddspan.net.port import NEVER, REPORT_S, stage
-from oddspan.net.revisions import Follower
+from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
@@ -43,6 +43,7 @@ from oddspan.sim.host.pace import Pace
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
+from oddspan.site.history import Revision
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
 
@@ -399,6 +400,8 @@ class PacedHost(Host):
             self._informed = False
         self._replies[station] = reply
         if self._running:
+            if revisions := lent(self._history, reply):
+                self._repeat(station, revisions)
             self._pace.hear(reply.pace)
             self._heed(voice := self._voice())
             for gateway, slot, word in reply.words:
@@ -414,12 +417,15 @@ class PacedHost(Host):
             if word.round == round:
                 self._medium.deliver(gateway, slot, word)
 
+    def _repeat(self, station: str, revisions: list[Revision]) -> None:
+        """Tell one station where it stands."""
+        told, waiting = [*self._answers.values()], self._reported.waiting
+        report = HostToStation(self._medium.now, told=told, revisions=revisions, waiting=waiting)
+        self._endpoint.send(station, self._stamped(self._dress(report)))
+
     def _station_up(self, station: str) -> None:
         if self._running:
-            report = HostToStation(
-                self._medium.now, told=[*self._answers.values()], waiting=self._reported.waiting
-            )
-            self._endpoint.send(station, self._stamped(self._dress(report)))
+            self._repeat(station, [])
         else:
             self._report_due_s = -math.inf
         self._wake.set()
