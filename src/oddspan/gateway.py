@@ -187,7 +187,9 @@ class Port:
             self._told = []
         if (revisions := lent(self._follower.history, reply)) or reply.revisions or reply.kept:
             self._report([], revisions)
-        if reply.clock is not None and (not reply.more if self._zero_s is None else reply.clock > self.slot):
+        if reply.clock is not None and (
+            not reply.more if self._zero_s is None else reply.clock > self.slot and self._obeys(reply)
+        ):
             if self._zero_s is None:
                 self._next_round = -(-reply.clock // self.site.round_slots)
             self._zero_s = time.monotonic() - reply.clock / SLOTS_PER_SECOND
