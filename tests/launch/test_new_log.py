@@ -75,6 +75,8 @@ def test_a_new_log_begins_with_round_0_and_a_station_on_the_old_one_moves_no_clo
         (StationToGateway(4, clock=0, log="old", afresh=True), True),
         (StationToGateway(1, clock=0, log="old", afresh=True), False),
         (StationToGateway(1, clock=10**8, log="new"), False),
+        (StationToGateway(1, clock=10**8, log="old"), False),
+        (StationToGateway(None, clock=10**8, log="old"), False),
     ],
 )
 def test_a_gateway_forgets_its_clock_only_on_a_leader_s_word(tmp_path, processes, reply, followed):

@@ -219,6 +219,27 @@ def test_readings_stay_in_order_if_a_restarted_gateway_was_given_numbers_that_we
         assert (times_s, kept(stations, "b")) == ([30 * number for number in range(9)], [1, 2, 3])
 
 
+@pytest.mark.parametrize(("last", "rounds"), [(23, 4), (24, 4), (25, 4), (40, 41)])
+def test_the_log_skips_to_an_absent_station_s_numbers_only_for_a_time_that_the_pair_lacks(last, rounds):
+    """Its round 23 is of the same moment as the pair's round 3."""
+    stations = idle()
+    judge(stations, "a", 0, 0)
+    stations.isolate("a")
+    stations.run(4)
+    for number in range(1, last + 1):
+        judge(stations, "a", number, 30 * number)
+    for number in range(1, 4):
+        judge(stations, "b", number, 600 + 30 * number)
+    stations.heal()
+    horizons = set()
+    stations.run(
+        5, lambda: horizons.update(duty.next_round for name in "bc" if (duty := stations.duty(name)))
+    )
+    assert settles(stations)
+    assert len(stations.rounds) == max(horizons) == rounds
+    assert kept(stations, "a") == list(range(1, last + 1 if rounds == 4 else 23))
+
+
 def test_a_verdict_on_a_saved_round_is_kept_if_it_is_better_and_verify_lists_it(tmp_path, capsys):
     stations, _ = real_stations(tmp_path)
     assert settles(stations)

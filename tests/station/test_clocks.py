@@ -98,3 +98,18 @@ def test_real_gateways_go_on_beyond_the_rounds_that_a_site_may_have(wired):
         [MAX_ROUNDS],
         None,
     )
+
+
+def test_a_station_whose_gateways_were_started_afresh_by_a_leader_forgets_its_clock_and_their_answers(wired):
+    wired.lead(1, 0)
+    for number in range(26):
+        report(wired, 1, 30 * number, number * ROUND + 300, told=[answer(1, number)])
+    wired.lead(None, 0)
+    for gateway in 0, 1:
+        reply, _ = report(wired, gateway, 760, 9 * ROUND + 100)
+    assert reply.clock == 9 * ROUND + 100
+    wired.lead(4, 9)
+    assert report(wired, 0, 761, 9 * ROUND + 200)[1] == []
+    decisions = [each for n in range(10, 27) for each in report(wired, 0, 30 * n + 490, n * ROUND)[1]]
+    assert [each.round for each in decisions] == list(range(9, 26))
+    assert {each.reason for each in decisions} == {"no gateway's answer reached a station in time"}

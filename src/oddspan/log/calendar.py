@@ -26,6 +26,8 @@ AGREEMENT_MS: Final = 2000
 SLEW_MS: Final = 10_000
 """Times keep rising unless the log is ahead of the clocks by more than this and a round."""
 KEPT_ROUNDS: Final = 16
+LAG_ROUNDS: Final = 2
+"""While a pair saves, its last round began no longer ago."""
 
 
 class Sighting(NamedTuple):
@@ -126,6 +128,16 @@ class Calendar:
             return self._after(after, round)
         share_ms = max(after.time_ms - before.time_ms, 0) // (after.round - before.round)
         return before.time_ms + self._whole(share_ms * (round - before.round))
+
+    def outruns(self, last: Sighting) -> bool:
+        """Whether a station's last pending round is ahead of the log in its number, but hardly in its time."""
+        if self.saved is None:
+            return False
+        if (ahead_ms := last.time_ms - self.saved.time_ms) < 0:
+            return True
+        skips = self._after(self.saved, last.round - 1) > last.time_ms + AGREEMENT_MS
+        clocked = self._readings_ms(last.round) is None
+        return skips and clocked and ahead_ms <= LAG_ROUNDS * self.round_ms + AGREEMENT_MS
 
     def _whole(self, ms: int) -> int:
         return ms if self.round_ms % 1000 else ms // 1000 * 1000

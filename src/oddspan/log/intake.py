@@ -8,7 +8,8 @@ verdict stands for that verdict if the log has its revisions.
 
 A draft is *late* if its round was saved from a worse record, or from later readings: a gateway that restarts
 while the holder is away is given numbers that are taken. The holder's further drafts from before those
-readings are late too, so that rounds stay in order. Late drafts are kept apart, and never deleted.
+readings are late too, so that rounds stay in order. So are the rest if they end
+about where the log does, as the log would skip to their numbers for no new time. Late drafts are kept apart, and never deleted.
 
 Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
 of a note until it is saved.
@@ -179,9 +180,9 @@ class Intake:
             self._drop_earlier(end)
 
     def _drop_earlier(self, first: int) -> None:
-        end = first
+        end, needless = first, self._outruns(self.pending_end, self.pending_ms)
         for draft in list(self._drafts(first, self.pending_end)):
-            if _precedes(draft.body, self._saved_ms):
+            if needless or _precedes(draft.body, self._saved_ms):
                 self._set_aside(self._opened(draft))
                 self._stale.add(draft.round)
                 self._unstored.pop(draft.round, None)
@@ -189,19 +190,17 @@ class Intake:
                 end = draft.round + 1
         self._find_end(end)
 
+    def _outruns(self, frontier: int, time_ms: int | None) -> bool:
+        return time_ms is not None and self._calendar.outruns(Sighting(frontier - 1, time_ms))
+
     @property
     def _saved_ms(self) -> int | None:
         return self._calendar.saved.time_ms if self._calendar.saved else None
 
     def vetted(self, beat: Beat, saved: int) -> Beat:
         """Without a frontier that its sender will give up once it has caught up."""
-        theirs, last_ms = beat.report.state.saved.rounds, self._saved_ms
-        if (
-            theirs < saved
-            and beat.frontier_ms is not None
-            and last_ms is not None
-            and beat.frontier_ms < last_ms
-        ):
+        theirs = beat.report.state.saved.rounds
+        if theirs < saved and self._outruns(beat.frontier, beat.frontier_ms):
             return structs.replace(beat, frontier=theirs)
         return beat
 

@@ -66,6 +66,8 @@ class Desk(ABC, Generic[Report, Reply]):
         self.era = Era()
         self.saving = False
         """Whether the log has a pair, by all that this station knows."""
+        self.rewinds = 0
+        """How often its clock has gone back."""
         settings = settings_for(site, cluster.protocol)
         self._cluster = cluster
         self._history = History.played(site) if cluster.lockstep else History.begin(site)
@@ -432,7 +434,8 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
     """For real gateways, whose clocks wait for nobody.
 
     One that was cut off during a standstill comes back ahead of the others. It is started afresh, or they
-    would skip as many rounds as the standstill was long.
+    would skip as many rounds as the standstill was long. A station that was cut off with it goes back too,
+    once no gateway that it hears is on the old clock and another station conducts.
     """
 
     report_type = GatewayToStation
@@ -460,6 +463,12 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
         return False
 
     def _receive(self, peer: int, report: GatewayToStation, now_s: float) -> None:
+        others = self._running.keys() - {peer}
+        behind = report.running and report.slot // self._round_slots < self._clock // self._round_slots - 1
+        if behind and self._term is None and not any(map(self._timely, others)):
+            self._clock = self._latest = report.slot
+            self.rewinds += 1
+            self._conductor.rewind()
         before = self._clock
         super()._receive(peer, report, now_s)
         if self._clock > before:

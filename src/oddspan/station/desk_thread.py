@@ -39,7 +39,7 @@ class DeskThread(Worker):
         """The revision 0 that the desk was made for."""
         self._followed = 0, 0
         self._round_slots = settings_for(site, cluster.protocol).round_slots
-        self._stage = (-1, False)
+        self._stage = (0, -1, False)
         self._epoch_s = 0.0
         """The wall clock's lead over the monotonic one, at the last sighting."""
         self._term: int | None = None
@@ -60,8 +60,9 @@ class DeskThread(Worker):
 
     def _sight(self, report: GatewayToStation, arrived_s: float) -> None:
         """The first peer to tell of a round speaks for all."""
-        if report.began and (reached := stage(report.slot, self._round_slots)) > self._stage:
-            self._stage, (age_ms, peers_ms) = reached, report.began
+        reached = stage(report.slot, self._round_slots)
+        if report.began and (self.desk.rewinds, *reached) > self._stage:
+            self._stage, (age_ms, peers_ms) = (self.desk.rewinds, *reached), report.began
             self._epoch_s = wall_s() - time.monotonic()
             own_ms = round(1000 * arrived_s) - age_ms
             self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], peers_ms)

@@ -59,6 +59,12 @@ class Succession:
         if term is not None and (revision := self._in_force()) < self._site.revision:
             self._hand_over(revision)
 
+    def rewind(self) -> None:
+        """Forget the clock and all Answers, as their rounds' numbers will come again."""
+        self._heard.clear()
+        self._begun, self._now = {}, 0
+        self._hand_over(self._judged)
+
     def gateway_up(self, gateway: int) -> None:
         self._up.add(gateway)
         if self._has(gateway):
