@@ -7,8 +7,7 @@ that lacked the last revision was chosen to judge. Either way every round was re
 
 **Cause.** A station's rank counted every gateway whose process was connected.
 
-**Fix.** It counts those in use whose revisions it has. A stand-in claims no term towards the others. Still open: a lone
-station that missed a revision cannot judge, as it takes revisions only from the log. Taking one from a gateway was
-weighed and not built: after a restore, such a revision may have to be taken back.
+**Fix.** It counts those in use whose revisions it has. A stand-in claims no term towards the others. A lone
+station [borrows what it has missed](lone-station-lacked-a-revision.md).
 
 **Test.** `tests/station/test_reach.py`.

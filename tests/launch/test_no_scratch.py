@@ -2,7 +2,8 @@
 
 import shutil
 
-from harness.known import known_issue
+import pytest
+
 from harness.processes import assert_exact, gone, oddspan, until
 from harness.sites import random_site
 from oddspan.site.formats import cache
@@ -44,12 +45,23 @@ def test_stations_take_a_revision_without_scratch_files_and_a_host_waits_for_roo
     assert_exact(edited, rounds, revision=1)
 
 
-@known_issue(
-    "a station copies a large readings file that is not in its cache, only to count its rounds",
-    cache.NoScratchError,
-)
 def test_a_station_starts_with_large_readings_where_neither_cache_nor_scratch_has_room(tmp_path, monkeypatch):
     folder = random_site(tmp_path / "site", sensors=30, rounds=100).folder
     monkeypatch.setattr(cache, "IN_MEMORY_BYTES", 1)
     with no_file_may_grow():
         assert load_site(folder, need_readings=False, lenient=True).rounds == 100
+
+
+def test_without_any_room_times_give_the_same_rounds_and_no_check_passes_unmade(tmp_path, monkeypatch):
+    folder = random_site(tmp_path / "site", sensors=4, rounds=1).folder
+    rows = (f"2027-03-03T08:{n:02}:{s}0Z,S{s},1\n" for s in range(3) for n in range(50))
+    (folder / "readings.csv").write_text("time,sensor,value\n" + "".join(rows))
+    roomy = load_site(folder)
+    expected = roomy.rounds, roomy.start, roomy.interval_s
+    monkeypatch.setattr(cache, "IN_MEMORY_BYTES", 1)
+    with no_file_may_grow():
+        site = load_site(folder)
+        assert (site.rounds, site.start, site.interval_s) == expected
+        with pytest.raises(cache.NoScratchError):
+            site.check()
+    assert site.readings([0])(0) == [1]

@@ -1,5 +1,6 @@
 """Every revision reads the file on the same rounds, with its own `[readings]`, and with every check."""
 
+from datetime import timedelta
 from unittest.mock import patch
 
 import numpy as np
@@ -171,13 +172,13 @@ def test_a_sensor_that_is_added_again_is_read_again(folder, tmp_path):
     assert history.then(Revision(2, files_of(folder))).site.readings([3])(0) == [900]
 
 
-def test_without_scratch_rounds_keep_their_dates_until_the_file_can_be_read_again(folder, tmp_path):
+def test_without_scratch_a_revision_dates_the_rounds_and_its_readings_wait(folder, tmp_path):
     (folder / "readings.csv").write_text((folder / "readings.csv").read_text().replace("Z", ""))
     history = History.begin(load_site(folder, lenient=True))
     start, new = history.site.start, stating(folder, tmp_path / "new", 'time_zone = "+02:00"')
     site = history.then(Revision(1, files_of(new))).site
-    with patch.object(recording, "cached", side_effect=NoScratchError("no scratch file")) as cached:
-        assert (site.start, site.dating, cached.call_count) == (start, "", 1)
+    with patch.object(recording, "cached", side_effect=NoScratchError("no scratch file")):
+        assert site.start == start - timedelta(hours=2) and site.dating
         with pytest.raises(NoScratchError):
             site.readings([0])
     assert site.readings([0])(1) == [60] and site.start < start and site.dating

@@ -113,7 +113,7 @@ def test_a_silent_gateway_is_waited_for_once_and_rejoins_when_it_returns():
     first, second = (paced(mesh, lambda gateway, ask: gateway.row != 1)[0] for _ in range(2))
     assert first.unreached == second.unreached == [(EACH, 2 * EACH)]
     assert first.status == second.status == "partial"
-    assert first.decided_slot == 0.9 * ROUND_SLOTS + EXCHANGE_SLOTS
+    assert first.decided_slot == 0.84 * ROUND_SLOTS + EXCHANGE_SLOTS
     assert second.decided_slot < 0.4 * ROUND_SLOTS
     assert paced(mesh)[0].status == "complete"
 

@@ -3,6 +3,7 @@
 import pytest
 from msgspec import structs
 
+from harness.known import known_issue
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
@@ -88,6 +89,11 @@ def saved_by_a_log_with(history, decision):
 def test_a_lone_station_judges_under_a_revision_that_only_its_gateway_has(history):
     saved = saved_by_a_log_with(history, judged_alone(history))
     assert (saved.revision, saved.status, saved.covered, saved.withheld) == (1, "complete", 8, None)
+
+
+@known_issue("it cannot know that no restore has lost the revision, so it withholds the verdict")
+def test_a_lone_station_shows_the_verdict_under_a_borrowed_revision_while_it_is_pending(history):
+    assert judged_alone(history).status == "complete"
 
 
 @pytest.mark.parametrize("revised_again", [False, True])

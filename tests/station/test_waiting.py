@@ -1,14 +1,23 @@
 """What waiting for one gateway may cost the others."""
 
+from functools import partial
+
 from harness.known import known_issue
 from harness.paper_mesh import ROUND_SLOTS
 from tests.station.test_conductor import mend, paced, warm
 
 
-@known_issue("a gateway that has just fallen silent is awaited for 90% of the round")
 def test_a_silent_gateway_leaves_over_15_percent_of_the_round_for_saving():
     decision = paced(warm(), lambda gateway, ask: gateway.row != 1)[0]
     assert decision.decided_slot < 0.85 * ROUND_SLOTS
+
+
+def test_a_gateway_that_has_been_slow_is_waited_for_longer():
+    mesh = warm()
+    rounds = [
+        paced(mesh, before=partial(setattr, mesh.gateways[2], "slot", slot))[0] for slot in (1600, 2650)
+    ]
+    assert [decision.status for decision in rounds] == ["complete"] * 2
 
 
 @known_issue("the mending gateway stays covered, and its doubts leave the round incomplete")

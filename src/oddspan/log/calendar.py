@@ -130,7 +130,7 @@ class Calendar:
         return before.time_ms + self._whole(share_ms * (round - before.round))
 
     def outruns(self, last: Sighting) -> bool:
-        """Whether a station's last pending round is ahead of the log in its number, but hardly in its time."""
+        """Whether the last pending round is ahead of the log in its number, but hardly in its time."""
         if self.saved is None:
             return False
         if (ahead_ms := last.time_ms - self.saved.time_ms) < 0:

@@ -8,8 +8,8 @@ verdict stands for that verdict if the log has its revisions.
 
 A draft is *late* if its round was saved from a worse record, or from later readings: a gateway that restarts
 while the holder is away is given numbers that are taken. The holder's further drafts from before those
-readings are late too, so that rounds stay in order. So are the rest if they end
-about where the log does, as the log would skip to their numbers for no new time. Late drafts are kept apart, and never deleted.
+readings are late too, so that rounds stay in order. So are the rest if they end about where the log does, as
+it would skip to their numbers for no new time. Late drafts are kept apart, and never deleted.
 
 Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
 of a note until it is saved.

@@ -8,6 +8,8 @@ import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import cached_property
+from io import BytesIO
 from pathlib import Path
 from typing import IO, Final, NamedTuple
 
@@ -47,7 +49,10 @@ class Gauges(NamedTuple):
 
 
 class Copy:
-    """With `passed_over` None, every other name in the file is. Without `within`, it finds its own rounds."""
+    """With `passed_over` None, every other name in the file is. Without `within`, it finds its own rounds.
+
+    A station wants only those, and so has them on a full disk too. The copy is then made when it is needed.
+    """
 
     def __init__(
         self, path: Path, gauges: Gauges, passed_over: list[str] | None = None, within: Contents | None = None
@@ -57,14 +62,15 @@ class Copy:
             gauges.names, "sensor", "sensors.csv", lambda name: passed_over is None or name in others
         )
 
-        def write(file: IO[bytes]) -> None:
+        def source() -> Source:
             if path.suffix.lower() == ".csv":
-                source: Source = CsvSource(path, sensors, settings.readings)
-            else:
-                from oddspan.site.formats.parquet import ParquetSource
+                return CsvSource(path, sensors, settings.readings)
+            from oddspan.site.formats.parquet import ParquetSource
 
-                source = ParquetSource(path, sensors, settings.readings)
-            SpoolWriter(source, roster, settings, file, within).write()
+            return ParquetSource(path, sensors, settings.readings)
+
+        def writer(file: IO[bytes]) -> "SpoolWriter":
+            return SpoolWriter(source(), roster, settings, file, within)
 
         steps = [(channel.name, channel.resolution) for channel in settings.channels]
         key = (
@@ -76,7 +82,17 @@ class Copy:
         )
         tables = gauges.names, roster.zero.tobytes(), roster.channel_of.tobytes()
         self.numbers = sensors.numbers
-        self.spool = Spool(cached([path], (key, tables), write), len(self.numbers))
+        self._made = lambda: cached([path], (key, tables), lambda file: writer(file).write())
+        try:
+            self.contents = self.spool.contents
+        except NoScratchError:
+            if within:
+                raise
+            self.contents = writer(BytesIO()).count(source)
+
+    @cached_property
+    def spool(self) -> Spool:
+        return Spool(self._made(), len(self.numbers))
 
     def values(self, names: Sequence[str]) -> Readings:
         return self.spool.readings([self.numbers.get(name, len(self.numbers)) for name in names])
@@ -105,36 +121,22 @@ class Recording:
             if (own.manner, own.names) != (first.manner, first.names):
                 try:
                     lenient = first.read_by(structs.replace(stated, missing=missing or []))
-                    contents = Copy(self._path, lenient).spool.contents
-                except NoScratchError:
-                    raise
+                    contents = Copy(self._path, lenient).contents
                 except UserError as error:
                     log.warning("the log cannot read the file, so the folder sets the rounds: %s", error)
             if not (contents and contents.heard):
                 copy = self._own_copy()
-                contents = copy.spool.contents
+                contents = copy.contents
                 if own.manner == first.manner:
                     self._copies[own.manner] = copy
                 else:
                     self._unread.add(first.manner)
-            else:
-                self._unread.discard(first.manner)
             self._contents[first.manner] = contents
         return self._contents[first.manner]
 
-    def rounds(self, stated: ReadingsSettings) -> Contents:
-        """As `contents`, but a full disk stops no station: it keeps the folder's dates, and says so."""
-        if (manner := self._first_by(stated).manner) in self._contents or manner not in self._unread:
-            try:
-                return self.contents(stated)
-            except NoScratchError as error:
-                log.error("%s; rounds are dated by the folder's [readings] until a restart", error)
-                self._unread.add(manner)
-        return self._own_copy().spool.contents
-
     def has_read(self, stated: ReadingsSettings) -> bool:
-        """Whether `rounds` does go by these settings."""
-        self.rounds(stated)
+        """Whether `contents` does go by these settings."""
+        self.contents(stated)
         return self._first_by(stated).manner not in self._unread
 
     def _first_by(self, stated: ReadingsSettings) -> Gauges:

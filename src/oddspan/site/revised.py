@@ -312,15 +312,15 @@ class RevisedSite(Site):
     def rounds(self) -> int:
         if not self.recording:
             return self._local.rounds
-        return self.first_round + self.recording.rounds(self.reads_by).rounds
+        return self.first_round + self.recording.contents(self.reads_by).rounds
 
     @property
     def start(self) -> datetime | None:
-        return self.recording.rounds(self.reads_by).start if self.recording else self._local.start
+        return self.recording.contents(self.reads_by).start if self.recording else self._local.start
 
     @property
     def interval_s(self) -> float:
-        return (self.recording and self.recording.rounds(self.reads_by).interval_s) or self.round_seconds
+        return (self.recording and self.recording.contents(self.reads_by).interval_s) or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:

@@ -99,7 +99,7 @@ class TableSite(Site):
 
     @property
     def _contents(self) -> Contents:
-        return self._copy.spool.contents if self._readings_path else Contents(0, [])
+        return self._copy.contents if self._readings_path else Contents(0, [])
 
     @cached_property
     def events(self) -> list[Event]:
@@ -191,7 +191,8 @@ class TableSite(Site):
         if doubts and not self._lenient:
             raise UserError(doubts[0])
         notices = doubts + self._roster.notices + self._mesh_notices()
-        notices += [f"{self._readings_path}: {notice}" for notice in self._contents.notices]
+        if self._readings_path:
+            notices += [f"{self._readings_path}: {notice}" for notice in self._copy.spool.contents.notices]
         return notices + of_events
 
     def _mesh_notices(self) -> list[str]:

@@ -43,6 +43,8 @@ LAST_CALL: Final = 0.98
 """Once there are Answers in hand, the rest of the round is left for saving the verdict."""
 REFUSAL_CALL: Final = 0.9
 """With no gateway up, a round is refused this early, so that even a failover leaves the refusal on time."""
+SILENT_CALL: Final = 0.84
+"""The verdict is held so long for the first Answer of a gateway that has not been slow before."""
 JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
 MOST_JUDGING: Final = 0.2
@@ -288,7 +290,10 @@ class Conductor:
         return before.get(gateway, self._round_slots) if before else 0
 
     def _held_until(self, gateway: int) -> int:
-        return self.refusal_call if gateway in self._round.late else self.last_call
+        if gateway not in self._round.late:
+            return self.last_call
+        prompt = gateway not in self._heard and 0 < self._took(gateway) <= self._round_slots // 2
+        return self._due - round((1 - SILENT_CALL) * self._round_slots) if prompt else self.refusal_call
 
     def _sound(self) -> dict[int, ParsedAnswer]:
         return {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}

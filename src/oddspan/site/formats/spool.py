@@ -5,7 +5,7 @@ The site's file is read once, in batches, and a host then fetches its part of on
 any zero or resolution.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import IO, Final
 
@@ -95,9 +95,11 @@ class SpoolWriter:
         self._sensor_heard = np.zeros(self._sensors, bool)
         self._round_heard = np.zeros(limits.MAX_ROUNDS, bool)
 
-    def _records(self) -> Iterator[NDArray[np.void]]:
+    def _records(self, reopen: Callable[[], Source] | None = None) -> Iterator[NDArray[np.void]]:
         timed = self._timed
-        for batch, nearness in timed.batches() if timed else ((b, None) for b in self._source.batches()):
+        for batch, nearness in (
+            timed.batches(reopen) if timed else ((b, None) for b in self._source.batches())
+        ):
             if self._within:
                 rounds = batch.rounds.clip(0, self._within.rounds - 1)
                 values = np.where((rounds == batch.rounds)[:, None], batch.values, np.nan)
@@ -109,6 +111,17 @@ class SpoolWriter:
     def write(self) -> None:
         for records in by_region(self._records()):
             self._store(records)
+        encoded = msgpack.encode(self._contents())
+        self._file.seek(self._rounds * self._sensors * self._cells.dtype.itemsize)
+        self._file.write(encoded + len(encoded).to_bytes(8))
+
+    def count(self, reopen: Callable[[], Source]) -> Contents:
+        """In place of `write`, with no room on any disk. It cannot see that two readings clash."""
+        for _ in self._records(reopen):
+            pass
+        return self._contents()
+
+    def _contents(self) -> Contents:
         if not self._rounds:
             raise UserError(f"{self._source.path} has no readings")
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
@@ -121,9 +134,7 @@ class SpoolWriter:
         else:
             contents.interval_s = self._stated.interval_seconds
             contents.start = as_datetime(start_of(self._stated, [])[0]) if self._stated.start_time else None
-        encoded = msgpack.encode(contents)
-        self._file.seek(self._rounds * self._sensors * self._cells.dtype.itemsize)
-        self._file.write(encoded + len(encoded).to_bytes(8))
+        return contents
 
     def _notices(self) -> list[str]:
         names, channel_of = self._roster.names, self._roster.channel_of

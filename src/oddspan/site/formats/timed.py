@@ -5,7 +5,7 @@ No row's round is known until every time has been seen, so the batches wait in a
 
 import pickle
 from array import array
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import islice
 from typing import IO, Any, Final
@@ -35,7 +35,24 @@ SERIES_TIMES: Final = 2_000_000
 """The grid is fitted to a sample of so many sensors' records, and if it can be, to this many in all."""
 
 
+def _stamped(source: Source) -> Iterator[Batch]:
+    for batch in source.batches():
+        if source.columns.by_rows:
+            batch = batch._replace(
+                stamps=source.numbered([str(row - source.first_row) for row in batch.rows])
+            )
+        yield batch
+
+
+def _unpickled(scratch: IO[bytes]) -> Iterator[Batch]:
+    end = scratch.seek(0, 2)
+    scratch.seek(0)
+    while scratch.tell() < end:
+        yield pickle.load(scratch)
+
+
 class TimedReadings:
+    _again: Callable[[], Iterator[Batch]]
     timeline: Timeline
     stamps: Stamps
 
@@ -55,15 +72,17 @@ class TimedReadings:
         """Of each sensor's stamps. Sensors on one logger have the same."""
         self.notices: list[str] = []
 
-    def batches(self) -> Iterator[tuple[Batch, NDArray[np.uint32]]]:
-        """Each with its rounds, and with its rows' nearness to them."""
+    def batches(self, reopen: Callable[[], Source] | None) -> Iterator[tuple[Batch, NDArray[np.uint32]]]:
+        """Each with its rounds, and with its rows' nearness to them.
+
+        That takes several passes. With `reopen` each reads the file again, and so needs no scratch file.
+        """
         with Scratch() as scratch, self._naming_rows():
-            for batch in self._source.batches():
-                if self._source.columns.by_rows:
-                    places = [str(row - self._source.first_row) for row in batch.rows]
-                    batch = batch._replace(stamps=self._source.numbered(places))
+            self._again = lambda: _stamped(reopen()) if reopen else _unpickled(scratch)
+            for batch in _stamped(self._source):
                 self._survey(batch)
-                pickle.dump(batch, scratch)
+                if not reopen:
+                    pickle.dump(batch, scratch)
             if not self._first_rows:
                 return
             source = self._source
@@ -78,16 +97,16 @@ class TimedReadings:
                 self.notices.append(
                     f"not used, as the heading names {named}: time_zone; headings can rename it"
                 )
-            rows, indices, series, filled = self._near_repeated_hour(scratch)
+            rows, indices, series, filled = self._near_repeated_hour()
             self._hour = RepeatedHour(self.stamps, indices, series)
             self._hour.settle(self.stamps)
-            self.timeline = self._grid or self._laid_out(self._series(scratch))
+            self.timeline = self._grid or self._laid_out(self._series())
             try:
                 self._hour.require_told(self.timeline, filled)
             except BadStamp as bad:
                 cell = shown(self.written(indices[bad.index]))
                 raise source.error(rows[bad.index], f"time {cell} {bad.cause}") from None
-            for batch, times in self._replay(scratch):
+            for batch, times in self._replay():
                 yield batch._replace(rounds=self.timeline.rounds(times)), self.timeline.nearness(times)
 
     def _laid_out(self, series: list[Series]) -> Timeline:
@@ -123,31 +142,28 @@ class TimedReadings:
         np.add.at(self._counts, sensors, 1.0)
         np.add.at(self._sums, sensors, batch.stamps[rows].astype(np.float64))
 
-    def _waiting(self, scratch: IO[bytes]) -> Iterator[tuple[Batch, NDArray[np.bool_]]]:
+    def _waiting(self) -> Iterator[tuple[Batch, NDArray[np.bool_]]]:
         """With its rows that are near an hour which local time repeats."""
-        end = scratch.seek(0, 2)
-        scratch.seek(0)
-        while scratch.tell() < end:
-            batch: Batch = pickle.load(scratch)
+        for batch in self._again():
             yield batch, self._near[batch.stamps] & (batch.sensors[:, 0] >= 0)
 
-    def _near_repeated_hour(self, scratch: IO[bytes]) -> list[NDArray[Any]]:
+    def _near_repeated_hour(self) -> list[NDArray[Any]]:
         """Of each such row: its number, its stamp, its series, and whether it has a value."""
         self._near = near_repeated_hour(self.stamps)
         found: list[list[NDArray[Any]]] = [[np.empty(0, kind) for kind in (int, int, int, bool)]]
-        for batch, near in self._waiting(scratch) if self._near.any() else ():
+        for batch, near in self._waiting() if self._near.any() else ():
             series, filled = np.broadcast_to(batch.sensors[:, 0], near.shape), ~np.isnan(batch.values).all(1)
             found.append([np.asarray(each)[near] for each in (batch.rows, batch.stamps, series, filled)])
         return list(map(np.concatenate, zip(*found, strict=True)))
 
-    def _replay(self, scratch: IO[bytes]) -> Iterator[tuple[Batch, Times]]:
+    def _replay(self) -> Iterator[tuple[Batch, Times]]:
         told = self._hour.times
-        for batch, near in self._waiting(scratch):
+        for batch, near in self._waiting():
             times = self.stamps.first[batch.stamps]
             times[near], told = np.split(told, [np.count_nonzero(near)])
             yield batch, times
 
-    def _series(self, scratch: IO[bytes]) -> list[Series]:
+    def _series(self) -> list[Series]:
         """The times of sensors that differ in when they record, the most frequent first.
 
         Of many, a sample is taken evenly over the readings, and each stands for those that lie around it.
@@ -165,7 +181,7 @@ class TimedReadings:
             chosen, alike = chosen[picked], parts * part / self._counts[chosen[picked]]
         wanted = np.isin(np.arange(len(self._counts)), chosen)
         found = []
-        for batch, times in self._replay(scratch):
+        for batch, times in self._replay():
             rows, sensors, _ = batch.stated(wanted[batch.sensors])
             found.append((sensors, times[rows]))
         sensors, times = map(np.concatenate, zip(*found, strict=True))
