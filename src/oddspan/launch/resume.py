@@ -32,7 +32,7 @@ def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable
     manners = [site.reads_by, *(each.settings.readings for each in history.sites[revision_of(body) :])]
     for stated in manners:
         if had > 0 or stated.start_time == site.reads_by.start_time:
-            read = site.recording.rounds(stated)
+            read = site.recording.contents(stated)
             played = timedelta(seconds=(number - kept) * (read.interval_s or site.round_seconds))
             if number >= kept and (read.start is None or abs(last - read.start - played) <= _ROUNDING):
                 return kept

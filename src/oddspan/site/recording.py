@@ -8,7 +8,7 @@ import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from io import BytesIO
 from pathlib import Path
 from typing import IO, Final, NamedTuple
@@ -82,7 +82,7 @@ class Copy:
         )
         tables = gauges.names, roster.zero.tobytes(), roster.channel_of.tobytes()
         self.numbers = sensors.numbers
-        self._made = lambda: cached([path], (key, tables), lambda file: writer(file).write())
+        self._made = partial(cached, [path], (key, tables), lambda file: writer(file).write())
         try:
             self.contents = self.spool.contents
         except NoScratchError:
