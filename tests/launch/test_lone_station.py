@@ -1,9 +1,20 @@
 """A station that missed a revision, and is then the only one left."""
 
+import asyncio
+import time
+
 from harness.processes import assert_exact, kill, oddspan, until
-from harness.sites import random_site
+from harness.sites import edit_site, random_site
+from oddspan.gateway import Port
 from oddspan.log.decision import LACKS_REVISION
+from oddspan.net.config import load_cluster
+from oddspan.net.port import GatewayToStation, Notice, StationToGateway
+from oddspan.net.revisions import Loan
+from oddspan.net.transport import Endpoint, Handler
+from oddspan.site.history import History
+from oddspan.site.load import load_site
 from tests.launch.test_edits import grown, rounds_under
+from tests.launch.test_new_log import cluster_file
 
 
 def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_path, processes):
@@ -34,3 +45,31 @@ def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_p
     rounds = processes.rounds(cluster["c"]["url"], at_least=alone[-1] + 1)
     assert {(rounds[each]["status"], rounds[each]["revision"]) for each in alone[-5:]} == {("complete", 1)}
     assert_exact(edited, rounds, revision=1)
+
+
+def test_a_wired_gateway_lends_a_revision_that_it_has_from_another_station(tmp_path, processes):
+    site = random_site(tmp_path / "site", sensors=8, rounds=1, round_seconds=1)
+    file = cluster_file(tmp_path, processes, site, "gateways = 1")
+    cluster, first = load_cluster(file), History.begin(load_site(site.folder, live=True))
+    edited = edit_site(site.folder, tmp_path / "edited", toml={"k = 3": "k = 2"})
+    history = first.then(first.draft(first.local.files.replacing({"site.toml": edited / "site.toml"})))
+    assert oddspan("keys", "--cluster", file).returncode == 0
+
+    async def main():
+        reports, name, loan = asyncio.Queue(), cluster.peer_names[0], Loan(first)
+        handlers = {"gateway": Handler(GatewayToStation, lambda _, report: reports.put_nowait(report))}
+        a, b = (Endpoint(cluster, each, site.round_slots, handlers) for each in "ab")
+        await a.listen(), await b.listen()
+        async with Port(file), asyncio.timeout(60):
+            while not (a.is_up(name) and b.is_up(name)):
+                await reports.get()
+            a.send(name, StationToGateway(3, clock=0, revisions=[Notice(history.revisions[1], 0)]))
+            while not loan.is_open:
+                loan.hear(0, await reports.get(), time.monotonic())
+                loan.fill(0, reply := StationToGateway(1))
+                if reply.wants:
+                    b.send(name, reply)
+        await a.close(), await b.close()
+        return loan.history.digests
+
+    assert asyncio.run(main()) == history.digests
