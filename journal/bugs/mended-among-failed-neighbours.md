@@ -1,4 +1,4 @@
-# A gauge that is mended among failed neighbours keeps its alarm (open)
+# A gauge that is mended among failed neighbours keeps its alarm (a limit)
 
 ## Found by
 
@@ -14,11 +14,13 @@ Where most neighbours have moved, the shift of home is doubted, as it must be un
 
 ## Fix and cost
 
-None yet.
+None, as the readings cannot tell. A load that moves a damaged gauge and its neighbours can give just the same ones, and
+neighbours that fail do shift load onto a member. The alarm stands, says why, and can be reset.
 
 ## Test
 
-`test_a_gauge_that_is_mended_among_failed_neighbours_clears`, which is expected to fail.
+`test_a_gauge_that_is_mended_as_its_neighbours_fail_says_why_its_alarm_stands` and
+`test_a_reset_ends_the_alarm_of_a_gauge_that_is_mended_among_failed_neighbours`.
 
 ## Attempts that failed
 

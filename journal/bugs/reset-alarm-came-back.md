@@ -6,8 +6,8 @@
 
 **Cause.** The operator's word was forgotten as the alarm cleared, and the other five accused the gauge afresh.
 
-**Fix and cost.** It is spared until it leaves those that it read like, or their alarms end. A listing still raises it.
+**Fix and cost.** No listing from before its alarm ended is held against it, and nor is its having once lain in the only crowd. A listing still raises it.
 
 **Test.** `test_an_alarm_that_was_reset_is_not_raised_anew_until_its_sensor_moves` in `tests/alarms/test_proof.py`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** Sparing it only while those that it read like were in alarm. Later ones accused it (`HarshSite` 8573 and 8602).

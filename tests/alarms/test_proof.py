@@ -258,6 +258,14 @@ def test_a_hanger_with_a_new_zero_still_alarms_when_it_later_fails_like_others(t
     assert Played(tmp_path, rows, named=[SLACK], edits=edits).active[SLACK] == "hides"
 
 
+def test_a_crowd_that_shrinks_away_from_a_sensor_does_not_show_that_it_has_moved(tmp_path):
+    rows = np.column_stack([bridge(50, deck=0), np.tile(np.arange(6100.0, 6950, 25), (50, 1))])
+    rows[:, -7:] = 7000 + np.array([-160, -40, -20, 0, 20, 40, 160])
+    rows[10:, HANGERS:-7], rows[20:, [-7, -1]] = 6050, [6900, 7100]
+    played = Played(tmp_path, rows, named=range(64))
+    assert {sensor for _, sensor in played.rises} <= {57, 63}
+
+
 def with_dead_gauges(rounds):
     return np.column_stack([bridge(rounds, deck=0)] * 2 + [np.full((rounds, 6), np.nan)])
 

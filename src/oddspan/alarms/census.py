@@ -9,9 +9,11 @@ from typing import Self
 
 from msgspec import Struct
 
-from oddspan.alarms.judged import Judged, Span, count_by_channel, without
+from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among, without
 from oddspan.alarms.outline import FEW
+from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Ranges, ranges
+from oddspan.log.values import Value
 
 
 class Census(Struct):
@@ -25,6 +27,8 @@ class Census(Struct):
     """The sensors that had no reading then, or have been displaced since. They may form further crowds."""
     unplaced: Ranges
     """Those not known to have lain in its only crowd since their last alarm, or displacement."""
+    width: float = 0
+    """The greatest that its only crowd had when any were found in it."""
     parted: Ranges | None = None
     """While its only crowd is split, who was missing when that last showed."""
 
@@ -73,14 +77,22 @@ class Census(Struct):
         values = round.values_by_channel[channel].values()
         named = [each.sensor for each in values if any(not span.gap(each.value) for span in spans)]
         if not any(band.at_least for band in bands) and sum(band.count for band in bands) <= len(named):
-            self.unplaced = without(self.unplaced, without(self.unplaced, ranges(named, round.missing)))
+            found = without(self.unplaced, ranges(named, round.missing))
+            if count_by_channel(round.site, found)[channel]:
+                self.width = max(self.width, lone.high - lone.low)
+            self.unplaced = without(self.unplaced, found)
+
+    def has_left(self, known: Value, lone: Span, threshold: int) -> bool:
+        """Whether it has moved out of the only crowd, and that has not just shrunk away from it."""
+        shrunk = max(self.width - (lone.high - lone.low), 0)
+        return lone.gap(known.value) > shrunk + LEAP * threshold and not is_among(known.sensor, self.unplaced)
 
     def unplace(self, sensor: int) -> None:
         self.unplaced = ranges([sensor], self.unplaced)
 
     def revised(self, scale: float, displaced: Ranges) -> "Census":
         uncounted, unplaced = (ranges((), [*each, *displaced]) for each in (self.uncounted, self.unplaced))
-        return Census(self.groups, self.gap * scale, uncounted, unplaced, self.parted)
+        return Census(self.groups, self.gap * scale, uncounted, unplaced, self.width * scale, self.parted)
 
 
 def count_crowds(round: Judged, channel: int, proved: Container[int], gap: float) -> int:

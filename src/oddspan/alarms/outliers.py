@@ -7,7 +7,7 @@ from typing import Final, NamedTuple, get_args
 from msgspec import Struct, field
 
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
-from oddspan.alarms.judged import Judged, Span, is_among
+from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.origins import Origins
 from oddspan.alarms.outline import Outline
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
@@ -311,13 +311,9 @@ class Outliers(Episodic, tag=4):
         # A crowd that was always there has been carried to it by a load, or it to the crowd.
         come = list(self._come(home, known, near, round)) if stayed and (grown or not crowded) else []
         # Those that once lay in the only crowd, and lie here, have left it.
-        if (outside := lone is not None and lone.gap(known.value) > (1 + LEAP) * threshold) and home.proved:
-            census = self.origins.census(sensor, round)
-            come = [
-                each
-                for each in near
-                if each in come or (census and not is_among(each.sensor, census.unplaced))
-            ]
+        outside = lone is not None and lone.gap(known.value) > (1 + LEAP) * threshold
+        if lone and outside and home.proved and (census := self.origins.census(sensor, round)):
+            come = [each for each in near if each in come or census.has_left(each, lone, threshold)]
         joined = any(each.sensor not in self.homes or self.homes[each.sensor].hider for each in come)
         excusable = not outside and home.is_excused(known, round, crowds, joined or hides)
         if excusable and grown is False:
