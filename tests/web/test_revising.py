@@ -75,7 +75,8 @@ def test_each_revision_is_listed_with_the_first_round_under_it(cluster, tmp_path
     assert http.get(f"{url}/api/revisions/0/site.toml").content == (tmp_path / "site/site.toml").read_bytes()
     assert [http.get(f"{url}/api/revisions/{n}/site.toml").status_code for n in (-1, 4)] == [404, 404]
     table = oddspan.Results(url).frame("revisions", range(2, 6)).filter(channel="strain")
-    assert table.select("revision", "round", "threshold", "top").rows() == [(1, 2, 6.5, 5), (3, 5, 6.5, 6)]
+    rows = table.select("revision", "round", "threshold", "top").rows()
+    assert rows == [(1, 2, 6.5, 5), (2, 5, 6.5, 6), (3, 5, 6.5, 6)]  # 2 came into force with 3
 
 
 def test_of_two_operators_who_compared_with_one_revision_only_one_saves(cluster, tmp_path):
