@@ -72,7 +72,7 @@ def test_hangers_that_failed_alike_unseen_keep_the_alarms_that_an_outage_raises(
     assert list(HarshSite(tmp_path, 8088).play()) == []
 
 
-@pytest.mark.parametrize("seed", [*range(16), 57, 73, 99, 141, 20049, 20406])
+@pytest.mark.parametrize("seed", [*range(16), 57, 73, 99, 141, 20049, 20406, 40086])
 def test_neither_damage_that_was_never_listed_nor_a_new_zero_clears_an_alarm_or_makes_one_up(tmp_path, seed):
     assert list(UnseenSite(tmp_path, seed).play()) == []
 

@@ -254,6 +254,10 @@ class Outliers(Episodic, tag=4):
     ) -> Home:
         sensor, now = first.sensor, Outline.of(round, round.channel(first.sensor), crowds)
         before = self.origins.before_at_present_warmth(sensor, round, now)
+        saved, leap = self.origins.before(sensor, round), LEAP * round.threshold(sensor)
+        if before is not None and saved is not None and not proved and abs(first.value - saved) < leap:
+            # It has stayed. If its crowd seems to have left, that may be missing, and another have formed.
+            before = before if abs(before - saved) < leap else None
         home = self.homes[sensor] = Home.at(
             first.value, first.distance, round.missing, round.threshold(sensor)
         )
