@@ -13,3 +13,5 @@
 
 **Still open.** Slight damage that was there from the start reads like the far end of a healthy tail, and no rule on
 unlabelled readings can name the one without the other: `test_slight_damage_from_the_start_is_named`.
+That test's gauge stands 3.6 times as high as the eleventh, and 1.8 times as high as the second. Of 300 seeded healthy channels
+of 400 normally spread gauges, 29 have one that stands out at least as far by both measures.
