@@ -1,11 +1,13 @@
 """Stations on copies, snapshots and late disks; and backups that are restored after an accepted loss."""
 
+import dataclasses
 import shutil
 import subprocess
 import sys
 from contextlib import closing
 
 import pytest
+from msgspec import structs
 
 from harness.log.disk import FakeDisk
 from harness.log.stations import Machine, Stations
@@ -177,9 +179,74 @@ def test_nothing_from_before_a_rebuild_is_served_or_unseats_a_station(cluster, t
     note = stations.submit("a", "beside it")
     stations.run(3)
     assert note.done()
-    if kind == "backup" and replacements:
-        with pytest.raises(UserError, match="Empty the folder"):
+    if kind == "backup":
+        with pytest.raises(UserError, match="Empty the folder" if replacements else "loss was accepted"):
             replace(stations, tmp_path, "c")
+
+
+@pytest.mark.parametrize("since", [0, 10])
+def test_a_backup_with_rounds_whose_loss_was_accepted_changes_nothing(cluster, tmp_path, since):
+    stations, rounds = cluster("abc")
+    stations.isolate("c")
+    stations.run(6, rounds)
+    backup(tmp_path / "a", tmp_path / "copy")
+    lose(stations, tmp_path, "a", "b")
+    del stations.rounds[stations.status("c").rounds :]
+    stations.kill("c")
+    execute(tmp_path / "c", "DELETE FROM pending")
+    stations.run(1)
+    stations.cuts = set()
+    stations.start("b"), stations.start("c")
+    stations.run(5)
+    assert replace(stations, tmp_path, "a", accept_loss=True)
+    stations.start("a")
+    stations.run(3)
+    goal = len(stations.rounds) + since
+    for number in range(len(stations.rounds), goal):
+        stations.decide(stations.leader(), exact(number))
+    stations.run(2)
+
+    stations.kill("b")
+    shutil.rmtree(tmp_path / "b")
+    (tmp_path / "copy").rename(tmp_path / "b")
+    for _ in range(2):
+        stations.start("b")
+        stations.run(4)
+        assert len(stations.rounds) == goal == stations.duty(stations.leader()).next_round
+        assert not stations.status("b").serving and "loss was accepted" in stations.status("b").reason
+        stations.kill("b")
+    with pytest.raises(UserError, match="loss was accepted"):
+        replace(stations, tmp_path, "b")
+
+
+def test_a_replacement_that_stopped_at_damage_can_be_repeated_after_an_earlier_loss(cluster, tmp_path):
+    stations, _ = cluster("ab")
+    backup(tmp_path / "a", tmp_path / "copy")
+    rebuild(stations, tmp_path)
+    stations.kill("b")
+    shutil.rmtree(tmp_path / "b")
+    execute(tmp_path / "a", f"DELETE FROM rounds WHERE number = {len(stations.rounds) - 3}")
+    with pytest.raises(UserError, match="no station has a sound copy"):
+        replace(stations, tmp_path, "b")
+    assert replace(stations, tmp_path, "b", accept_loss=True)
+
+
+def test_a_longer_backup_is_not_believed_though_no_loss_is_on_record():
+    """As after a loss that an earlier release has accepted."""
+    other = Stations()
+    other.run(9, Rounds(other, 0.07))
+    image = other.machines["b"].disk.synced
+    stations = Stations()
+    stations.run(2)
+    stations.decide(stations.leader(), exact(0, covered=3))
+    stations.run(2)
+    stations.restore("b", dataclasses.replace(image, state=structs.replace(image.state, lost=True)))
+    stations.start("b")
+    horizons = set()
+    stations.run(
+        6, lambda: horizons.update(duty.next_round for name in "ac" if (duty := stations.duty(name)))
+    )
+    assert horizons == {1} and not stations.status("b").serving
 
 
 def give_up(stations, tmp_path, table, number):

@@ -5,6 +5,7 @@ again, as it could hold rounds whose loss was accepted.
 
 A rebuild from a backup forgets the later replacements, and gives their numbers out again. So each replacement
 also adds a random mark to the *lineage*. Disks whose lineages have parted believe nothing of each other.
+A backup has no number, but the lineage also tells whether it holds records whose loss was accepted.
 
 Any station that starts may have left a disk behind, in a machine that will wake up. But that disk may be put
 back, too. So each start only makes the next *claim*, and a station with an earlier claim has no vote until it
@@ -19,12 +20,19 @@ from typing import NamedTuple
 from msgspec import Struct, structs
 
 from oddspan.log.record import Count
+from oddspan.log.replica import State
 
 
 class Claim(NamedTuple):
     turn: Count = 0
     start: int = 0
     """Two machines may take the same turn."""
+
+
+class Replacement(NamedTuple):
+    mark: int
+    kept: Count | None
+    """If a loss was accepted, the size of the log that was left."""
 
 
 class Disks(Struct, frozen=True, array_like=True):
@@ -38,10 +46,15 @@ class Disks(Struct, frozen=True, array_like=True):
     """The last start in which this disk had lost data."""
     spared: dict[str, tuple[Count, int]] = {}
     """By station: a number, and the `renewed` of the disk it is for, which may catch up before it hears."""
-    lineage: tuple[int, ...] = ()
+    lineage: tuple[Replacement, ...] = ()
 
     def parted_from(self, theirs: "Disks") -> bool:
         return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))
+
+    def gave_up(self, theirs: "Disks", state: State) -> bool:
+        """Whether that is a backup which goes on beyond a loss that it knows nothing of."""
+        kept = (each.kept for each in self.lineage[len(theirs.lineage) :] if each.kept is not None)
+        return state.lost and any(size < state.saved.size for size in kept)
 
     def outdates(self, name: str, theirs: "Disks", lost: bool = False) -> bool:
         """Whether that disk cannot be this station's present one. It may say that it has `lost` data."""
@@ -77,6 +90,7 @@ class Disks(Struct, frozen=True, array_like=True):
         spared = {name: (self.latest[name], start) for name, start in starts.items()}
         return structs.replace(self, spared=self.spared | spared)
 
-    def replacing(self, *names: str) -> "Disks":
+    def replacing(self, *names: str, kept: int | None = None) -> "Disks":
         latest = self.latest | {name: self.latest.get(name, 0) + 1 for name in names}
-        return structs.replace(self, latest=latest, lineage=(*self.lineage, secrets.randbits(62)))
+        lineage = *self.lineage, Replacement(secrets.randbits(62), kept)
+        return structs.replace(self, latest=latest, lineage=lineage)

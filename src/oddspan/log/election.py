@@ -56,7 +56,8 @@ class Election:
     def hear(self, peer: int, beat: Beat, now_s: float) -> None:
         self.beats[peer] = beat
         self._heard_s[peer] = now_s
-        self._ever_saved = max(self._ever_saved, beat.report.state.saved.rounds)
+        if not beat.report.state.lost:
+            self._ever_saved = max(self._ever_saved, beat.report.state.saved.rounds)
 
     def tick(self, now_s: float) -> None:
         if self.gateways > self._gateways_before:

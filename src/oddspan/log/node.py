@@ -355,7 +355,7 @@ class ReplicaNode:
         replica = self._replica
         if self._identity is None:
             self._choose_log(peer, beat, now_s)
-        if beat.identity and beat.identity == self._identity and not self._is_replaced(peer, beat):
+        if beat.identity and beat.identity == self._identity and not self._other_past(peer, beat):
             self._compare_disks(beat.disks)
         if fault := self._strangeness(peer, beat):
             self._strangers[peer] = fault
@@ -365,7 +365,7 @@ class ReplicaNode:
         self._strangers.pop(peer, None)
         if beat.report.role is not Role.RECOVERING and self._disks.outbids(self._names[peer], beat.disks):
             return
-        self._election.hear(peer, self._intake.vetted(beat, replica.state.saved.rounds), now_s)
+        self._election.hear(peer, self._vetted(beat), now_s)
         answers = beat.disks.confirms(self.status.name, self._disks)
         if beat.stalled and len(replica.peers) > 1 and not replica.answers:
             answers = False  # It may forget the claim, so a station that has stored it must answer first.
@@ -374,6 +374,13 @@ class ReplicaNode:
             self._calendar.sight(self._names[peer], beat.sighting)
         for note_id, body in beat.notes:
             self._intake.add_note(note_id, body)
+
+    def _vetted(self, beat: Beat) -> Beat:
+        """A backup that is ahead of a voter may hold other rounds, so its frontier waits until it is copied."""
+        saved, theirs = self._replica.state.saved.rounds, beat.report.state
+        if theirs.lost and theirs.saved.rounds > saved and self._replica.role is not Role.RECOVERING:
+            return structs.replace(beat, frontier=saved)
+        return self._intake.vetted(beat, saved)
 
     def _choose_log(self, peer: int, beat: Beat, now_s: float) -> None:
         """A copy of the wrong one of two logs would make that look like the right one."""
@@ -397,8 +404,18 @@ class ReplicaNode:
             replica.role, replica.answers = Role.RECOVERING, {}
         self._disks = disks
 
-    def _is_replaced(self, peer: int, beat: Beat) -> bool:
-        return self._disks.outdates(self._names[peer], beat.disks, beat.report.state.lost)
+    def _other_past(self, peer: int, beat: Beat) -> str | None:
+        """Why not even what this peer says of the disks may be believed."""
+        mine, theirs = self._disks, beat.disks
+        if mine.parted_from(theirs):
+            return "knows of other replacements than this station, so the outdated one must be emptied"
+        if mine.outdates(self._names[peer], theirs, beat.report.state.lost):
+            return "runs on a disk that was replaced"
+        if mine.gave_up(theirs, beat.report.state):
+            return "holds rounds whose loss was accepted, so it must be emptied"
+        if theirs.gave_up(mine, self._replica.state):
+            return "says that this station holds rounds whose loss was accepted, so it must be emptied"
+        return None
 
     def _strangeness(self, peer: int, beat: Beat) -> str | None:
         """Why nothing that this peer says may be believed."""
@@ -411,10 +428,8 @@ class ReplicaNode:
                 if self._identity
                 else f"holds {held}"
             )
-        if self._disks.parted_from(beat.disks):
-            return "knows of other replacements than this station, so the outdated one must be emptied"
-        if self._is_replaced(peer, beat):
-            return "runs on a disk that was replaced"
+        if fault := self._other_past(peer, beat):
+            return fault
         if self._disks.outdates(self.status.name, self._disks):
             return "knows of a later disk of this station"
         if self._contradicts(beat.report.state.saved):
@@ -505,7 +520,7 @@ class ReplicaNode:
             peer, message = self._messages.popleft()
             if isinstance(message, Beat):
                 replica.echoes[peer] = message.report.stamp
-                if message.identity == self._synced.identity and not self._is_replaced(peer, message):
+                if message.identity == self._synced.identity and not self._other_past(peer, message):
                     self._disks = self._disks.merged(message.disks)
                 if self._stand_in and not self._strangeness(peer, message):
                     self._stand_in.hear(peer, message, now_s)

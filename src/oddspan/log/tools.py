@@ -183,6 +183,10 @@ def prepare_replacement(
         logs = {str(folder): own} | {name: beat.identity for name, beat in survivors.items()}
         identity = _agreed(logs, stations)
         disks = _merged({str(folder): store.disks()} | {name: beat.disks for name, beat in survivors.items()})
+        states = {name: (beat.disks, beat.report.state) for name, beat in survivors.items()}
+        for name, held in ({str(folder): (store.disks(), state)} | states).items():
+            if disks.gave_up(*held):
+                raise UserError(f"{name} holds rounds whose loss was accepted earlier: empty its folder")
         lost = [name for name, beat in survivors.items() if beat.report.state.lost]
         found = [f"{name} has lost data too" for name in lost]
         if found and not accept_loss:
@@ -194,11 +198,13 @@ def prepare_replacement(
         state = state if own else State(saved=Tip.origin(identity), lost=True)
         tips = {name: beat.report.state.saved for name, beat in survivors.items() if beat.identity}
         if ask and tips and sum(beat.sound for beat in survivors.values() if not beat.report.state.lost) < 2:
+            store.write(Write(identity, state, disks=disks))  # Or half a copy could look like an old backup.
             salvage = Salvage(store, identity, state, tips, ask)
             found += _salvaged(salvage, store, accept_loss)
             state = salvage.state
         (name,) = set(stations).difference(survivors)
-        disks = disks.replacing(name, *lost).adopted_by(name).claimed_by(name, 0)
+        kept = max(each.size for each in (state.saved, *tips.values())) if lost else None
+        disks = disks.replacing(name, *lost, kept=kept).adopted_by(name).claimed_by(name, 0)
         disks = disks.sparing({each: survivors[each].report.start for each in lost})
         store.write(Write(identity, structs.replace(state, lost=not lost), disks=disks))
         return found
