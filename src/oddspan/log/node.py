@@ -376,7 +376,7 @@ class ReplicaNode:
             self._intake.add_note(note_id, body)
 
     def _vetted(self, beat: Beat) -> Beat:
-        """A backup that is ahead of a voter may hold other rounds, so its frontier waits until it is copied."""
+        """A backup that is ahead of a voter may hold other rounds, so it counts only once copied."""
         saved, theirs = self._replica.state.saved.rounds, beat.report.state
         if theirs.lost and theirs.saved.rounds > saved and self._replica.role is not Role.RECOVERING:
             return structs.replace(beat, frontier=saved)
