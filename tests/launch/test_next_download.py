@@ -4,6 +4,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from harness.known import known_issue
 from harness.processes import until
 from harness.sites import edit_site, random_site
 
@@ -106,6 +107,20 @@ def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to,
         rounds = up_to(records[-1])
     assert [*map(date_of, rounds)] == records and judged(site, rounds)[-1] == records[-1]
     assert processes.log.read_text().count("the readings end before the log") == 1
+
+
+@known_issue("only `up` works out `first_round`")
+def test_processes_that_are_started_by_hand_play_the_next_download_from_its_start(site, tmp_path, processes):
+    download(site, times(DAY, 4))
+    launcher, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60)
+    processes.rounds(cluster["a"]["url"], at_least=4)
+    launcher.terminate()
+    launcher.wait(60)
+    download(site, records := times(NEXT_DAY, 9))
+    for process in cluster.values():
+        processes.spawn(process["argv"])
+    until(lambda: date_of(processes.rounds(cluster["a"]["url"])[-1]) >= records[-1])
+    assert set(records[1:]) <= {*map(date_of, processes.rounds(cluster["a"]["url"]))}
 
 
 def test_up_says_that_an_edit_back_is_not_in_force(tmp_path, processes):
