@@ -443,6 +443,12 @@ def test_a_small_crowd_with_outliers_at_its_edges_is_not_taken_for_damage(tmp_pa
     assert [sensor for _, sensor in played.rises] == [HANGERS, HANGERS + 6]
 
 
+def test_more_than_k_hangers_that_are_all_listed_from_the_start_have_no_home_in_the_deck(tmp_path):
+    rows = bridge(40)[:, HANGERS - 8 :]
+    rows[:, :8], rows[15:, 0] = np.arange(5700, 6400, 90), 1550
+    assert 0 in Played(tmp_path, rows).active
+
+
 def test_a_value_under_a_load_is_no_home_once_a_later_one_gainsays_it(tmp_path):
     rows, gauge = bridge(60), HANGERS + 5
     rows[20:22, HANGERS:] += 4500

@@ -101,7 +101,7 @@ class Outliers(Episodic, tag=4):
         self.origins.recall(round, timed)
         proved = {sensor for sensor, home in self.homes.items() if home.proved}
         proved |= {sensor for sensor, outlier in round.listed.items() if round.proves(outlier)}
-        self.origins.survey(round, suspect, {*round.listed, *proved})
+        self.origins.survey(round, suspect, self.courses.keys() & {*round.listed, *proved})
         self.origins.take_census(round, suspect, proved)
 
         @cache
