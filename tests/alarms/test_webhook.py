@@ -4,8 +4,9 @@ from contextlib import closing
 
 import pytest
 
+from harness.sites import with_cells
 from harness.web.fake import Cluster, decide, served
-from harness.web.helpers import eventually, get, http, small_site
+from harness.web.helpers import eventually, get, http, small_site, with_sensor
 from oddspan.alarms import indexer, webhook
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Numbering, encode_note
@@ -349,3 +350,29 @@ def test_a_failing_leader_gives_way_between_the_end_of_a_pause_and_its_next_try(
         eventually(lambda: len(hook.refused) == 2)
         eventually(lambda: not cluster.backends[0].fit)
         assert len(hook.refused) == 2
+
+
+@pytest.mark.parametrize("renamed", [False, True])
+def test_a_revision_does_not_change_a_delivery_that_is_repeated(tmp_path, hook, renamed):
+    hook.status = 500
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        name = cluster.site.name
+        cluster.save(times=2)
+        cluster.edit(**with_sensor("NEW"))
+        works = {"sensors": ["S4", "NEW"], "seconds": 3600}
+        http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
+        eventually(lambda: hook.refused)
+        cluster.stop(0)
+        if renamed:
+            cluster.edit(toml={f'name = "{name}"': 'name = "Renamed"'})
+        else:
+            cluster.edit(sensors=with_cells("x", S4="77", NEW="78"))
+        cluster.save(outliers=[6], times=3)
+        hook.status = 204
+        cluster.start(0)
+        eventually(lambda: told(hook, "raised"))
+    repeated, later = hook.accepted
+    assert repeated == hook.refused[0]
+    assert len(set(hook.keys)) == 2
+    assert [place["name"] for place in repeated["changes"][0]["places"]] == ["S4", "NEW"]
+    assert later["site"] == ("Renamed" if renamed else name)

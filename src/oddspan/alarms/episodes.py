@@ -59,7 +59,8 @@ CREATE TABLE events (
     escalation BLOB,       -- the Rise, if it was raised again or is not among the alarms
     remarks BLOB,
     works INTEGER,         -- those that it is about, in place of an alarm
-    time_ms INTEGER        -- if that is not its round's
+    time_ms INTEGER,       -- if that is not its round's
+    revision INTEGER       -- its round's
 );
 CREATE INDEX by_sequence ON events (sequence);
 CREATE INDEX by_round ON events (round);
@@ -131,6 +132,7 @@ class WorksHappening(NamedTuple):
     id: int
     booking: Booking
     deed: Deed
+    revision: int
 
 
 class Happening(NamedTuple):
@@ -346,6 +348,11 @@ class Episodes:
             return None
         return sequence, list(self._happenings("sequence = :sequence ORDER BY number", sequence=sequence))
 
+    def site_at(self, sequence: int) -> Site:
+        """As it was at the delivery with that number."""
+        revision: int = self._value("SELECT revision FROM events WHERE sequence = ? LIMIT 1", sequence)
+        return self._history.sites[revision]
+
     def _value(self, query: str, *bindings: object) -> Any:
         """Of a query for one column of one row, or None if there is no such row."""
         (value,) = self._db.execute(query, bindings).fetchone() or (None,)
@@ -386,15 +393,15 @@ class Episodes:
             )
 
     def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening | WorksHappening]:
-        query = """SELECT number, round, change, shelved, severity, act, remarks, works,
+        query = """SELECT number, round, change, shelved, severity, act, remarks, works, revision,
             coalesce(escalation, (SELECT origin FROM alarms WHERE id = alarm)),
             iif(change = 'cleared', (SELECT ending FROM alarms WHERE id = alarm), NULL) FROM events"""
         for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
-            number, round, change, shelved, severity, act, remarks, works, rise, ending = row
+            number, round, change, shelved, severity, act, remarks, works, revision, rise, ending = row
             if works:
                 bookings = "SELECT iif(planned = ?, booking, placed) FROM works WHERE id = ?"
                 booking = _BOOKING.decode(self._value(bookings, act, works))
-                yield WorksHappening(number, round, works, booking, self._deed(act))
+                yield WorksHappening(number, round, works, booking, self._deed(act), revision)
                 continue
             deed = None if act is None else self._deed(act)
             more = ending and _ENDING.decode(ending), remarks and _REMARKS.decode(remarks)

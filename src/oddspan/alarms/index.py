@@ -47,7 +47,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 13
+_VERSION: Final = 14
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -358,9 +358,9 @@ class AlarmIndex(Episodes):
             place = self.progress.sequence, max(deed.round, 0), deed.time_ms
             self._file_members(name, sensors)
             self._db.execute(
-                "INSERT INTO events (sequence, round, time_ms, change, alarm, severity, act, escalation)"
-                " VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
-                (*place, act.change, name, UNFOUNDED, note, rise),
+                "INSERT INTO events (sequence, round, time_ms, change, alarm, severity, act, escalation,"
+                " revision) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                (*place, act.change, name, UNFOUNDED, note, rise, self.site.revision),
             )
 
     def _take_works(self, note: int, act: Works | EndWorks, deed: Deed) -> None:
@@ -377,8 +377,9 @@ class AlarmIndex(Episodes):
         if act.stamp:
             place = self.progress.sequence, max(deed.round, 0), deed.time_ms
             db.execute(
-                "INSERT INTO events (sequence, round, time_ms, alarm, act, works) VALUES (?, ?, ?, ?, ?, ?)",
-                (*place, works_name(works_id), note, works_id),
+                "INSERT INTO events (sequence, round, time_ms, alarm, act, works, revision)"
+                " VALUES (?, ?, ?, ?, ?, ?, ?)",
+                (*place, works_name(works_id), note, works_id, self.site.revision),
             )
 
     def _move_shelf(self, tag: str, shelf: Shelf | None) -> list[str]:
@@ -409,11 +410,11 @@ class AlarmIndex(Episodes):
         origin = msgspec.msgpack.decode(
             self._value("SELECT origin FROM alarms WHERE id = ?", alarm), type=Rise
         )
-        remarks = _encoded(self.progress.tracker.remarks_on(origin.alarm))
+        remarks, revision = _encoded(self.progress.tracker.remarks_on(origin.alarm)), self.site.revision
         self._db.execute(
             "INSERT INTO events SELECT NULL, ?, ?, ?, id, shelf NOT NULL, severity, ?, ?,"
-            " iif(cleared IS NULL, ?, remarks), NULL, ? FROM alarms WHERE id = ?",
-            (self.progress.sequence, round, change, act, escalation, remarks, time_ms, alarm),
+            " iif(cleared IS NULL, ?, remarks), NULL, ?, ? FROM alarms WHERE id = ?",
+            (self.progress.sequence, round, change, act, escalation, remarks, time_ms, revision, alarm),
         )
 
 

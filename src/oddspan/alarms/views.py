@@ -106,6 +106,9 @@ class AlarmViews(Views):
         action, (start_ms, end_ms, *_) = self._action(happening.deed), happening.booking
         if action.change == "works_ended":
             end_ms = max(start_ms, min(end_ms, unix_ms(datetime.fromisoformat(action.time))))
+        # Works may name a sensor whose revision is saved, but not yet in force.
+        sensors, sites = happening.booking.sensors, self._history().sites[happening.revision :]
+        then = self.of(next(site for site in sites if not sensors or sensors[-1][1] <= site.sensors))
         return models.Change(
             change=action.change,
             alarm=works_name(happening.id),
@@ -115,12 +118,12 @@ class AlarmViews(Views):
             shelved=False,
             severity=0,
             escalated=False,
-            sensors=self.under()._set(happening.booking.sensors, ALARM_RANGES),
+            sensors=then._set(sensors, ALARM_RANGES),
             channel=None,
             reading=None,
             action=action,
             reason=None,
-            places=self.under()._named_places(happening.booking.sensors),
+            places=then._named_places(sensors),
             works=models.Period(happening.id, self.moment(start_ms), self.moment(end_ms)),
         )
 

@@ -226,7 +226,8 @@ class Webhook:
         if found is None:
             return None
         sequence, happenings = found
-        return self._delivery(sequence, True, [self._views.change(each) for each in happenings])
+        changes = [self._views.change(each) for each in happenings]
+        return Delivery(index.site_at(sequence).name, self._watch.status.log, sequence, True, changes)
 
     def _unsaved_sequence(self, index: AlarmIndex) -> int:
         accepted, stations = self._accepted(index), len(self._stations)
@@ -234,9 +235,6 @@ class Webhook:
         # Stations take turns, so that two of them do not use one number.
         turn = max(accepted or 0, self._last_unsaved) // stations + 1
         return max(0, min(turn * stations + self._stations.index(self._watch.status.name), due - 1))
-
-    def _delivery(self, sequence: int, saved: bool, changes: list[Change]) -> Delivery:
-        return Delivery(self._backend.site.name, self._watch.status.log, sequence, saved, changes)
 
     async def _post_saved(self, delivery: Delivery) -> None:
         await self._post(delivery)
@@ -247,7 +245,7 @@ class Webhook:
         sequence = 0
         with suppress(Unavailable):  # A station that cannot read its alarms must still call for help.
             sequence = await self._indexer.ask(self._unsaved_sequence)
-        await self._post(self._delivery(sequence, False, changes))
+        await self._post(Delivery(self._backend.site.name, self._watch.status.log, sequence, False, changes))
         self._last_unsaved = sequence
 
     async def _post(self, delivery: Delivery) -> None:
