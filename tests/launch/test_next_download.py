@@ -101,6 +101,18 @@ def test_a_new_time_zone_skips_no_record_of_a_later_download(site, up_to):
     assert judged(site, rounds) == times(DAY, 2) + records[:2] + records[3:] and len(rounds) == 8
 
 
+@pytest.mark.parametrize("stated_s", [600, 60], ids=["the log's own", "another"])
+def test_the_folder_can_state_the_interval_of_a_logger_that_changed_its_rate(site, up_to, stated_s):
+    download(site, slow := times(DAY, 3, 600))
+    up_to(slow[-1])
+    download(site, slow + (fast := times(slow[-1], 21, 60)[1:]))
+    with (site.folder / "site.toml").open("a") as file:
+        file.write(f"\n[readings]\ninterval_seconds = {stated_s}\n")
+    later = [time for time in fast if (time - DAY).seconds % stated_s == 0]
+    rounds = up_to(later[-1])
+    assert [*map(date_of, rounds)] == slow + later and judged(site, rounds)[-1] == later[-1]
+
+
 def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to, processes):
     for records in times(NEXT_DAY, 2), times(DAY, 9), times(NEXT_DAY, 4):
         download(site, records)

@@ -182,3 +182,21 @@ def test_without_scratch_a_revision_dates_the_rounds_and_its_readings_wait(folde
         with pytest.raises(NoScratchError):
             site.readings([0])
     assert site.readings([0])(1) == [60] and site.start < start and site.dating
+
+
+def test_the_folders_markers_help_to_read_under_a_saved_revision_that_lacks_one(folder, tmp_path):
+    """Up to version 0.2.0 a list of markers turned off the guard, so such a revision could be saved."""
+    (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,-1,1,1,1\n1,120,2,2,2\n2,-9999,3,3,3\n")
+    first = Revision(0, files_of(folder))
+    second = Revision(1, files_of(stating(folder, tmp_path / "new", "missing = [-1]")))
+    local = load_site(stating(folder, folder, "missing = [-9999]"), lenient=True)
+    readings = History.begin(local, first).then(second).site.readings([0, 1])
+    assert_array_equal([readings(each) for each in range(3)], [[np.nan, 1], [120, 2], [np.nan, 3]])
+
+
+def test_numbered_rounds_can_be_dated_and_undated_by_revisions(folder, tmp_path):
+    (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,1,1,1,1\n1,120,2,2,2\n")
+    dated = stating(folder, tmp_path / "new", "start_time = 2026-03-01 00:00:00\ninterval_seconds = 600")
+    history = revised_by(revised_by(History.begin(load_site(folder, lenient=True)), dated), folder)
+    found = [(bool(site.start), site.interval_s, site.readings([0])(1)[0]) for site in history.sites]
+    assert found == [(False, 30, 120), (True, 600, 120), (False, 30, 120)]

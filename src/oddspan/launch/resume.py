@@ -33,7 +33,10 @@ def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable
     for stated in manners:
         if had > 0 or stated.start_time == site.reads_by.start_time:
             read = site.recording.contents(stated)
-            played = timedelta(seconds=(number - kept) * (read.interval_s or site.round_seconds))
+            step_s = read.interval_s or site.round_seconds
+            if read.timeline and step_s != site.interval_s:
+                continue
+            played = timedelta(seconds=(number - kept) * step_s)
             if number >= kept and (read.start is None or abs(last - read.start - played) <= _ROUNDING):
                 return kept
 

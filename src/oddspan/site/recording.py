@@ -147,7 +147,7 @@ class Recording:
         """A saved revision must be played. So what it cannot read is no reading, and the log says why."""
         added, self._played = not self._played.issuperset(gauges.names), set(gauges.names)
         try:
-            return self._copy(gauges, anew=added).values(names)
+            return self._saved_copy(gauges, anew=added).values(names)
         except NoScratchError:
             raise
         except UserError as error:
@@ -171,16 +171,33 @@ class Recording:
     def _require_same_rounds(self, before: Site, site: Site) -> None:
         """They may be dated anew."""
         was, stated_s = before.settings.readings, site.settings.readings.interval_seconds
-        if stated_s not in (None, was.interval_seconds) and stated_s != self.contents(was).interval_s:
+        old = self.contents(before.reads_by)
+        # The folder may state any interval for a file with dates, which show where it joins the log.
+        if (
+            old.timeline
+            and stated_s not in (None, was.interval_seconds)
+            and stated_s != (old if old.start else self.contents(was)).interval_s
+        ):
             raise UserError(
                 f"[readings] interval_seconds cannot become {stated_s:g}: a log's rounds all stand for"
                 f" equal times, so {ANEW}"
             )
-        old, new = self.contents(before.reads_by), self.contents(site.reads_by)
-        if (old.rounds, old.interval_s) != (new.rounds, new.interval_s):
+        new = self.contents(site.reads_by)
+        if old.rounds != new.rounds or ((old.timeline or new.timeline) and old.interval_s != new.interval_s):
             raise UserError(
                 f"{self._path}: these [readings] give {_rounds(new)} in place of {_rounds(old)}; {ANEW}"
             )
+
+    def _saved_copy(self, gauges: Gauges, anew: bool) -> Copy:
+        """The file may hold a marker that the folder lists and a saved revision does not."""
+        try:
+            return self._copy(gauges, anew)
+        except UserError:
+            stated, own = gauges.settings.readings, self._own.settings.readings.missing
+            if not own:
+                raise
+            missing = [*(stated.missing or ()), *own]
+            return self._copy(gauges.read_by(structs.replace(stated, missing=missing)), anew)
 
     def _copy(self, gauges: Gauges, anew: bool = False) -> Copy:
         contents, copy = self.contents(gauges.settings.readings), self._copies.get(gauges.manner)
