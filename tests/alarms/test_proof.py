@@ -625,3 +625,13 @@ def test_another_channels_missing_readings_do_not_blur_the_crowd_that_a_hanger_h
         decision = as_watched(site, decide_exactly(site, number, row), row, wanted(site, tracker, ()).sensors)
         tracker.take(decision, site)
         assert (SLACK in tracker.outliers.courses) == (7 <= number < 29)
+
+
+@known_issue("with no earlier value it looks like a sound deck gauge that the outage left alone")
+def test_a_hanger_that_leapt_into_the_decks_readings_keeps_the_alarm_that_their_outage_raises(tmp_path):
+    rows = bridge(60)
+    rows[10:, SLACK] = 1550
+    played = Played(tmp_path, rows, gone=during(20, 30, (HANGERS, HANGERS + DECK)))
+    if [sensor for _, sensor in played.rises] != [SLACK]:
+        pytest.fail("the outage raised no alarm")
+    assert SLACK not in played.cleared
