@@ -108,12 +108,10 @@ class Stations:
         return max(leading, key=lambda status: status.term).name if leading else None
 
     def decide(self, name, decision):
-        self._decided.add(decision.encode())
+        """A refusal that withholds a verdict may be saved as either, but never as both in one."""
+        self._decided.add(msgspec.structs.replace(decision, withheld=None).encode())
         if decision.withheld:
-            self._decided |= {
-                decision.withheld.body,
-                msgspec.structs.replace(decision, withheld=None).encode(),
-            }
+            self._decided.add(decision.withheld.body)
         self.machines[name].replica_node.decide(decision)
 
     def submit(self, name, note_id, body=b"note"):

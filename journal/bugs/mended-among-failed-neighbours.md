@@ -1,4 +1,4 @@
-# A gauge that is mended among failed neighbours keeps its alarm (a limit)
+# A gauge that is mended among failed neighbours keeps its alarm (open)
 
 ## Found by
 
@@ -19,6 +19,7 @@ neighbours that fail do shift load onto a member. The alarm stands, says why, an
 
 ## Test
 
+`test_a_gauge_that_is_mended_among_failed_neighbours_clears` is expected to fail. What happens instead is held by
 `test_a_gauge_that_is_mended_as_its_neighbours_fail_says_why_its_alarm_stands` and
 `test_a_reset_ends_the_alarm_of_a_gauge_that_is_mended_among_failed_neighbours`.
 

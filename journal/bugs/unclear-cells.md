@@ -19,6 +19,7 @@ without a heading is noted, and the dates' numbers are counted.
 
 **What no reader can tell.** A sound logger writes the very bytes of the other cases: three decimals with commas, a gauge that
 falls from 998 to 1.002, a reading of 999, -9999 among -9950 and -10020, and a short row that ends in `10.2`. Refusing them
-would refuse ordinary files. They are among the README's limits.
+would refuse ordinary files. The marks between thousands and -9999 are still open, each with a test that is expected to fail.
+The other two are among the README's limits.
 
 **Test.** `tests/site/formats/test_unclear.py`, and the last three in `test_doubts.py`.

@@ -12,6 +12,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.promises import reviser
 from harness.promises.alarms import episodes
 from harness.promises.check import PROMISES, judge
@@ -660,6 +661,11 @@ def hiding(tmp_path_factory):
             cluster.save(as_watched(site, decide_exactly(site, number, row), row, range(40)))
         url = f"{cluster.urls[0]}/api"
         return Truth(site.folder), get(f"{url}/rounds", limit=200), answered(f"{url}/events", limit=1000)
+
+
+@known_issue("failed neighbours cannot be told from a load on it and them")
+def test_a_gauge_that_is_mended_among_failed_neighbours_clears(hiding):
+    assert ("cleared", "outlier-4-7") in {(each["change"], each["alarm"]) for each in hiding[2]}
 
 
 def test_a_gauge_that_is_mended_as_its_neighbours_fail_says_why_its_alarm_stands(hiding):

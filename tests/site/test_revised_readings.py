@@ -177,8 +177,8 @@ def test_without_scratch_a_revision_dates_the_rounds_and_its_readings_wait(folde
     history = History.begin(load_site(folder, lenient=True))
     start, new = history.site.start, stating(folder, tmp_path / "new", 'time_zone = "+02:00"')
     site = history.then(Revision(1, files_of(new))).site
-    with patch.object(recording, "cached", side_effect=NoScratchError("no scratch file")):
-        assert site.start == start - timedelta(hours=2) and site.dating
+    with patch.object(recording, "cached", side_effect=NoScratchError("no scratch file")) as cached:
+        assert (site.start, bool(site.dating), cached.call_count) == (start - timedelta(hours=2), True, 1)
         with pytest.raises(NoScratchError):
             site.readings([0])
     assert site.readings([0])(1) == [60] and site.start < start and site.dating

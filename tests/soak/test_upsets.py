@@ -69,4 +69,12 @@ def test_a_cut_off_host_is_not_heard_while_it_reads_by_other_settings():
 
 
 def test_every_sensor_is_back_after_a_resurvey_among_faults():
+    assert simulate(710138, revisions=3, **EVERYTHING).statuses["complete"]
+
+
+def test_a_refusal_never_names_a_revision_that_was_not_yet_due():
+    assert simulate(710318, revisions=3, **EVERYTHING).statuses["complete"]
+
+
+def test_every_sensor_is_back_though_a_parent_has_a_wrong_slot_for_its_letters():
     assert simulate(710069, revisions=3, process_faults=0, **EVERYTHING).statuses["complete"]

@@ -93,7 +93,8 @@ def test_a_lone_station_judges_under_a_revision_that_only_its_gateway_has(histor
 
 @known_issue("it cannot know that no restore has lost the revision, so it withholds the verdict")
 def test_a_lone_station_shows_the_verdict_under_a_borrowed_revision_while_it_is_pending(history):
-    assert judged_alone(history).status == "complete"
+    decision = judged_alone(history)
+    assert (decision.revision, decision.status) == (1, "complete")
 
 
 @pytest.mark.parametrize("revised_again", [False, True])

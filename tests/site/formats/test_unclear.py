@@ -1,8 +1,11 @@
 """Cells that could mean two things. Where a sound file has the same bytes, only a setting can tell."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from oddspan.errors import UserError
 
 
@@ -25,6 +28,20 @@ def test_a_positive_marker_that_stands_apart_is_refused_and_both_cures_work(load
         load(text)
     assert np.isnan(second_reading(load(text, missing=[marker])))
     assert second_reading(load(text, missing=[])) == marker
+
+
+@known_issue("nothing in the file tells it from a sound one")
+@pytest.mark.parametrize(
+    ("text", "meant"),
+    [
+        pytest.param("round;007\n0;1,250\n1;1,234\n", 1234, id="commas between thousands"),
+        pytest.param("round,007\n0,998\n1,1.002\n", 1002, id="points between thousands, between commas"),
+        pytest.param("round,007,V4\n0,-9950,-10020\n1,-9999,-10020\n", np.nan, id="a marker among its like"),
+    ],
+)
+def test_an_unclear_value_is_read_as_meant_or_refused(load, text, meant):
+    with suppress(UserError):
+        np.testing.assert_equal(second_reading(load(text)), meant)
 
 
 @pytest.mark.parametrize(
