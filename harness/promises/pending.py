@@ -1,6 +1,5 @@
 """What becomes of pending rounds: each is saved, and as nothing worse unless its station was out of reach."""
 
-import math
 from itertools import pairwise
 
 from harness.promises.history import Peak
@@ -11,27 +10,18 @@ RETURN_S = 5.0
 
 
 def breaches(history, faults):
-    for text in (*_lists(history, faults), *_saved(history, faults)):
+    for text in (*_lists(history), *_saved(history, faults)):
         yield "pending", text
 
 
-def _lists(history, faults):
-    for station in range(history.stations):
-        # After a restart it may have an old disk, and lists its pending rounds before it has caught up.
-        kills = [fault["start"] for fault in faults if fault.get("restart") and station in fault["stations"]]
-        for start, end in pairwise([-math.inf, *sorted(kills), math.inf]):
-            own = Peak((t, n) for t, by, n, _ in history.served if by == station and start < t <= end)
-            for event in history.events["pending"]:
-                if event["station"] == station and start < event["t"] <= end:
-                    yield from _one_list(event, own.before(event["sent"]))
-
-
-def _one_list(event, last_served):
-    who, numbers = f"station {event['station']}", [number for number, _ in event["rounds"]]
-    if any(after <= before for before, after in pairwise(numbers)):
-        yield f"{who} listed its pending rounds in the order {numbers}"
-    if numbers and numbers[0] <= last_served:
-        yield f"{who} called round {numbers[0]} pending after it had served it as saved"
+def _lists(history):
+    served = [Peak((t, n) for t, by, n, _ in history.served if by == s) for s in range(history.stations)]
+    for event in history.events["pending"]:
+        who, numbers = f"station {event['station']}", [number for number, _ in event["rounds"]]
+        if any(after <= before for before, after in pairwise(numbers)):
+            yield f"{who} listed its pending rounds in the order {numbers}"
+        if numbers and numbers[0] <= served[event["station"]].before(event["sent"]):
+            yield f"{who} called round {numbers[0]} pending after it had served it as saved"
 
 
 def _saved(history, faults):

@@ -26,6 +26,7 @@ from harness.promises.truth import FILES
 SILENCE_S = 5.0
 """docs/interface.md: a stream that is silent for this long is dead."""
 STATUS_S = 0.1
+PENDING_S = 0.4
 OPERATOR_S = 0.2
 WATCH_S = 1.0
 PATIENCE_S = 0.3
@@ -132,9 +133,14 @@ class Recorder:
             self.log("single", **fields, asked=max(0, number), rounds=[self.name(round)] if round else [])
             if dice.random() < 0.2:
                 await self.read_page(station, dice.randint(-1, self.newest), 10)
-                fields, pending = await self.ask(station, "/api/pending")
-                self.log("pending", **fields, rounds=[self.name(round) for round in pending or ()])
             await asyncio.sleep(STATUS_S)
+
+    async def read_pending(self, station):
+        """Apart from `read`, which a lone station keeps waiting for most of the time."""
+        while True:
+            fields, pending = await self.ask(station, "/api/pending")
+            self.log("pending", **fields, rounds=[self.name(round) for round in pending or ()])
+            await asyncio.sleep(PENDING_S)
 
     async def poll(self, station):
         while True:
@@ -309,7 +315,7 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
         async with http, AsyncExitStack() as stack, asyncio.TaskGroup() as group:
             receiver = webhook and await stack.enter_async_context(Receiver(recorder.log).listening(webhook))
             followers = [group.create_task(recorder.follow(client)) for client in range(clients)]
-            readers = recorder.read, recorder.poll, recorder.tail
+            readers = recorder.read, recorder.read_pending, recorder.poll, recorder.tail
             jobs = *readers, recorder.operate, recorder.insist, recorder.watch
             others = [group.create_task(job(station)) for job in jobs for station in stations]
             with suppress(TimeoutError):

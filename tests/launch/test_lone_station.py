@@ -1,8 +1,10 @@
-"""A station that missed a revision, and is then the only one left."""
+"""A station that missed a revision or has an old disk, and is then the only one left."""
 
 import asyncio
+import shutil
 import time
 
+from harness.known import known_issue
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
@@ -45,6 +47,28 @@ def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_p
     rounds = processes.rounds(cluster["c"]["url"], at_least=alone[-1] + 1)
     assert {(rounds[each]["status"], rounds[each]["revision"]) for each in alone[-5:]} == {("complete", 1)}
     assert_exact(edited, rounds, revision=1)
+
+
+@known_issue("it lists its pending rounds before it has caught up")
+def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
+    site = random_site(tmp_path / "site", "star", 10, rounds=3000)
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    url, disk = cluster["c"]["url"], cluster["c"]["data"]
+    processes.rounds(url, at_least=2)
+    kill(cluster["c"])
+    shutil.copytree(disk, tmp_path / "old")
+    restarted = processes.spawn(cluster["c"]["argv"])
+    served = len(processes.rounds(url, at_least=len(processes.rounds(url)) + 3))
+    for name in "ab":
+        kill(cluster[name])
+    restarted.kill()
+    restarted.wait()
+    shutil.rmtree(disk)
+    (tmp_path / "old").rename(disk)
+    processes.spawn(cluster["c"]["argv"])
+    until(lambda: processes.status(url).get("pending"))
+    answer = processes.http.get(f"{url}/api/pending")
+    assert answer.status_code == 503 or all(each["round"] >= served for each in answer.json())
 
 
 def test_a_wired_gateway_lends_a_revision_that_it_has_from_another_station(tmp_path, processes):

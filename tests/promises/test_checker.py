@@ -351,6 +351,10 @@ DOCTORED = {
         partial(pending_at_a_cut_off_station, start=290, end=303),
     ),
     "a saved round is called pending": ("pending", lambda run: run.show_pending(11)),
+    "a saved round is called pending after a restart": (
+        "pending",
+        lambda run: (run.faults[1].update(stations=[1], start=345), run.show_pending(11)),
+    ),
     "pending rounds are out of order": ("pending", lambda run: run.show_pending(12, 12, t=365)),
     "pending rounds share a time": (
         "time",
@@ -539,7 +543,6 @@ def test_a_record_that_keeps_every_promise_passes(truth):
         restore,
         pending_at_a_cut_off_station,
         lambda run: run.show_pending(12, t=365),
-        lambda run: (run.faults[1].update(stations=[1], start=345), run.show_pending(11)),
         partial(date_an_action, number=40),
         lambda run: (never_join(run), run.rounds.__setitem__(32, saved_round(32) | {"revision": 1})),
     ],
@@ -547,7 +550,6 @@ def test_a_record_that_keeps_every_promise_passes(truth):
         "a restore",
         "a late record",
         "a pending round",
-        "an old disk",
         "an action's time",
         "a letter in the tenth round",
     ],
