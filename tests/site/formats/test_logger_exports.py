@@ -236,8 +236,7 @@ def test_a_marker_of_no_value_is_never_taken_for_a_reading_unasked(load):
     with pytest.raises(UserError, match=r"row 3: -9999 may mark no value; set missing"):
         load(text)
     assert table(load(text, missing=[]))[1, 1] == -9999
-    with pytest.raises(UserError, match="row 3: 9999 may mark no value"):
-        load(text.replace("-", ""))
+    assert "row 3: 9999 may mark no value" in load(text.replace("-", "")).notes
 
 
 def test_a_markers_number_among_others_like_it_is_a_reading(load):

@@ -19,23 +19,13 @@ def test_a_short_row_that_ends_within_a_number_is_left_out(load, cell):
     assert np.isnan(second_reading(site)) and "left out as unfinished: row 3" in site.notes
 
 
-@pytest.mark.parametrize("marker", [9999, 9999.9, 99999])
-def test_a_positive_marker_that_stands_apart_is_refused_and_both_cures_work(load, marker):
-    text = f"round,007\n0,600\n1,{marker}\n"
-    with pytest.raises(
-        UserError, match=rf"row 3: {marker} may mark no value; .* to \[{marker}\], or to \[\]"
-    ):
-        load(text)
-    assert np.isnan(second_reading(load(text, missing=[marker])))
-    assert second_reading(load(text, missing=[])) == marker
-
-
 @known_issue("nothing in the file tells it from a sound one")
 @pytest.mark.parametrize(
     ("text", "meant"),
     [
         pytest.param("round;007\n0;1,250\n1;1,234\n", 1234, id="commas between thousands"),
         pytest.param("round,007\n0,998\n1,1.002\n", 1002, id="points between thousands, between commas"),
+        pytest.param("round,007\n0,600\n1,9999\n", np.nan, id="a positive marker"),
         pytest.param("round,007,V4\n0,-9950,-10020\n1,-9999,-10020\n", np.nan, id="a marker among its like"),
     ],
 )

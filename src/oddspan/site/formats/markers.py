@@ -57,14 +57,14 @@ class Markers:
             self._first_rows.setdefault((marker, int(channels[index])), row_of(large[index]))
 
     def suspected(self, error: Callable[[int, str], UserError]) -> list[str]:
-        """Of those with no other value near them. A small positive one is too often a reading to refuse."""
+        """Of those with no other value near them. A converter at its limit may read all nines."""
         apart = []
         for (marker, channel), row in self._first_rows.items():
             value, low, high = USUAL[marker], self._low[marker, channel], self._high[marker, channel]
             margin = max((high - low) / 10, abs(value) / 1000)
             if not low - margin <= value <= high + margin:
                 apart.append((row, value))
-        if refused := [(row, value) for row, value in apart if not 0 < value < 9999]:
+        if refused := [(row, value) for row, value in apart if value < 0]:
             raise error(refused[0][0], self._doubt([value for _, value in refused]))
         return [f"row {row}: {self._doubt([value])}" for row, value in apart]
 
