@@ -1,12 +1,17 @@
 """`up` on the same data, after the site's folder has moved on or gone back."""
 
 from datetime import UTC, datetime, timedelta
+from unittest.mock import patch
 
 import pytest
 
 from harness.known import known_issue
 from harness.processes import until
 from harness.sites import edit_site, random_site
+from oddspan.launch import resume
+from oddspan.launch.cluster import earlier_cluster
+from oddspan.site.history import History
+from oddspan.site.load import load_site
 
 DAY = datetime(2027, 3, 1, tzinfo=UTC)
 NEXT_DAY = DAY + timedelta(days=1)
@@ -90,6 +95,51 @@ def test_a_download_of_elapsed_times_is_played_from_its_new_start_time(site, up_
         (site.folder / "site.toml").write_text(f'{toml}\n[readings]\nstart_time = "{day}"\n')
         rounds = up_to(times(day, 4)[-1])
     assert judged(site, rounds) == times(DAY, 4) + times(NEXT_DAY, 4)
+
+
+def elapsed(site, records, start):
+    download(site, records, lambda time: (time - records[0]).seconds, "time (s)")
+    toml = (site.folder / "site.toml").read_text().split("\n[readings]")[0]
+    (site.folder / "site.toml").write_text(f'{toml}\n[readings]\nstart_time = "{start}"\n')
+
+
+def test_a_download_of_elapsed_times_may_overlap_the_log(site, up_to):
+    records = times(DAY, 8)
+    for part in records[:4], records[3:]:
+        elapsed(site, part, part[0])
+        rounds = up_to(part[-1])
+    assert judged(site, rounds) == records[:4] + records[5:]
+
+
+def test_a_mended_start_time_plays_no_record_again(site, up_to):
+    for records, start in (times(DAY, 4), DAY), (times(DAY, 8), NEXT_DAY):
+        elapsed(site, records, start)
+        rounds = up_to(records[-1] + (start - DAY))
+    assert judged(site, rounds) == records[:4] + records[5:]
+
+
+def test_numbered_rounds_go_on_by_number_though_the_log_has_other_times(site, up_to, tmp_path):
+    """So has a log of 0.2.0, which went by the clock in spite of a `start_time`."""
+    records, data = times(DAY, 4), tmp_path / "data"
+    with (site.folder / "site.toml").open("a") as file:
+        file.write(f'\n[readings]\nstart_time = "{DAY}"\n')
+    download(site, records, records.index, "round")
+    up_to(records[-1])
+    history = History.begin(load_site(site.folder))
+    with patch.object(resume, "time_of", return_value=NEXT_DAY.timestamp() * 1000):
+        download(site, records := times(DAY, 8), records.index, "round")
+        assert resume.first_round(history, data, earlier_cluster(data), pytest.fail) == 0
+
+
+def test_a_dated_file_that_was_put_there_by_mistake_costs_a_numbered_one_nothing(site, processes, tmp_path):
+    records, data = times(DAY, 2000), tmp_path / "data"
+    download(site, records[:4])
+    play(processes, site, data, lambda last: last["round"] == 3)
+    download(site, times(datetime(2020, 1, 1, tzinfo=UTC), 50))
+    play(processes, site, data, bool)
+    download(site, records, records.index, "round")
+    rounds = play(processes, site, data, lambda last: last["round"] >= 7 and last["status"] == "complete")
+    assert judged(site, rounds)[-1] == records[rounds[-1]["round"]]
 
 
 def test_a_new_time_zone_skips_no_record_of_a_later_download(site, up_to):

@@ -24,14 +24,20 @@ def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable
     """
     site, kept = history.site, earlier.first_round
     number, body = max(_last_rounds(folder), default=(0, b""))
-    if not (body and site.recording and site.start) or (last_ms := time_of(body)) is None:
+    if not (body and site.recording) or (last_ms := time_of(body)) is None:
+        return kept
+    head = earlier.readings_head
+    same_file = not head or site.recording.head(head[0]) == head
+    if not site.start:
+        return kept if same_file else 0
+    if same_file and not site.recording.contents(site.reads_by).timeline:
         return kept
     last, interval = datetime.fromtimestamp(last_ms / 1000, UTC), timedelta(seconds=site.interval_s)
     had = (last + _ROUNDING - site.start) // interval + 1
-    # Other [readings] may date the same records anew. But a download of elapsed times needs a new start_time.
+    # Other [readings] may date the same records anew. But a new start_time with a new file is a download.
     manners = [site.reads_by, *(each.settings.readings for each in history.sites[revision_of(body) :])]
     for stated in manners:
-        if had > 0 or stated.start_time == site.reads_by.start_time:
+        if same_file or stated.start_time == site.reads_by.start_time:
             read = site.recording.contents(stated)
             step_s = read.interval_s or site.round_seconds
             if read.timeline and step_s != site.interval_s:

@@ -58,6 +58,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
         if history:
             first = first_round(history, folder, earlier or cluster, tell)
             cluster = structs.replace(cluster, first_round=first)
+        cluster = structs.replace(cluster, readings_head=site.recording.head() if site.recording else None)
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

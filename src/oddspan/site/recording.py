@@ -4,6 +4,7 @@ A revision says which sensors are read, and by which `[readings]`. The rounds ar
 sensors, so that a round's number stands for one record for as long as the log lasts.
 """
 
+import hashlib
 import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
@@ -133,6 +134,12 @@ class Recording:
                     self._unread.add(first.manner)
             self._contents[first.manner] = contents
         return self._contents[first.manner]
+
+    def head(self, most: int = 1 << 16) -> tuple[int, str]:
+        """The length and digest of the file's first bytes, which stay the same as it grows."""
+        with self._path.open("rb") as file:
+            found = file.read(most)
+        return len(found), hashlib.sha256(found).hexdigest()
 
     def has_read(self, stated: ReadingsSettings) -> bool:
         """Whether `contents` does go by these settings."""
