@@ -8,7 +8,7 @@
 
 **Fix.** [The survey chooses the firmware](../../docs/mesh-planned.md#which-sites-get-it). Sensors that spend over 800 µC a round report it, the
 fallback's ways go further round the worn, and the gateway makes all its neighbours listen hard only when it lacks one sensor in 60.
-Three fresh days last 4.0 to 4.6 years. They were played before aggregators learnt to withhold outdated readings.
+Three fresh days last 4.0 to 4.6 years. Four more, played after aggregators had learnt to withhold outdated readings, last 3.8 to 4.4.
 
 The rule comes from runs of 120 to 160 rounds, one each, mostly without faults. Each cell is coverage, share of raw and years.
 
