@@ -3,11 +3,11 @@
 A model that wrote none of the product widened [the check](../harness/promises/README.md) and ran it. It now judges what becomes
 of pending rounds, times, partitions, a restore from a backup, and revisions that add sensors or change channels or gateways.
 
-**No round was wrong or lost, and no confirmed action was lost.** Two bugs showed, and both were open when this was written:
+**No saved round was wrong or lost, and no confirmed action was lost.** Three bugs showed:
 
-- A new `zero` that makes a sensor read like others in alarm raises an alarm for it, though it was never listed and has not moved
-  (`test_a_new_zero_alone_accuses_no_sensor_that_was_never_listed`).
-- A sensor that is retired and then added again cannot be pinned until that revision is in force. The answer says that it is retired.
+- Open: a station on an old disk [lists saved rounds as pending](bugs/old-disk-lists-saved-rounds-as-pending-open.md) before it has caught up.
+- Fixed: a new `zero` that made a sensor read like others in alarm raised an alarm for it.
+- Fixed: a sensor that was retired and then added again could not be pinned until that revision was in force.
 
 ## Runs
 
@@ -18,7 +18,7 @@ The site is `oddspan new bridge --rounds 400`, with 6,000 sensors on three hosts
 | scenarios and options | commit | rounds | result |
 |---|---|---|---|
 | `partitions failover one_host standstill`, in real time | b21e8ab | 39 | Failed on a gap of 19 s in the rounds' times (1). No other breach |
-| `disks sectors outages runbook hosts --speed 6` | b21e8ab | 230 | Failed on a new rule that was too strict (2). No other breach |
+| `disks sectors outages runbook hosts --speed 6` | b21e8ab | 230 | **Failed** on the old disk's pending rounds (2). No other breach |
 | `partitions long_partitions --speed 6` | b21e8ab | 57 | Failed, as nothing was confirmed for 19.5 s (1). No other breach |
 | The same again | 5a8cbc2 | 56 | Passed |
 | `growth gateways restore --speed 6` | b21e8ab | 118, then 149 | Failed on the share of raw in three rounds (3). No other breach |
@@ -26,14 +26,32 @@ The site is `oddspan new bridge --rounds 400`, with 6,000 sensors on three hosts
 | `revisions lost_revisions --speed 6` | 5a8cbc2 | 72 | **Failed.** The checker disputes 30 of 448 outlier alarms, all of sensors with a new zero |
 | `upkeep late_station no_host full_disks new_zeros`, on its own site | 5a8cbc2 | 123 | Passed |
 
+Another model repeated the check after most of the fixes, running each row once:
+
+| scenarios and options | commit | rounds | result |
+|---|---|---|---|
+| `revisions lost_revisions --speed 6` | f491f17 | 76 | Passed |
+| `upkeep late_station no_host full_disks new_zeros` | f491f17 | 134 | Passed |
+| `partitions long_partitions --speed 6` | f491f17 | 56 | Passed |
+| `restore --speed 6` | f491f17 | 23, then 52 | Passed |
+| `disks sectors outages --speed 6` | f491f17 | 136 | **Failed** on the old disk's pending rounds (2), and on a fault of the recorder (4). No other breach |
+| `growth gateways restore --speed 6` | 204843e | 119, then 169 | Passed |
+| `runbook hosts --speed 6` | 204843e | 104 | Passed |
+| `outages --speed 6`, with the change in (4) | 16c8d1e | 68 | Passed |
+
+The runs with `revisions` or `restore` had no steady round, so their share of raw was not judged.
+
 1. The whole machine stood still for 19.4 s, which all four recorders that were running show at the same moment. With that listed as a
    fault, the record in real time passes.
-2. A station on an old disk, which had not caught up, listed a round as pending that it had served before. No promise forbids
-   that. The rule now forgets what a station served before its restart, and the same record passes.
+2. A station on an old disk, which had not caught up, listed a round as pending that it had served before. The rule was then eased to
+   forget what a station served before its restart. That hid a bug, so it is as strict as at first again. The records of f491f17 and
+   204843e were made under the eased rule and judged again by the strict one, which only `disks` fails.
 3. The driver ended the fault before its new clients had read the old rounds, so the rounds in which every node is installed afresh
    counted as steady. They sent up to 119% of raw. The fault now lasts 4 s longer.
+4. A lone survivor seemed to show no pending round. The recorder had not asked in those 20 s, as its reader was waiting for other answers.
+   The station's status counted five, and all were saved as `complete`. Pending rounds now have a poll of their own.
 
-After a lost or cut-off leader, saving resumed within 1.7 s, apart from (1).
+After a lost or cut-off leader, saving resumed within 1.8 s, apart from (1).
 
 ## Overlapping faults
 
@@ -46,4 +64,4 @@ clients revise the site, pin sensors, plan works and acknowledge alarms, and it 
 
 ## Not covered
 
-Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, and any commit after those named.
+Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, real time after b21e8ab, and any commit after those named.
