@@ -1,6 +1,7 @@
 """The owner's report agrees with the roster and the alarms, whatever the period."""
 
 import re
+from dataclasses import replace
 from html import unescape
 from unittest.mock import patch
 
@@ -61,6 +62,31 @@ def test_one_round_of_slow_records_stands_for_their_interval(cluster):
         save_from(cluster, 60 * hours, 1)
     for end in "2027-03-03T12:00", "2027-03-03":
         assert "Availability 100%" in words(cluster, "2027-03-03", end)
+
+
+def play(cluster, minutes, interval_minutes, *period):
+    """The report of a site whose present download has this interval."""
+    for minute in minutes:
+        save_from(cluster, minute, 1)
+    now = replace(oddspan.Results(cluster.urls[0]).overview(), interval_seconds=60 * interval_minutes)
+    with patch.object(oddspan.Results, "overview", return_value=now):
+        return words(cluster, *period)
+
+
+@pytest.mark.parametrize("period", [(), (None, "2027-03-02T12:30"), ("2027-03-02T09:30", "2027-03-02T10:20")])
+def test_a_download_with_a_shorter_interval_makes_no_gaps_in_the_one_before(cluster, period):
+    assert "Availability 100%" in play(cluster, [*range(0, 300, 60), *range(300, 350, 10)], 10, *period)
+
+
+@pytest.mark.parametrize(
+    "interval_minutes",
+    [2, 60, pytest.param(0.5, marks=known_issue("with records every round, slower ones look like outages"))],
+)
+def test_a_download_with_another_interval_hides_no_gap_before_it(cluster, interval_minutes):
+    later = [120 + number * interval_minutes for number in range(4)]
+    assert "1 gap, 40 min in all" in play(
+        cluster, [0, 10, 20, 30, 80, 90, 100, 110, *later], interval_minutes
+    )
 
 
 def test_a_period_inside_an_outage_was_not_monitored(cluster):

@@ -7,6 +7,8 @@ from math import floor
 from typing import Final, NamedTuple
 
 import jinja2
+import numpy as np
+from numpy.typing import NDArray
 
 from oddspan.api.models import ChannelInfo, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
@@ -14,7 +16,7 @@ from oddspan.errors import UserError
 from oddspan.report.cases import Case, cases, wanting, works_in
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
-from oddspan.report.service import Period, Service, seconds, usual_interval_s
+from oddspan.report.service import Period, Service, intervals_s, seconds, usual_interval_s
 from oddspan.results import Results, When, moment
 
 MOST_TRENDS: Final = 20
@@ -64,9 +66,18 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     )
     near = whole[max(0, judged.start - _PACING_ROUNDS) : judged.stop + _PACING_ROUNDS]
     usual_s = usual_interval_s(results.rounds(near[:_MOST_PACING_ROUNDS]), overview, status)
+    before_s, after_s = (
+        [seconds(each.time) for each in results.rounds(side)] if side else []
+        for side in (range(near.start, judged.start), range(judged.stop, near.stop))
+    )
+
+    def intervals(times_s: list[float]) -> NDArray[np.float64]:
+        around_s = intervals_s([*before_s, *times_s, *after_s], usual_s, overview, status)
+        return around_s[len(before_s) :][: len(times_s)]
+
     revisions = results.revisions(judged)
     losses = Losses(revisions, results.layout, usual_s)
-    service = Service.of(results.rounds(selected), losses, usual_s, period)
+    service = Service.of(results.rounds(selected), losses, intervals, period)
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
     # An action in a standstill follows the last round, and may yet lie after the period.
@@ -90,8 +101,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         times=service.axis.ticks(service.start_s, service.end_s),
         gaps=sorted(longest[:MOST_ROWS], key=lambda gap: gap.start_s),
         longest_part=next((gap for gap in longest if gap.what == "part"), None),
-        begins_late=since_s is not None and service.start_s - since_s > usual_s,
-        ends_early=until_s is not None and until_s - service.axis.time_s(service.end_s) > usual_s,
+        begins_late=since_s is not None and service.start_s - since_s > service.first_interval_s,
+        ends_early=until_s is not None
+        and until_s - service.axis.time_s(service.end_s) > service.last_interval_s,
         cases=found,
         alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,

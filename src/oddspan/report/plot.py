@@ -8,6 +8,7 @@ from itertools import pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 _TICKS: Final = 4
 _TIME_STEPS_S: Final = (30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200, 86_400)
@@ -30,7 +31,7 @@ class Plot(NamedTuple):
 class Axis:
     """Rounds' times as places that never go back. Where the times do, the places go on by `step_s`."""
 
-    def __init__(self, times_s: Sequence[float], step_s: float) -> None:
+    def __init__(self, times_s: Sequence[float], step_s: float | NDArray[np.float64]) -> None:
         steps_s = np.diff(times_s, prepend=times_s[:1])
         (turns,) = np.nonzero(steps_s < 0)
         shifts_s = np.cumsum(np.where(steps_s < 0, step_s - steps_s, 0))

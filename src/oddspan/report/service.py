@@ -1,12 +1,12 @@
 """How well a period was monitored: the time that had a whole verdict, the gaps, and whose readings it held.
 
-Each round stands for the time up to the next one or, before a standstill, for the usual interval. Both
+Each round stands for the time up to the next one or, before a standstill, for its own interval. Both
 availability and coverage are means over the period's time, in which a standstill counts as nothing.
 Starts and ends are places on an `Axis`, as a log's times can go back.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import groupby
@@ -92,11 +92,33 @@ def usual_interval_s(rounds: Iterable[Round], site: Overview, status: Status | N
     return max(step_s, stated_s) if steps[step_s] >= max(2, share * steps.total()) else stated_s
 
 
+def intervals_s(
+    times_s: Sequence[float], usual_s: float, site: Overview, status: Status | None
+) -> NDArray[np.float64]:
+    """Each round's own, as a logger's earlier downloads may have had other intervals than the site has now.
+
+    The rounds of one download are exactly one step apart, even in an outage. So a step that repeats is an
+    interval, and holds until another does. Unless the site's records are slow, a long one may instead be
+    a run of outages, and counts as that.
+    """
+    if status and status.now:
+        return np.full(len(times_s), usual_s)
+    slow = (site.interval_seconds or 0) > site.round_seconds
+    steps_s = np.diff(times_s, append=times_s[-1] + usual_s).round(3)
+    same = steps_s[1:] == steps_s[:-1]
+    repeats = (np.append(False, same) | np.append(same, False)) & (steps_s > 0)
+    shown = repeats & (slow | (steps_s <= usual_s))
+    latest = np.maximum.accumulate(np.where(shown, np.arange(len(steps_s)), -1))
+    return np.where(latest < 0, usual_s, np.maximum(steps_s[latest], site.round_seconds))
+
+
 @dataclass
 class Service:
     axis: Axis
     start_s: float
     end_s: float
+    first_interval_s: float
+    last_interval_s: float
     statuses: Counter[str]
     gaps: list[Gap]
     thinnest: _Tally | None
@@ -107,23 +129,33 @@ class Service:
     """The time that was available, and that was covered, up to each edge."""
 
     @classmethod
-    def of(cls, rounds: Iterable[Round], losses: Losses, usual_s: float, period: Period) -> "Service":
-        """`losses` is filled on the way."""
+    def of(
+        cls,
+        rounds: Iterable[Round],
+        losses: Losses,
+        intervals: Callable[[list[float]], NDArray[np.float64]],
+        period: Period,
+    ) -> "Service":
+        """`losses` is filled on the way. `intervals` gives those of the rounds with these times."""
         tallies = []
         for each in rounds:
             tallies.append(_tally(each))
             losses.take(each)
         losses.close()
-        axis = Axis([each.time_s for each in tallies], usual_s)
+        times_s = [each.time_s for each in tallies]
+        own_s = intervals(times_s or [period.before_s])
+        first_s, usual_s = float(own_s[0]), float(own_s[-1])
+        axis = Axis(times_s, np.roll(own_s, 1))
         starts_s = axis.places_s
-        followed = np.diff(starts_s, append=np.inf) <= _STANDSTILL * usual_s
-        ends_s = np.where(followed, np.roll(starts_s, -1), starts_s + usual_s)
+        followed = np.diff(starts_s, append=np.inf) <= _STANDSTILL * own_s
+        ends_s = np.where(followed, np.roll(starts_s, -1), starts_s + own_s)
         if tallies:
             last_s = tallies[-1].time_s + usual_s
-            start_s, end_s = _reach(period, float(starts_s[0]), last_s, usual_s)
+            start_s, end_s = _reach(period, float(starts_s[0]), last_s, first_s, usual_s)
             end_s = float(ends_s[-1]) + (end_s - last_s)
         else:
-            start_s, end_s = _reach(period, period.before_s + usual_s, period.before_s + usual_s, usual_s)
+            due_s = period.before_s + usual_s
+            start_s, end_s = _reach(period, due_s, due_s, first_s, usual_s)
             start_s = max(start_s, period.since_s or start_s)
 
         lacks = [_lack(each, losses) for each in tallies]
@@ -137,6 +169,8 @@ class Service:
             axis,
             start_s,
             end_s,
+            first_s,
+            usual_s,
             Counter(each.status for each in tallies),
             sorted(gaps, key=lambda gap: gap.start_s),
             max((each for each in tallies if each.exact), key=lambda each: each.missing, default=None),
@@ -196,14 +230,16 @@ def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:
     return ("blind", blind) if blind else None
 
 
-def _reach(period: Period, start_s: float, end_s: float, usual_s: float) -> tuple[float, float]:
+def _reach(
+    period: Period, start_s: float, end_s: float, first_s: float, usual_s: float
+) -> tuple[float, float]:
     """Less than a round beyond the rounds is only the way in which they fall."""
     since_s, until_s, present, _ = period
     if present:
         now_s = _site_time_s(present, end_s, usual_s)
         until_s = now_s if until_s is None else min(until_s, now_s)
     return (
-        since_s if since_s is not None and start_s - since_s > usual_s else start_s,
+        since_s if since_s is not None and start_s - since_s > first_s else start_s,
         until_s if until_s is not None and until_s - end_s >= usual_s else end_s,
     )
 
