@@ -45,6 +45,18 @@ def test_a_standstill_is_a_gap_in_time_whichever_one_clock_is_wrong(names, wrong
     assert times_s(stations) == [12, 42, 72, 220, 250]
 
 
+def test_a_station_whose_round_numbers_went_back_at_a_heal_dates_by_the_new_ones():
+    calendar = Calendar(1000)
+    calendar.saved = Sighting(9, 9000)
+    for number in range(10, 50):
+        for witness in "a", "a host":
+            calendar.sight(witness, Sighting(number, 1000 * number))
+        calendar.date(number, 0)
+    for witness in "a", "a host":
+        calendar.sight(witness, Sighting(11, 51_000))
+    assert calendar.date(11, 0) == 51_000 and calendar.next_seen(11) is None
+
+
 def test_a_log_that_was_made_by_a_wrong_clock_still_dates_its_rounds_truly():
     stations = settled()
     for number in range(2):

@@ -303,6 +303,32 @@ def test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up(clust
         assert name == "b" or stations.machines[name].replica_node._store.rewritten
 
 
+def test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair(cluster, tmp_path):
+    stations, rounds = cluster("abc")
+    stations.run(5, rounds)
+    backup(tmp_path / "a", tmp_path / "copy")
+    end = Reader(tmp_path / "copy").head()[1].saved.rounds
+    stations.run(5, rounds)
+    lose(stations, tmp_path, "b", "c")
+    stations.run(0.1)
+    execute(tmp_path / "a", f"DELETE FROM rounds WHERE number BETWEEN {end - 2} AND {end + 1}")
+    stations.start("c")
+    stations.run(5)
+    replace(stations, tmp_path, "b", accept_loss=True)
+    given_up = Reader(tmp_path / "b")
+    stations.rounds, stations.notes = given_up.rounds(0, 999), given_up.notes(0, 999)
+    assert goes_on(stations, rounds)
+
+    stations.kill("a", "b")
+    shutil.rmtree(tmp_path / "b")
+    (tmp_path / "copy").rename(tmp_path / "b")
+    stations.start("a"), stations.start("b")
+    stations.run(10)
+    note = stations.submit("a", "beside it")
+    stations.run(3)
+    assert note.done()
+
+
 @pytest.mark.parametrize("peeked", [False, True], ids=["stopped", "started"])
 @pytest.mark.parametrize("ending", ["closed", "killed"])
 def test_a_store_on_a_full_disk_can_be_checked(tmp_path, ending, peeked):

@@ -69,10 +69,19 @@ class Calendar:
     def sight(self, witness: str, sighting: Sighting) -> None:
         seen = self._sightings[sighting.round]
         if seen.get(witness) != sighting.time_ms:
+            self._forget_after(witness, sighting)
             seen[witness] = sighting.time_ms
             if len(self._sightings) > KEPT_ROUNDS:
                 del self._sightings[min(self._sightings)]
             self.errors_ms = {each: self._error_ms(each) for each in {*seen, *self.errors_ms}}
+
+    def _forget_after(self, witness: str, sighting: Sighting) -> None:
+        """A witness that saw later rounds begin before this one has gone back to other numbers, at a heal."""
+        later = [number for number in self._sightings if number > sighting.round]
+        if any(self._sightings[number].get(witness, sighting.time_ms) < sighting.time_ms for number in later):
+            for number in later:
+                del self._sightings[number]
+            self._decided = Sighting(-1, 0) if self._decided.round > sighting.round else self._decided
 
     def _error_ms(self, witness: str) -> int:
         """It must show in each of the last rounds, as a pause makes a right clock late for one."""

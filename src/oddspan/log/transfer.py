@@ -61,12 +61,16 @@ class Transfer:
         return self._sound(partial(self._store.records, *span))
 
     def may_continue(self, tip: Tip) -> bool:
-        """Whether the stored log passes through this tip, as far as it can be read."""
+        """Whether the stored log passes through this tip, as far as it can be read.
+
+        Within a run of placeholders it cannot, as only the last has its record's true digest.
+        """
+        lost = {gap.chain for gap in self._store.gaps() if gap.first < tip.length(gap.chain) < gap.stop}
         ends: dict[Chain, bytes] = {"round": tip.round_digest, "note": tip.note_digest}
         return all(
             record.digest == digest
             for chain, digest in ends.items()
-            if tip.length(chain)
+            if tip.length(chain) and chain not in lost
             for record in self.check(Span(chain, tip.length(chain) - 1, 1))
         )
 
