@@ -8,6 +8,8 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from harness.sites import edit_site, write_site
+from oddspan.alarms.notes import Stamp
+from oddspan.alarms.works import Schedule
 from oddspan.errors import UserError
 from oddspan.site import recording
 from oddspan.site.formats.cache import NoScratchError
@@ -200,3 +202,16 @@ def test_numbered_rounds_can_be_dated_and_undated_by_revisions(folder, tmp_path)
     history = revised_by(revised_by(History.begin(load_site(folder, lenient=True)), dated), folder)
     found = [(bool(site.start), site.interval_s, site.readings([0])(1)[0]) for site in history.sites]
     assert found == [(False, 30, 120), (True, 600, 120), (False, 30, 120)]
+
+
+def test_an_earlier_versions_action_keeps_its_step_whatever_interval_the_file_now_has(folder):
+    """Those saved none. They went by the rounds' times, which numbered records did not give."""
+    schedule = Schedule(gaps_ms=[600_000, 600_000])
+    schedule.date(0, Stamp(0, None), dated := load_site(folder, lenient=True))
+    assert (dated.interval_s, schedule.step(dated)) == (3600, 600_000)
+
+    (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,1,1,1,1\n")
+    numbered = load_site(stating(folder, folder, "start_time = 2026-03-01 00:00:00\ninterval_seconds = 600"))
+    schedule = Schedule()
+    schedule.date(0, Stamp(0, None), numbered)
+    assert (numbered.interval_s, schedule.step(numbered)) == (600, 30_000)

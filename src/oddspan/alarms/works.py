@@ -42,13 +42,16 @@ class Schedule(Struct, omit_defaults=True):
     def date(self, first_round_ms: int, stamp: Stamp | None, site: Site) -> None:
         """Makes `time_ms` known, even if no round has a time of its own.
 
-        Earlier versions saved no step, and took it from the readings. Without those, the rounds show it.
+        Earlier versions saved no step, and took it from the readings' own times. The file may have changed
+        since, so the rounds count where they show it.
         """
         self.dated = self.dated or (0, first_round_ms)
         self.step_ms = stamp.step_ms if stamp else None
         by_readings = len(set(self.gaps_ms)) == 1 and not (stamp and stamp.now_ms)
-        if self.step_ms is None and by_readings and site.interval_s == site.round_seconds:
+        if self.step_ms is None and by_readings and (site.start or site.interval_s == site.round_seconds):
             self.step_ms = self.gaps_ms[0]
+        elif self.step_ms is None and site.numbered:
+            self.step_ms = 1000 * site.round_seconds
 
     def book(self, works_id: int, works: Works, next_round: int, site: Site) -> Booking:
         self.date(works.first_round_ms, works.stamp, site)

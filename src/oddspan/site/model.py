@@ -235,6 +235,11 @@ class Site(ABC):
         """How this machine's readings file is read."""
         return self.settings.readings
 
+    @property
+    def numbered(self) -> bool:
+        """Whether it has a readings file whose records have no times."""
+        return self.recording is not None and not self.recording.contents(self.reads_by).timeline
+
     def installed_after(self, revision: int) -> frozenset[int]:
         return frozenset[int]().union(*(site.installed for site in self.lineage()[revision + 1 :]))
 
