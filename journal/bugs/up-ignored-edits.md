@@ -21,7 +21,7 @@ first record from the log's last time, and hands that to every process as `first
 downloads leave time between them, one refused round is spent on the sensors' reboot. A file that ends before the log is
 noted and not played. A new `time_zone` still dates the same records anew.
 
-A new `start_time` means a new download only if the file begins with other bytes, of which `up` keeps a digest.
+A new `start_time` means a new download only if the file's first record has other values, of which `up` keeps a digest.
 Another file without dates goes by the rounds' numbers again, so a dated one that was put there by mistake leaves no trace.
 
 Processes that are started by hand do not work it out, as hosts would have to learn it from the stations.
@@ -35,4 +35,5 @@ Processes that are started by hand do not work it out, as hosts would have to le
 Refusing such a file would also stop a log whose file is now read more rightly than when it began. Playing its first
 record in the very next round lost that record to the reboot. Guessing from the times alone whether a new `start_time` meant
 a new file, as a model testing `up` showed, replayed a file whose year was mended, skipped an overlapping download, and
-played nothing more of a numbered file of 0.2.0.
+played nothing more of a numbered file of 0.2.0. A digest of the file's first bytes missed a new download behind a long header, and
+took the same file, saved again, for a new one.

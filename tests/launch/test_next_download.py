@@ -114,6 +114,8 @@ def test_a_download_of_elapsed_times_may_overlap_the_log(site, up_to):
 def test_a_mended_start_time_plays_no_record_again(site, up_to):
     for records, start in (times(DAY, 4), DAY), (times(DAY, 8), NEXT_DAY):
         elapsed(site, records, start)
+        file = site.folder / "readings.csv"
+        file.write_text(file.read_text(), newline="\n" if start == DAY else "\r\n")
         rounds = up_to(records[-1] + (start - DAY))
     assert judged(site, rounds) == records[:4] + records[5:]
 

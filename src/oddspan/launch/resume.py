@@ -11,10 +11,19 @@ from oddspan.log.decision import revision_of, time_of
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Cluster, host_name
 from oddspan.sim.host.checkpoint import Checkpoints
+from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
+from oddspan.site.model import Site
 
 _ROUNDING: Final = timedelta(milliseconds=0.5)
 """A log's times are whole milliseconds."""
+
+
+def first_record(site: Site) -> str | None:
+    """What tells a new download from the same file with a mended `start_time`. None if it cannot be read."""
+    with suppress(NoScratchError):
+        return site.recording.first_record(site.reads_by) if site.recording else None
+    return None
 
 
 def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable[[str], None]) -> int:
@@ -26,11 +35,10 @@ def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable
     number, body = max(_last_rounds(folder), default=(0, b""))
     if not (body and site.recording) or (last_ms := time_of(body)) is None:
         return kept
-    head = earlier.readings_head
-    same_file = not head or site.recording.head(head[0]) == head
+    same_file = earlier.first_record in (None, first_record(site))
     if not site.start:
         return kept if same_file else 0
-    if same_file and not site.recording.contents(site.reads_by).timeline:
+    if same_file and site.numbered:
         return kept
     last, interval = datetime.fromtimestamp(last_ms / 1000, UTC), timedelta(seconds=site.interval_s)
     had = (last + _ROUNDING - site.start) // interval + 1
@@ -51,6 +59,8 @@ def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable
         tell(f"Note: the readings end before the log, at {until}. To play them, name a new data folder")
     elif had > 0:
         tell(f"Note: the log has the rounds up to {until}, so the readings are played from there on")
+    else:
+        tell(f"Note: the log ends at {until}, so the readings are played from their first record")
     # A restart reboots every sensor. If there is time between the downloads, they get a round to rejoin in.
     rejoined = max([number + 1, *_unbegun_rounds(history, folder, earlier)]) + 1
     return min(number + 1 - min(had, site.rounds), rejoined)

@@ -14,7 +14,7 @@ from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.ports import Ports
-from oddspan.launch.resume import first_round
+from oddspan.launch.resume import first_record, first_round
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
@@ -58,7 +58,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
         if history:
             first = first_round(history, folder, earlier or cluster, tell)
             cluster = structs.replace(cluster, first_round=first)
-        cluster = structs.replace(cluster, readings_head=site.recording.head() if site.recording else None)
+        cluster = structs.replace(cluster, first_record=first_record(history.site if history else site))
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

@@ -135,11 +135,10 @@ class Recording:
             self._contents[first.manner] = contents
         return self._contents[first.manner]
 
-    def head(self, most: int = 1 << 16) -> tuple[int, str]:
-        """The length and digest of the file's first bytes, which stay the same as it grows."""
-        with self._path.open("rb") as file:
-            found = file.read(most)
-        return len(found), hashlib.sha256(found).hexdigest()
+    def first_record(self, stated: ReadingsSettings) -> str:
+        """A digest of revision 0's sensors in it. That stays the same as the file grows or is saved again."""
+        first = self._first.read_by(stated)
+        return hashlib.sha256(self.values(first, first.names)(0).tobytes()).hexdigest()
 
     def has_read(self, stated: ReadingsSettings) -> bool:
         """Whether `contents` does go by these settings."""
