@@ -74,7 +74,7 @@ def test_a_gateway_that_is_moved_again_before_a_new_tree_has_grown_is_joined(tmp
     assert play(load_site(tmp_path)).decisions[-1].status == "complete"
 
 
-@known_issue("far more ask to join than there are join slots, and the same ones collide each time")
+@known_issue("requests to join collide, and a sensor that overhears its parent knocks at no other door")
 def test_many_close_sensors_that_one_revision_adds_join_within_40_rounds(tmp_path):
     old = [(n // 4 * 10, n % 4 * 10, 0) for n in range(40)]
     grid(tmp_path, [*old, *((n // 20 * 8, n % 20 * 2, 0) for n in range(160))], 45, (20, 15, 0), (70, 15, 0))
