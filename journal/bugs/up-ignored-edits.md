@@ -22,7 +22,7 @@ downloads leave time between them, one refused round is spent on the sensors' re
 noted and not played. A new `time_zone` still dates the same records anew.
 
 A new `start_time` means a new download only if the file's first record has other values, of which `up` keeps a digest.
-Another file without dates goes by the rounds' numbers again, so a dated one that was put there by mistake leaves no trace.
+A file without dates goes by the rounds' numbers again, so a dated one that was put there by mistake leaves no trace.
 
 Processes that are started by hand do not work it out, as hosts would have to learn it from the stations.
 

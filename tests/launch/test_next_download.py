@@ -137,7 +137,7 @@ def test_a_dated_file_that_was_put_there_by_mistake_costs_a_numbered_one_nothing
     records, data = times(DAY, 2000), tmp_path / "data"
     download(site, records[:4])
     play(processes, site, data, lambda last: last["round"] == 3)
-    download(site, times(datetime(2020, 1, 1, tzinfo=UTC), 50))
+    download(site, records[:50], lambda time: time.replace(year=2020))
     play(processes, site, data, bool)
     download(site, records, records.index, "round")
     rounds = play(processes, site, data, lambda last: last["round"] >= 7 and last["status"] == "complete")

@@ -35,9 +35,9 @@ def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable
     number, body = max(_last_rounds(folder), default=(0, b""))
     if not (body and site.recording) or (last_ms := time_of(body)) is None:
         return kept
-    same_file = earlier.first_record in (None, first_record(site))
     if not site.start:
-        return kept if same_file else 0
+        return 0
+    same_file = earlier.first_record in (None, first_record(site))
     if same_file and site.numbered:
         return kept
     last, interval = datetime.fromtimestamp(last_ms / 1000, UTC), timedelta(seconds=site.interval_s)
