@@ -62,6 +62,11 @@ clients revise the site, pin sensors, plan works and acknowledge alarms, and it 
 |---|---|---|---|---|---|
 | `chaos.py --seed 1 --secs 300` | 77f129d | 308 | 60 | 30 | One complaint, about works that were refused for a retired sensor. Its counts showed the bug with pins |
 
+Seeds 1701 and 1702, for 300 s each at 2f29d3b, failed no client's check. In the second, the last `verify` still found damage that the
+script had done 37 s before. Whether the scrub would have mended it was not confirmed.
+
+The 86 scripts with which testers showed the bugs of 0.2.0 all pass at 9a6cec3.
+
 ## Not covered
 
 Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, real time after b21e8ab, and any commit after those named.
