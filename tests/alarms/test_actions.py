@@ -7,7 +7,6 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
 from oddspan.alarms.index import AlarmIndex
@@ -288,7 +287,6 @@ def test_rounds_that_no_scrape_saw_are_counted_if_they_are_not_exact(cluster):
     eventually(lambda: "oddspan_inexact_rounds_total 8.0" in http.get(f"{cluster.urls[0]}/metrics").text)
 
 
-@known_issue("a shelf ends at a time, which a log whose times have gone back reaches much later")
 def test_a_shelf_of_ten_minutes_ends_though_the_logs_times_go_back(cluster):
     post(cluster.urls[0], "shelve", seconds=600).raise_for_status()
     for number in range(40):

@@ -8,6 +8,7 @@ from typing import Any, Final, Literal, NamedTuple, get_args
 import msgspec
 from msgspec import Struct, field
 
+from oddspan.alarms.leaps import Leap, Shift
 from oddspan.alarms.outliers import Remarks
 from oddspan.alarms.revised import Ending
 from oddspan.alarms.rules import Range, Rise, Run, RunKind, Tracker
@@ -93,12 +94,26 @@ class Shelf(NamedTuple):
     act: int
     until_round: int
     until_ms: int | None
+    shift: Shift = Shift()
+
+    def after(self, leap: Leap) -> "Shelf":
+        if self.until_ms is None:
+            return self
+        shift = self.shift.after(leap)
+        return self._replace(until_ms=self.until_ms + self.shift.back_ms - shift.back_ms, shift=shift)
 
     def holds(self, tracker: Tracker, site: Site) -> bool:
         """In the last round that the tracker has taken."""
         if self.until_ms is None:
             return tracker.rounds <= self.until_round
         return tracker.schedule.time_ms(tracker.rounds - 1, site) < self.until_ms
+
+
+def follow_shelves(shelves: dict[str, Shelf], tracker: Tracker, site: Site) -> list[str]:
+    """Takes them into the tracker's last round. Returns the tags of those that have run out, in order."""
+    if leap := tracker.schedule.leap:
+        shelves.update({tag: shelf.after(leap) for tag, shelf in shelves.items()})
+    return sorted(tag for tag, shelf in shelves.items() if not shelf.holds(tracker, site))
 
 
 class Deed(NamedTuple):
@@ -367,7 +382,7 @@ class Episodes:
         return number
 
     def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
-        tracker = self.progress.tracker
+        tracker, shelves = self.progress.tracker, self.progress.shelves
         wanting = tracker.wanting()
         query = (
             "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf, ending, remarks"
@@ -385,7 +400,7 @@ class Episodes:
                 severity,
                 again if isinstance(again, Happening) else None,
                 None if acknowledged is None else self._deed(acknowledged),
-                None if shelf is None else self._deed(shelf),
+                None if shelf is None else self._deed(shelf)._replace(shelf=shelves[origin.alarm.tag]),
                 [self._deed(act) for (act,) in self._db.execute(actions, (alarm, SHOWN_ACTIONS))][::-1],
                 ending and _ENDING.decode(ending),
                 tracker.remarks_on(origin.alarm) if active else remarks and _REMARKS.decode(remarks),

@@ -17,7 +17,17 @@ from typing import Final, Protocol, TypeVar
 import msgspec
 
 from oddspan.alarms import snapshot
-from oddspan.alarms.episodes import RUN_KINDS, SCHEMA, UNFOUNDED, VALUE_BLOCK, Deed, Episodes, Progress, Shelf
+from oddspan.alarms.episodes import (
+    RUN_KINDS,
+    SCHEMA,
+    UNFOUNDED,
+    VALUE_BLOCK,
+    Deed,
+    Episodes,
+    Progress,
+    Shelf,
+    follow_shelves,
+)
 from oddspan.alarms.former import has_first_rules, has_former_actions, names_one_unshelved
 from oddspan.alarms.notes import (
     Act,
@@ -47,7 +57,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 14
+_VERSION: Final = 15
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -138,7 +148,9 @@ class AlarmIndex(Episodes):
         if revised := decision.revision != tracker.revision:
             self._drop_charges_beyond(site.roster)
         step = tracker.take(decision, site, lambda: Decision.decode(body).explanation)
-        for works_id, booking in tracker.schedule.bookings.items() if revised else ():
+        for works_id, booking in (
+            tracker.schedule.bookings.items() if revised or tracker.schedule.leap else ()
+        ):
             self._db.execute("UPDATE works SET placed = ? WHERE id = ?", (_encoded(booking), works_id))
             self._file_members(works_name(works_id), booking.sensors)
         for alarm in step.cleared:
@@ -147,9 +159,7 @@ class AlarmIndex(Episodes):
                 "UPDATE alarms SET cleared = ?, ending = ?, ended_by = ?, remarks = ? WHERE id = ?",
                 (round, _encoded(ending), ending and ending.revision, _encoded(remarks), str(alarm)),
             )
-        for tag in sorted(
-            tag for tag, shelf in self.progress.shelves.items() if not shelf.holds(tracker, site)
-        ):
+        for tag in follow_shelves(self.progress.shelves, tracker, site):
             held = self._move_shelf(tag, None)
             for alarm_id in [self._latest(tag)] if names_one_unshelved(decision) else held:
                 self._record("unshelved", alarm_id, round)

@@ -10,7 +10,7 @@ from copy import deepcopy
 from dataclasses import replace
 from typing import Final
 
-from oddspan.alarms.episodes import Happening, Shelf
+from oddspan.alarms.episodes import Happening, Shelf, follow_shelves
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer
 from oddspan.alarms.notes import Delivered, decode_note
@@ -121,9 +121,11 @@ def _rises(
         if decision.reason == LACKS_REVISION:  # The stations that have it are most likely judging this round.
             tracker.rounds = decision.round + 1
             continue
-        for rise in tracker.take(decision, site := sites[decision.revision]).raised:
-            shelf, remarks = shelves.get(rise.alarm.tag), tracker.remarks_on(rise.alarm)
-            shelved = shelf is not None and shelf.holds(tracker, site)
+        step = tracker.take(decision, site := sites[decision.revision])
+        for tag in follow_shelves(shelves, tracker, site):
+            del shelves[tag]
+        for rise in step.raised:
+            shelved, remarks = rise.alarm.tag in shelves, tracker.remarks_on(rise.alarm)
             event = Happening(
                 0, decision.round, "unsaved_raised", rise, shelved, rise.severity, None, None, remarks
             )

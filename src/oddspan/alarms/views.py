@@ -272,7 +272,7 @@ class AlarmViews(Views):
         assert deed.change
         until_round = until = None
         if deed.shelf:
-            _, until_round, until_ms = deed.shelf
+            until_round, until_ms = deed.shelf.until_round, deed.shelf.until_ms
             until = (
                 self._times.expected(until_round, deed.round) if until_ms is None else self.moment(until_ms)
             )

@@ -9,6 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
+from oddspan.alarms.former import keeps_stated_ends
+from oddspan.alarms.leaps import Leap, Shift
 from oddspan.alarms.notes import Stamp, Works
 from oddspan.api.models import Region
 from oddspan.log.decision import Decision, Ranges, ranges
@@ -23,6 +25,13 @@ class Booking(NamedTuple):
     region: Region | None
     sensors: Ranges
     """Those listed, and those in the region."""
+    shift: Shift = Shift()
+
+    def after(self, leap: Leap) -> "Booking":
+        """Works that are still to come keep their dates."""
+        shift = self.shift.after(leap, begun=self.start_ms <= leap.from_ms)
+        by_ms = self.shift.back_ms - shift.back_ms
+        return self._replace(start_ms=self.start_ms + by_ms, end_ms=self.end_ms + by_ms, shift=shift)
 
     def placed(self, site: Site) -> "Booking":
         inside = sensors_in(self.region, site) if self.region else []
@@ -38,6 +47,10 @@ class Schedule(Struct, omit_defaults=True):
     """From one round's time to the next one's, by the last action."""
     gaps_ms: list[int] = field(default_factory=list)
     """Between the last three rounds that have a time."""
+    clock_ms: int | None = None
+    """The true time of the last action, if no round has come since."""
+    leap: Leap | None = None
+    """The one that the last round made."""
 
     def date(self, first_round_ms: int, stamp: Stamp | None, site: Site) -> None:
         """Makes `time_ms` known, even if no round has a time of its own.
@@ -46,7 +59,7 @@ class Schedule(Struct, omit_defaults=True):
         since, so the rounds count where they show it.
         """
         self.dated = self.dated or (0, first_round_ms)
-        self.step_ms = stamp.step_ms if stamp else None
+        self.step_ms, self.clock_ms = (stamp.step_ms, stamp.now_ms) if stamp else (None, None)
         by_readings = len(set(self.gaps_ms)) == 1 and not (stamp and stamp.now_ms)
         if self.step_ms is None and by_readings and (site.start or site.interval_s == site.round_seconds):
             self.step_ms = self.gaps_ms[0]
@@ -65,6 +78,9 @@ class Schedule(Struct, omit_defaults=True):
 
     def take(self, decision: Decision, site: Site) -> Ranges:
         """Returns the sensors that are out of service in this round."""
+        self.leap, self.clock_ms = self._leap(decision, site), None
+        if self.leap:
+            self.bookings = {works_id: each.after(self.leap) for works_id, each in self.bookings.items()}
         if decision.time_ms is not None:
             if self.dated and self.dated[0] == decision.round - 1:
                 self.gaps_ms = [*self.gaps_ms[-1:], decision.time_ms - self.dated[1]]
@@ -74,6 +90,16 @@ class Schedule(Struct, omit_defaults=True):
         now_ms = self.time_ms(decision.round, site)
         self.bookings = {works_id: each for works_id, each in self.bookings.items() if now_ms < each.end_ms}
         return self.out_of_service(decision.round, site)
+
+    def _leap(self, decision: Decision, site: Site) -> Leap | None:
+        if decision.time_ms is None or not self.dated or keeps_stated_ends(decision):
+            return None
+        due_ms = self.earliest_ms(decision.round, site, self.clock_ms)
+        slack_ms = self.step(site)
+        # Slower readings make one leap, and not one in each round.
+        ahead = decision.time_ms > due_ms + max([slack_ms, *self.gaps_ms[-1:]])
+        back = decision.time_ms < self.time_ms(decision.round - 1, site)
+        return Leap(due_ms, decision.time_ms, slack_ms) if ahead or back else None
 
     def out_of_service(self, round: int, site: Site) -> Ranges:
         in_force = (each for each in self.bookings.values() if each.start_ms <= self.time_ms(round, site))

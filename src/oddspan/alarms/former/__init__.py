@@ -43,6 +43,11 @@ def names_one_unshelved(decision: Decision) -> bool:
     return decision.version < 4
 
 
+def keeps_stated_ends(decision: Decision) -> bool:
+    """Shelves and works awaited their ends, however far its time had gone back."""
+    return decision.version < 4
+
+
 def former_course(
     course: Course, outlier: Outlier, decision: Decision, threshold: int, delay: int
 ) -> tuple[Course, bool]:
