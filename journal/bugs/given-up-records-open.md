@@ -13,8 +13,10 @@ placeholder win was rejected, as it throws away the only copy.
 
 **Open.** The numbers and ids change if the lost round counted towards an alarm's delay, or the lost note made an event.
 The log cannot prevent that: two logs that differ only in the lost record give different events, and are the same log
-afterwards. Guessing the round from its neighbours would mend some cases, and make up evidence in others. A survivor's
+afterwards but for digests, from which no record can be read back. Guessing the round from its neighbours would mend some cases, and make up evidence in others. A survivor's
 `derived.sqlite` may still know the old numbers, but they would have to be saved in the log. That was not built.
+Actions follow their alarm to its new id, if it has risen by then. Works are numbered in order too, so if a lost note planned some, a later
+end of works can name the wrong ones.
 
-**Tests.** `test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up`, and the known issue in
+**Tests.** `test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up`, and the known issue and its proof in
 `tests/alarms/test_given_up.py`.

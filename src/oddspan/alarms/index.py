@@ -290,7 +290,7 @@ class AlarmIndex(Episodes):
     def _refusal(self, act: Action) -> str | None:
         if isinstance(act, Act) and act.reset:
             hidden = self.progress.tracker.hidden()
-            if other := next((alarm for alarm in act.alarms if alarm not in hidden), None):
+            if other := next((name for name in act.alarms if self._named(name) not in hidden), None):
                 return f"{other} is not hidden, and only such an alarm can be reset"
         if isinstance(act, Act):
             return self._unseen(act)
@@ -335,7 +335,7 @@ class AlarmIndex(Episodes):
         hidden = self.progress.tracker.hidden() if act.reset else {}
         named, moved = list[str](), list[str]()
         for name in act.alarms:
-            if (alarm := name if self.has_alarm(name) else self._renamed(name)) is None:
+            if (alarm := self._named(name)) is None:
                 self._record_unfounded(name, note, act, deed)
                 continue
             tag = self._value("SELECT tag FROM alarms WHERE id = ?", alarm)
@@ -354,8 +354,10 @@ class AlarmIndex(Episodes):
         for alarm in () if has_former_actions(act.stamp) else sorted({*moved} - {*named}):
             self._record(act.change, alarm, deed.round, note, time_ms=deed.time_ms)
 
-    def _renamed(self, name: str) -> str | None:
-        """The first version's logs hold no delays. Under others, an alarm rises in another round."""
+    def _named(self, name: str) -> str | None:
+        """An alarm rises in another round if one was given up, or a first version's log gets other delays."""
+        if self.has_alarm(name):
+            return name
         alarm, query = _parsed(name), "SELECT id FROM alarms WHERE id = ? AND coalesce(cleared >= ?, 1)"
         found: str | None = alarm and self._value(query, self._latest(alarm.tag), alarm.raised)
         return found
