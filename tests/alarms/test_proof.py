@@ -77,7 +77,6 @@ def test_neither_damage_that_was_never_listed_nor_a_new_zero_clears_an_alarm_or_
     assert list(UnseenSite(tmp_path, seed).play()) == []
 
 
-@known_issue("a crowd that has formed since is taken for the home of a sensor that creeps out of it")
 def test_one_of_many_that_failed_unseen_keeps_the_alarm_that_noise_at_their_edge_raises(tmp_path):
     assert list(UnseenSite(tmp_path, 20282).play()) == []
 
@@ -108,7 +107,7 @@ class Played:
         if alarms:
             settings = "".join(f"{key} = {value}\n" for key, value in alarms.items())
             log.edit(toml={"[channels": f"[alarms]\n{settings}[channels"})
-        self.tracker, self.rises, self.cleared = Tracker(), [], {}
+        self.tracker, self.rises, self.cleared, self.saved = Tracker(), [], {}, []
         for number, row in enumerate(rows):
             if number in (edits or {}):
                 log.edit(**edits[number])
@@ -119,9 +118,8 @@ class Played:
             (bands,) = decision.explanation.histograms
             bands = [structs.replace(band, at_least=band.count > 10 and not counted) for band in bands]
             stored = {"revision": site.revision, "version": 3 if number < old else decision.version}
-            step = self.tracker.take(
-                structs.replace(decision, explanation=Explanation([bands]), **stored), site
-            )
+            self.saved.append(structs.replace(decision, explanation=Explanation([bands]), **stored))
+            step = self.tracker.take(self.saved[-1], site)
             for sensor in (sensor for when, sensor in resets if when == number):
                 self.tracker.reset(sensor, site)
             self.rises += [(number, rise.alarm.sensor) for rise in step.raised if rise.reading]
@@ -635,3 +633,48 @@ def test_a_hanger_that_leapt_into_the_decks_readings_keeps_the_alarm_that_their_
     if [sensor for _, sensor in played.rises] != [SLACK]:
         pytest.fail("the outage raised no alarm")
     assert SLACK not in played.cleared
+
+
+def test_a_sound_deck_gauge_that_an_outage_leaves_alone_gives_the_same_log_as_that_hanger(tmp_path):
+    """So no rule can keep the one's alarm, and clear the other's. Here it is an unheard sensor that leapt."""
+    damaged = bridge(60)
+    damaged[10:, SLACK] = 1550
+    sound, other = damaged.copy(), HANGERS + 10
+    sound[:, [SLACK, other]] = damaged[:, [other, SLACK]]
+    assert len({*sound[:, SLACK]}) == 1 < len({*damaged[:, SLACK]})
+    gone = during(20, 30, (HANGERS, HANGERS + DECK))
+    one, two = (
+        Played(tmp_path / name, rows, gone=gone, counted=True)
+        for name, rows in (("a", damaged), ("b", sound))
+    )
+    assert [each.encode() for each in one.saved] == [each.encode() for each in two.saved]
+    assert ([sensor for _, sensor in two.rises], two.active) == ([SLACK], {})
+
+
+def with_unseen_damage():
+    """Seven hangers fail alike in round 10, and no verdict lists them."""
+    rows = bridge(90)
+    rows[10:, [*FIVE, SLACK, 20]] -= 2000
+    return rows
+
+
+@pytest.mark.parametrize("way", [1, 12], ids=["leaps", "creeps"])
+def test_a_hanger_that_leaves_unseen_damage_and_falls_back_into_it_keeps_its_alarm(tmp_path, way):
+    rows = with_unseen_damage()
+    rows[20:50, SLACK] -= np.minimum(np.arange(1, 31) / way, 1) * 600
+    played = Played(tmp_path, rows, pins=[SLACK])
+    assert (played.cleared, played.active) == ({}, {SLACK: "unsure"})
+
+
+def test_a_gauge_that_is_back_in_a_channel_with_unseen_damage_clears_once_that_is_mended(tmp_path):
+    rows = with_unseen_damage()
+    rows[20:30, 25] += 600
+    rows[60:] = bridge(30)
+    assert Played(tmp_path / "a", rows[:60], pins=[25]).active == {25: "unsure"}
+    assert Played(tmp_path / "b", rows, pins=[25]).active == {}
+
+
+def test_a_home_from_before_the_unseen_damage_still_counts(tmp_path):
+    rows = with_unseen_damage()
+    rows[5:30, 25] += 600
+    assert [*Played(tmp_path, rows, pins=[25]).cleared] == [25]

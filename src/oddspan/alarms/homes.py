@@ -41,7 +41,8 @@ WORDS: Final[dict[Hiding, str]] = {
     "unknown": "no longer an outlier, because it now reads like {}; no earlier value shows whether it belongs"
     " there, so reset the alarm if its value is right",
     "unsure": "no longer an outlier, because it now reads like {}; the sensors round it have moved or are"
-    " missing, so nothing shows that it is back; reset the alarm if its value is right",
+    " missing, or its channel has a new crowd, so nothing shows that it is back; reset the alarm if its"
+    " value is right",
     "unwatched": "no longer an outlier, but the watch list has had no room to fetch its value; end a pin, or"
     " raise watched_sensors",
 }
@@ -73,6 +74,8 @@ class Home(Struct, omit_defaults=True):
     """Its channel's only crowd when it was first listed. That tells temperature too."""
     crowded: bool = False
     """A crowd lay at its home then, so it is back only in one."""
+    grown: bool | None = False
+    """Whether its channel had a new crowd then. Its own earlier value may have been read in that."""
     company: list[int] = field(default_factory=list)
     """If it became an outlier without moving, the sensors that read like it before."""
     warmth: Warmth = field(default_factory=Warmth)
@@ -172,6 +175,10 @@ class Home(Struct, omit_defaults=True):
             shifts *= self.warmth.fresh
             shifts.append(median((0, lone.low - self.crowd.low, lone.high - self.crowd.high)))
         return any(self.span.gap(value - each) <= SLACK * max(threshold, self.threshold) for each in shifts)
+
+    def is_in_question(self, grown: bool | None) -> bool:
+        """Whether home may be damage that was never listed. One of the two rounds must show a new crowd."""
+        return False not in (self.grown, grown) and True in (self.grown, grown)
 
     def is_excused(self, known: Value, round: Judged, crowds: Sequence[Span], joined: bool) -> bool:
         """Whether it lies where it was listed, which was only for want of sensors that are now back.

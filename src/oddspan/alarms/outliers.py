@@ -114,12 +114,15 @@ class Outliers(Episodic, tag=4):
             census = self.origins.censuses.get(round.site.channels[channel].name)
             return census is not None and census.has_new_crowd(round, channel, proved)
 
+        def view(channel: int) -> View:
+            return View(*crowds(channel), has_grown(channel))
+
         def outline(channel: int) -> Outline:
             return Outline.of(round, channel, crowds(channel)[0])
 
         for sensor, outlier in round.listed.items():
             if sensor not in self.homes:
-                self._find_home(outlier, round, *crowds(round.channel(sensor)), round.proves(outlier))
+                self._find_home(outlier, round, view(round.channel(sensor)), round.proves(outlier))
         for sensor, home in self.homes.items():
             place = home.span.low if home.span else home.first.place
             if not home.span and home.warmth.outline and not home.warmth.outline.crowds:
@@ -138,7 +141,7 @@ class Outliers(Episodic, tag=4):
             home.see_unlisted(round)
             self.returns.pop(sensor, None)
             if known := round.values.get(sensor):
-                around = View(*crowds(channel := round.channel(sensor)), has_grown(channel))
+                around = view(round.channel(sensor))
                 for hider in self._see_value(known, round, around):
                     wrong |= self._accuse(hider, home, round, around)
             wrong[sensor] = self._is_wrong(sensor, round)
@@ -249,9 +252,8 @@ class Outliers(Episodic, tag=4):
         self.homes.pop(sensor, None)
         return super().drop(sensor)
 
-    def _find_home(
-        self, first: Outlier, round: Judged, crowds: list[Span], lone: Span | None, proved: bool
-    ) -> Home:
+    def _find_home(self, first: Outlier, round: Judged, view: View, proved: bool) -> Home:
+        crowds, lone, grown = view
         sensor, now = first.sensor, Outline.of(round, round.channel(first.sensor), crowds)
         before = self.origins.before_at_present_warmth(sensor, round, now)
         saved, leap = self.origins.before(sensor, round), LEAP * round.threshold(sensor)
@@ -264,6 +266,7 @@ class Outliers(Episodic, tag=4):
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
         left = self.origins.left(round, round.channel(sensor)) if telling else None
         home.find(before, crowds, lone if proved else None, left if proved else None)
+        home.grown = grown
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
         home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
         if before is not None and home.span is None:
@@ -323,7 +326,8 @@ class Outliers(Episodic, tag=4):
         if excusable and grown is False:
             home.vouched = home.first.place
         there = home.holds(known.value, crowds, lone, threshold)
-        home.away = not (self._is_let_off(sensor, round) or (there and not home.warmth.doubted))
+        doubted = home.warmth.doubted or (sensor in self.courses and home.is_in_question(grown))
+        home.away = not (self._is_let_off(sensor, round) or (there and not doubted))
         hiding: Hiding = "unknown" if excusable else "joined" if come else home.why_hidden(lone, threshold)
         home.hiding = "unsure" if there and home.away else "hides" if home.hider and stayed else hiding
         unheard = (each for each in home.hiders if stayed and each not in round.values)
@@ -355,7 +359,7 @@ class Outliers(Episodic, tag=4):
         if sensor in round.listed or sensor in self.courses or (home and home.hider):
             return {}
         first = Outlier(sensor, hider.value, int(hidden.last.distance))
-        home = home or self._find_home(first, round, view.crowds, view.lone, hidden.proved)
+        home = home or self._find_home(first, round, view, hidden.proved)
         home.see_listed(first, round, True)
         home.hider, home.proved, home.unlisted = True, hidden.proved, 1
         self._see_value(hider, round, view)
