@@ -151,3 +151,33 @@ Each run was made once, with the mesh's first protocol.
 | webhook deliveries | 68,497 | 87,046 |
 | wrong, changed, repeated or lost rounds | 0 | 0 |
 | runs that failed the checker | 0 | 0 |
+
+## Times of both
+
+These were measured with the mesh's first protocol, on AMD EPYC virtual machines.
+
+### Failover
+
+The longest time in which no station confirmed an acknowledgement, from the fault until its end.
+Acknowledgements are saved by the same protocol as rounds, and come often enough to time it. Their spacing adds
+about 0.2 s, or more under load.
+
+| fault | where | real time: trials, median, worst | faster: trials, worst |
+|---|---|---|---|
+| The leader is killed | one machine | 3, 1.65 s, 1.65 s | 11, 1.69 s |
+| The leader is paused | one machine | 3, 1.60 s, 1.69 s | 5, 1.75 s |
+| The leader's writes fail, or its disk fills | both | 3, 0.24 s, 0.87 s | 2, 0.87 s |
+| The leader loses power | seven | 6, 1.55 s, 1.59 s | 4, 1.56 s |
+| The leader is cut off | seven | 4, 1.56 s, 1.58 s | 2, 1.53 s |
+| The leader is cut off one way | seven | 6, 1.57 s, **2.17 s** | 4, 1.99 s |
+| The leader is cut off from the hosts alone | seven | 2, 0.23 s, 0.25 s | 2, 0.27 s |
+| Another station is killed, paused or cut off, or loses power or writes | both | 7, 0.41 s, 0.56 s | 15, 1.00 s |
+
+All rounds around these 79 faults were exact. A station's return stopped saving for at most 0.90 s.
+
+### Recovery
+
+| after | until | trials | median | worst |
+|---|---|---|---|---|
+| Starting the stations that a pair lacked | saving | 30 | 3.9 s | 7.2 s |
+| Ending the pause or partition that broke a pair | saving | 13 | 0.9 s | 2.3 s |

@@ -129,7 +129,7 @@ def test_the_mesh_recovers_when_its_gateway_returns(site, away):
     assert missing(played(site, *events, rounds=away + 16))[-3:] == [0, 0, 0]
 
 
-@pytest.mark.parametrize("seed", [2, 5, 7])
+@pytest.mark.parametrize("seed", range(8))
 def test_all_are_back_ten_rounds_after_a_gateway_that_was_away_for_thirty(site, seed):
     events = event(site, 3, 5, "gateway_off", SENSORS), event(site, 33, 9, "gateway_on", SENSORS)
     assert missing(played(site, *events, rounds=44, seed=seed))[-1] == 0

@@ -1,0 +1,37 @@
+"""What fades, deaths and a wrong survey cost the planned mesh. No verdict is wrong in any."""
+
+import numpy as np
+
+from harness.known import known_issue
+from harness.log.stations import BrokenPromise
+from harness.scenes import event, played, unreached, wrong_survey
+from harness.sites import random_site, site_with_hubs
+from harness.soak.simulation import simulate
+
+
+@known_issue("the firmware is told nothing of fades")
+def test_fades_of_three_seconds_cost_no_round_one_sensor_in_a_hundred(tmp_path):
+    site = random_site(tmp_path, "strip", 1000, rounds=40, degree=14, burst_slots=300)
+    decisions = played(site, protocol="planned", rounds=20).decisions
+    assert max(len(unreached(each)) for each in decisions[4:]) <= site.sensors // 100
+
+
+@known_issue("as many live sensors as dead ones can be out")
+def test_sensors_behind_many_scattered_dead_ones_find_another_way(tmp_path):
+    site = random_site(tmp_path, "strip", 1000, rounds=40, degree=20)
+    dead = np.random.default_rng(0).choice(site.sensors, 150, replace=False).tolist()
+    deaths = (event(site, 10 + place // 8, 0, "sensor_off", node) for place, node in enumerate(dead))
+    decisions = played(site, *deaths, protocol="planned").decisions
+    assert max(len(unreached(each) - {*dead}) for each in decisions[32:]) <= site.sensors // 100
+
+
+@known_issue("the first schedule goes by the survey")
+def test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred(tmp_path):
+    site = site_with_hubs(tmp_path, 1500, 30)
+    decisions = played(site, *wrong_survey(site), protocol="planned", rounds=14).decisions
+    assert max(len(unreached(each)) for each in decisions[4:]) <= site.sensors // 100
+
+
+@known_issue("the far end stays out", raises=BrokenPromise)
+def test_a_deep_strip_is_whole_again_within_150_rounds_of_heavy_faults():
+    simulate(3, protocol="planned", shape="strip", sensors=140, degree=5, process_faults=0, mesh_faults=2)

@@ -1,0 +1,66 @@
+"""Sites, queries and revisions that cost grown trees more than is promised. No verdict is wrong in any."""
+
+import numpy as np
+import pytest
+
+from harness.known import known_issue
+from harness.scenes import played, power, routes_of, unreached, wrong_survey
+from harness.sites import edit_site, random_site, site_with_hubs
+from harness.workloads import WORKLOADS
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
+from tests.mesh.test_hard_sites import bridge, coverage, share_of_raw
+from tests.mesh.test_limits import THREE_YEARS_UC
+from tests.mesh.test_post import revised, touched
+
+
+@known_issue("with 500 neighbours each, the median sensor spends over twice what three years allow")
+def test_the_median_sensor_of_a_dense_mesh_lasts_three_years(tmp_path):
+    """The median, as shifts cannot relieve half of the sensors."""
+    meters = played(random_site(tmp_path, "disc", 3000, rounds=6, degree=500), warmup=2).meters
+    assert np.median(meters.total_uc / meters.rounds) < THREE_YEARS_UC
+
+
+@known_issue("a shallow site with several gateways keeps grown trees, which suit even links")
+def test_links_that_follow_distance_stay_under_a_fifth_of_raw_with_two_gateways(tmp_path):
+    assert share_of_raw(played(site_with_hubs(tmp_path, 800, 40, gateways=2)).radio[20:]) < 0.2
+
+
+@known_issue("a tenth of the readings are lost with no fault")
+def test_forty_channels_lose_no_reading_in_a_deep_mesh(tmp_path):
+    channels = {f"c{row}": {"k": 10, "threshold": 60, "top": 20} for row in range(40)}
+    readings = WORKLOADS["4 modes"](np.random.default_rng(0), 3000, 12)[2][:6]
+    site = random_site(tmp_path, "strip", 3000, degree=14, channels=channels, readings=readings)
+    assert coverage(site, played(site).decisions[2:]) >= 0.99
+
+
+@known_issue("on poor links hundreds drop out for a round, with no fault")
+def test_no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey(tmp_path):
+    site = bridge(tmp_path, 6000, 22)
+    decisions = played(site, *wrong_survey(site), rounds=4).decisions
+    assert max(len(unreached(each)) for each in decisions[1:]) <= site.sensors // 100
+
+
+@known_issue("on poor links some of a dead relay's subtree drop out")
+def test_relays_that_die_on_a_wrong_survey_cost_only_their_own_readings(tmp_path):
+    site = bridge(tmp_path, 2000, 22)
+    relays, events = sorted(routes_of(site)[site.sensors].children)[:6], wrong_survey(site)
+    for place, relay in enumerate(relays):
+        events += power(site, [relay], 8 + 2 * place, 1, "off")
+    assert all(unreached(each) <= {*relays} for each in played(site, *events, rounds=16).decisions[8:])
+
+
+@known_issue("the firmware keeps revision 0's timing")
+def test_a_revision_of_burst_slots_reaches_the_firmware(tmp_path):
+    """With 500 from the start, this site loses five readings in all."""
+    random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=2)
+    edit_site(tmp_path, tmp_path / "revisions/2", toml={"burst_slots = 2": "burst_slots = 500"})
+    site = load_site(tmp_path)
+    assert coverage(site, play(site).decisions[12:]) >= 0.99
+
+
+@known_issue("a relay or link goes before any letter can warn those behind it")
+@pytest.mark.parametrize("kind", ["retire_sensors", "new_survey"])
+def test_a_revision_that_takes_links_away_costs_no_sensor_that_it_does_not_touch(tmp_path, kind):
+    scenario, _, decisions = revised(tmp_path, kind, seed=2)
+    assert all(unreached(each) <= touched(scenario) for each in decisions)
