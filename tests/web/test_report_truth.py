@@ -89,6 +89,37 @@ def test_a_download_with_another_interval_hides_no_gap_before_it(cluster, interv
     )
 
 
+def test_a_period_that_begins_within_a_slower_downloads_last_record_has_no_gap(cluster):
+    text = play(cluster, [*range(0, 300, 60), *range(300, 350, 10)], 10, "2027-03-02T12:40")
+    assert "Availability 100%" in text and "The record begins later" not in text
+
+
+def test_one_that_begins_in_a_standstill_after_it_has(cluster):
+    assert "1 gap, 50 min in all" in play(cluster, [0, 60, 120, 300, 310, 320], 10, "2027-03-02T12:40")
+
+
+@pytest.mark.parametrize(("blind_minute", "gaps"), [(120, "1 gap, 60 min in all"), (302, "0 gaps")])
+def test_whether_a_loss_lasted_goes_by_its_own_downloads_interval(cluster, blind_minute, gaps):
+    for minute in *range(0, 300, 60), *range(300, 305):
+        save_from(cluster, minute, 1, no_reading=[(20, 40)] * (minute == blind_minute))
+    assert gaps in play(cluster, [], 1)
+
+
+@known_issue("the log holds no intervals, so two equal outages look like a slower download")
+def test_equal_outages_around_a_download_of_one_record_are_gaps(cluster):
+    assert "2 gaps" in play(cluster, [0, 60, 120, 600, 1080, 1140, 1200], 60)
+
+
+def test_alarms_from_before_the_logs_time_went_back_count_by_their_rounds(cluster):
+    save_from(cluster, 600, 3, outliers=[10, 20])
+    save_from(cluster, 602, 12, outliers=[10])
+    save_from(cluster, 0, 8, outliers=[10])
+    for end in None, "2027-03-02T08:33":
+        text = words(cluster, "2027-03-02T08:31", end)
+        assert "The gravest is S10" in text
+    assert "S20" not in text
+
+
 def test_a_period_inside_an_outage_was_not_monitored(cluster):
     save_from(cluster, 0, 10, outliers=[3])
     save_from(cluster, 120, 10)

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
+from math import inf
 from typing import NamedTuple
 
 from oddspan.api.models import Alarm, Event, Place, Round
@@ -108,9 +109,17 @@ def cases(events: Iterable[Event], rounds: range, start_s: float) -> list[Case]:
     return sorted(found, key=_gravity)
 
 
+def acted_s(event: Event, stop: int) -> float:
+    """The time of an action that came just before round `stop` was saved, and otherwise minus infinity.
+
+    Only these go by their times, as one in a standstill comes long after its round. All other events go by
+    their rounds, since the log's times may have gone back.
+    """
+    return seconds(event.time) if event.action and event.round >= stop - 2 else -inf
+
+
 def _lies_in(event: Event, rounds: range, start_s: float) -> bool:
-    """An action in a standstill comes long after its round."""
-    return event.round >= rounds.start or seconds(event.time) >= start_s
+    return event.round >= rounds.start or acted_s(event, rounds.start) >= start_s
 
 
 def _gravity(case: Case) -> tuple[int | str, ...]:

@@ -1,6 +1,5 @@
 """Which sensors a period's exact rounds lacked, and when they were so many that a part was blind."""
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
@@ -8,6 +7,7 @@ from itertools import groupby, starmap
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from oddspan.api.models import Layout, Place, Revision, Round
 from oddspan.site.model import ranges_of
@@ -22,6 +22,8 @@ _STRETCH: Final = 100
 _LASTING_ROUNDS: Final = 3
 _LASTING_S: Final = 90
 """A sensor that is back sooner than either has only met a poor link."""
+_BRIEF_S: Final = 60
+"""A loss of fewer rounds that is over so soon cannot have lasted, whatever their intervals."""
 _UNKNOWN: Final = None
 """The channel of a sensor that the layout lacks, as that is a sample, or as an earlier version kept none."""
 
@@ -95,9 +97,7 @@ class _Lost:
 class Losses:
     """It takes a period's rounds in order, and is then closed."""
 
-    def __init__(
-        self, revisions: Iterable[Revision], layout: Callable[[int], Layout | None], interval_s: float
-    ) -> None:
+    def __init__(self, revisions: Iterable[Revision], layout: Callable[[int], Layout | None]) -> None:
         by_number = {each.revision: each for each in revisions}
         self.roster: Callable[[int], Roster] = lru_cache(1)(lambda n: Roster(by_number[n], layout(n)))
         self.missed = Counter[str]()
@@ -106,18 +106,19 @@ class Losses:
         """By revision, the channels that can never be judged."""
         self.last_heard: Round | None = None
         """The last round that was not refused."""
-        self._lasting = min(_LASTING_ROUNDS, math.ceil(_LASTING_S / interval_s))
         self._exact = 0
         self._due = Counter[str]()
         self._revision = self._credited = 0
         self._revisions: dict[int, int] = {}
         """Of each exact round."""
-        self._open: dict[str, tuple[int, int]] = {}
-        """By sensor, the round since which it is missing, and how many exact ones came before."""
-        self._lasted: dict[range, list[str]] = defaultdict(list)
+        self._open: dict[str, tuple[int, float]] = {}
+        """By sensor, how many exact rounds came before it went missing, and the time at which it did."""
+        self._ended: dict[range, list[str]] = defaultdict(list)
+        """The losses that may have lasted, by their places among the exact rounds."""
+        self._lasted: dict[range, list[str]] = {}
         self._blind: dict[int, _Blind] = {}
 
-    def take(self, round: Round) -> None:
+    def take(self, round: Round, time_s: float) -> None:
         self.last_heard = self.last_heard if round.status == "refused" else round
         if round.status not in ("complete", "partial"):
             return
@@ -127,16 +128,24 @@ class Losses:
         roster, missing = self.roster(round.revision), dict.fromkeys([*round.unreached, *round.no_reading])
         too_few = {name for name, verdict in round.channels.items() if verdict.too_few}
         self.small[round.revision] |= too_few & roster.small if missing else too_few
-        self._end(self._open.keys() - missing, round.round)
-        self._open |= dict.fromkeys(missing.keys() - self._open, (round.round, self._exact))
+        for name in self._open.keys() - missing:
+            first, since_s = self._open.pop(name)
+            if self._exact - first >= _LASTING_ROUNDS or not 0 <= time_s - since_s <= _BRIEF_S:
+                self._ended[range(first, self._exact)].append(name)
+        self._open |= dict.fromkeys(missing.keys() - self._open, (self._exact, time_s))
         self.missed.update(missing.keys())
         self._revisions[round.round] = round.revision
         self._exact += 1
 
-    def close(self) -> None:
+    def close(self, intervals_s: NDArray[np.float64]) -> None:
+        """It is given each exact round's own interval."""
         self._credit()
-        self._lasting = min(self._lasting, self._exact)
-        self._end(list(self._open), max(self._revisions, default=0) + 1)
+        for name, (first, _) in self._open.items():
+            self._ended[range(first, self._exact)].append(name)
+        numbers = [*self._revisions, max(self._revisions, default=0) + 1]
+        for places, names in self._ended.items():
+            if len(places) >= min(_LASTING_ROUNDS, self._exact) or intervals_s[places].sum() >= _LASTING_S:
+                self._lasted[range(numbers[places.start], numbers[places.stop])] = names
         went, came = defaultdict[int, list[str]](list), defaultdict[int, list[str]](list)
         for rounds, names in self._lasted.items():
             went[rounds.start] += names
@@ -181,9 +190,3 @@ class Losses:
         if rounds := self._exact - self._credited:
             self._due.update(dict.fromkeys(self.roster(self._revision).places, rounds))
         self._credited = self._exact
-
-    def _end(self, names: Iterable[str], stop: int) -> None:
-        for name in names:
-            first, exact_before = self._open.pop(name)
-            if self._exact - exact_before >= self._lasting:
-                self._lasted[range(first, stop)].append(name)

@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 from oddspan.api.models import ChannelInfo, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
-from oddspan.report.cases import Case, cases, wanting, works_in
+from oddspan.report.cases import Case, acted_s, cases, wanting, works_in
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
-from oddspan.report.service import Period, Service, intervals_s, seconds, usual_interval_s
+from oddspan.report.service import Period, Service, followed_after_s, intervals_s, seconds, usual_interval_s
 from oddspan.results import Results, When, moment
 
 MOST_TRENDS: Final = 20
@@ -71,17 +71,18 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         for side in (range(near.start, judged.start), range(judged.stop, near.stop))
     )
 
-    def intervals(times_s: list[float]) -> NDArray[np.float64]:
+    def intervals(times_s: list[float]) -> tuple[float, NDArray[np.float64]]:
         around_s = intervals_s([*before_s, *times_s, *after_s], usual_s, overview, status)
-        return around_s[len(before_s) :][: len(times_s)]
+        lead_s = followed_after_s(times_s[0] - before_s[-1], around_s[len(before_s) - 1]) if before_s else 0
+        return lead_s, around_s[len(before_s) :][: len(times_s)]
 
     revisions = results.revisions(judged)
-    losses = Losses(revisions, results.layout, usual_s)
+    losses = Losses(revisions, results.layout)
     service = Service.of(results.rounds(selected), losses, intervals, period)
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
-    # An action in a standstill follows the last round, and may yet lie after the period.
-    events = [e for e in results.events(range(rounds.stop)) if until_s is None or seconds(e.time) <= until_s]
+    earlier = results.events(range(rounds.stop))
+    events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
     found = cases(events, rounds, service.start_s)
     if shared := [case for case in found if not (case.cleared or case.worst.reading)]:
         now = results.alarms() if rounds.stop == whole.stop else ()

@@ -112,6 +112,11 @@ def intervals_s(
     return np.where(latest < 0, usual_s, np.maximum(steps_s[latest], site.round_seconds))
 
 
+def followed_after_s(step_s: float, interval_s: float) -> float:
+    """The step from a round with this interval to the next, or 0 if a standstill lies between them."""
+    return step_s if step_s <= _STANDSTILL * interval_s else 0
+
+
 @dataclass
 class Service:
     axis: Axis
@@ -133,18 +138,21 @@ class Service:
         cls,
         rounds: Iterable[Round],
         losses: Losses,
-        intervals: Callable[[list[float]], NDArray[np.float64]],
+        intervals: Callable[[list[float]], tuple[float, NDArray[np.float64]]],
         period: Period,
     ) -> "Service":
-        """`losses` is filled on the way. `intervals` gives those of the rounds with these times."""
+        """`losses` is filled on the way.
+
+        `intervals` gives how long the round before them stood, and those of the rounds with these times.
+        """
         tallies = []
         for each in rounds:
             tallies.append(_tally(each))
-            losses.take(each)
-        losses.close()
+            losses.take(each, tallies[-1].time_s)
         times_s = [each.time_s for each in tallies]
-        own_s = intervals(times_s or [period.before_s])
-        first_s, usual_s = float(own_s[0]), float(own_s[-1])
+        lead_s, own_s = intervals(times_s or [period.before_s])
+        losses.close(own_s[[at for at, each in enumerate(tallies) if each.exact]])
+        first_s, usual_s = max(float(own_s[0]), lead_s if tallies else 0), float(own_s[-1])
         axis = Axis(times_s, np.roll(own_s, 1))
         starts_s = axis.places_s
         followed = np.diff(starts_s, append=np.inf) <= _STANDSTILL * own_s
