@@ -9,6 +9,7 @@
 | 3,000 sensors with 500 neighbours each | The median sensor spends 8,068 µC a round, where three years allow 2,283. With 1,500 sensors it stays below that |
 | 800 sensors with hubs, on two gateways | 48% of raw |
 | 40 channels on a strip of 3,000 | Coverage 0.90, with no fault |
+| A disc of 24,000 sensors | A quarter are unreached in round 27, and a seventh still in round 39, with no fault |
 | The bridge with a wrong survey | 160 of 6,000 unreached in round 2, with no fault. On 2,000, dead relays cost up to 5 others a round |
 | `burst_slots` revised from 2 to 500 | Coverage 0.27, ten rounds later. With 500 from the start, five readings are lost in 24 rounds |
 | Retiring sensors, and a new survey | Untouched sensors lose the first round in 8 and 6 of 12 seeds, up to 58 of them |
@@ -20,5 +21,4 @@ cluster's faults too.
 
 **Cause and fix.** No cause was traced and no fix was tried here. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
 
-**Test.** `tests/mesh/test_costly_sites.py` and `tests/mesh/planned/test_rough.py`, all expected to fail. The losses with 24,000 sensors on one gateway
-have none, as they take minutes to show: `python -m benchmarks.unlike_sites "24,000 sensors, disc"`.
+**Test.** `tests/mesh/test_costly_sites.py` and `tests/mesh/planned/test_rough.py`, all expected to fail.

@@ -64,3 +64,11 @@ def test_a_revision_of_burst_slots_reaches_the_firmware(tmp_path):
 def test_a_revision_that_takes_links_away_costs_no_sensor_that_it_does_not_touch(tmp_path, kind):
     scenario, _, decisions = revised(tmp_path, kind, seed=2)
     assert all(unreached(each) <= touched(scenario) for each in decisions)
+
+
+@known_issue("from round 27 on, a quarter of the sensors are out with no fault")
+def test_24_000_sensors_on_one_gateway_lose_under_one_reading_in_a_hundred(tmp_path):
+    readings = WORKLOADS["4 modes"](np.random.default_rng(201), 24_000, 40)[2]
+    channels = {"c0": {"k": 10, "threshold": 60, "top": 20}}
+    site = random_site(tmp_path, "disc", 24_000, seed=201, degree=20, readings=readings, channels=channels)
+    assert len(unreached(play(site, seed=201, rounds=28).decisions[-1])) <= site.sensors // 100
