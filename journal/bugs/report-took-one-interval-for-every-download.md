@@ -13,7 +13,6 @@ of the one before.
 
 **Still open.** If the present interval is `round_seconds` or less, or the source lacks the readings, the rounds of a
 slower download can show as standstills. Taking every repeated step of over 120 s for an interval would hide the outages
-of `test_repeated_outages_are_not_taken_for_the_interval`. The other way round, two equal outages around a download of one record
-have the times of a slower download, and show as no gap. A whole fix needs the interval in the log.
+of `test_repeated_outages_are_not_taken_for_the_interval`. A whole fix needs the interval in the log.
 
-**Test.** `tests/web/test_report_truth.py`, the two tests with `download` in their names. The open cases are marked `known_issue` there.
+**Test.** `tests/web/test_report_truth.py`, the two tests with `download` in their names. The open case is a `known_issue` there.

@@ -105,9 +105,11 @@ def test_whether_a_loss_lasted_goes_by_its_own_downloads_interval(cluster, blind
     assert gaps in play(cluster, [], 1)
 
 
-@known_issue("the log holds no intervals, so two equal outages look like a slower download")
-def test_equal_outages_around_a_download_of_one_record_are_gaps(cluster):
-    assert "2 gaps" in play(cluster, [0, 60, 120, 600, 1080, 1140, 1200], 60)
+def test_a_standstill_as_long_as_the_next_downloads_interval_is_a_gap(cluster):
+    """A download begins with a refused round, in which the nodes start."""
+    for minute in 0, 10, 20, 80:
+        save_from(cluster, minute, 1, status="refused" if minute == 80 else None)
+    assert "1 gap, 110 min in all" in play(cluster, [140, 200, 260], 60)
 
 
 def test_alarms_from_before_the_logs_time_went_back_count_by_their_rounds(cluster):

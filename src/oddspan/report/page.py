@@ -16,7 +16,15 @@ from oddspan.errors import UserError
 from oddspan.report.cases import Case, acted_s, cases, wanting, works_in
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
-from oddspan.report.service import Period, Service, followed_after_s, intervals_s, seconds, usual_interval_s
+from oddspan.report.service import (
+    Beat,
+    Period,
+    Service,
+    followed_after_s,
+    intervals_s,
+    seconds,
+    usual_interval_s,
+)
 from oddspan.results import Results, When, moment
 
 MOST_TRENDS: Final = 20
@@ -62,19 +70,19 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         since_s if rounds.start > 0 else None,
         until_s if present or rounds.stop < whole.stop else None,
         present,
-        seconds(last.time),
+        Beat.of(last),
     )
     near = whole[max(0, judged.start - _PACING_ROUNDS) : judged.stop + _PACING_ROUNDS]
     usual_s = usual_interval_s(results.rounds(near[:_MOST_PACING_ROUNDS]), overview, status)
-    before_s, after_s = (
-        [seconds(each.time) for each in results.rounds(side)] if side else []
+    before, after = (
+        list(map(Beat.of, results.rounds(side))) if side else []
         for side in (range(near.start, judged.start), range(judged.stop, near.stop))
     )
 
-    def intervals(times_s: list[float]) -> tuple[float, NDArray[np.float64]]:
-        around_s = intervals_s([*before_s, *times_s, *after_s], usual_s, overview, status)
-        lead_s = followed_after_s(times_s[0] - before_s[-1], around_s[len(before_s) - 1]) if before_s else 0
-        return lead_s, around_s[len(before_s) :][: len(times_s)]
+    def intervals(own: list[Beat]) -> tuple[float, NDArray[np.float64]]:
+        around_s, at = intervals_s([*before, *own, *after], usual_s, overview, status), len(before)
+        lead_s = followed_after_s(own[0].time_s - before[-1].time_s, around_s[at - 1]) if before else 0
+        return lead_s, around_s[at:][: len(own)]
 
     revisions = results.revisions(judged)
     losses = Losses(revisions, results.layout)

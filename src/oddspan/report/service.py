@@ -46,6 +46,17 @@ class Slice(NamedTuple):
     coverage: float
 
 
+class Beat(NamedTuple):
+    """What tells a round's interval."""
+
+    time_s: float
+    refused: bool
+
+    @classmethod
+    def of(cls, round: Round) -> "Beat":
+        return cls(seconds(round.time), round.status == "refused")
+
+
 class Period(NamedTuple):
     """How far the period reaches beyond its rounds, where the time there is known to have had none."""
 
@@ -53,8 +64,8 @@ class Period(NamedTuple):
     until_s: float | None = None
     present: Status | None = None
     """The station's, if the last round is its newest."""
-    before_s: float = 0
-    """The time of the round before it, for a period that has none of its own."""
+    before: Beat = Beat(0, False)
+    """The round before it, for a period that has none of its own."""
 
 
 class _Tally(NamedTuple):
@@ -93,20 +104,24 @@ def usual_interval_s(rounds: Iterable[Round], site: Overview, status: Status | N
 
 
 def intervals_s(
-    times_s: Sequence[float], usual_s: float, site: Overview, status: Status | None
+    beats: Sequence[Beat], usual_s: float, site: Overview, status: Status | None
 ) -> NDArray[np.float64]:
     """Each round's own, as a logger's earlier downloads may have had other intervals than the site has now.
 
     The rounds of one download are exactly one step apart, even in an outage. So a step that repeats is an
     interval, and holds until another does. Unless the site's records are slow, a long one may instead be
-    a run of outages, and counts as that.
+    a run of outages, and counts as that. A later download begins with a refused round, so the step into one
+    starts no run.
     """
     if status and status.now:
-        return np.full(len(times_s), usual_s)
+        return np.full(len(beats), usual_s)
     slow = (site.interval_seconds or 0) > site.round_seconds
+    times_s, refused = map(np.array, zip(*beats, strict=True))
     steps_s = np.diff(times_s, append=times_s[-1] + usual_s).round(3)
     same = steps_s[1:] == steps_s[:-1]
-    repeats = (np.append(False, same) | np.append(same, False)) & (steps_s > 0)
+    repeats = (np.append(False, same) | np.append(same & (refused[:-1] | ~refused[1:]), False)) & (
+        steps_s > 0
+    )
     shown = repeats & (slow | (steps_s <= usual_s))
     latest = np.maximum.accumulate(np.where(shown, np.arange(len(steps_s)), -1))
     return np.where(latest < 0, usual_s, np.maximum(steps_s[latest], site.round_seconds))
@@ -138,19 +153,20 @@ class Service:
         cls,
         rounds: Iterable[Round],
         losses: Losses,
-        intervals: Callable[[list[float]], tuple[float, NDArray[np.float64]]],
+        intervals: Callable[[list[Beat]], tuple[float, NDArray[np.float64]]],
         period: Period,
     ) -> "Service":
         """`losses` is filled on the way.
 
-        `intervals` gives how long the round before them stood, and those of the rounds with these times.
+        `intervals` gives how long the round before them stood, and these rounds' own.
         """
         tallies = []
         for each in rounds:
             tallies.append(_tally(each))
             losses.take(each, tallies[-1].time_s)
         times_s = [each.time_s for each in tallies]
-        lead_s, own_s = intervals(times_s or [period.before_s])
+        beats = [Beat(each.time_s, each.status == "refused") for each in tallies]
+        lead_s, own_s = intervals(beats or [period.before])
         losses.close(own_s[[at for at, each in enumerate(tallies) if each.exact]])
         first_s, usual_s = max(float(own_s[0]), lead_s if tallies else 0), float(own_s[-1])
         axis = Axis(times_s, np.roll(own_s, 1))
@@ -162,7 +178,7 @@ class Service:
             start_s, end_s = _reach(period, float(starts_s[0]), last_s, first_s, usual_s)
             end_s = float(ends_s[-1]) + (end_s - last_s)
         else:
-            due_s = period.before_s + usual_s
+            due_s = period.before.time_s + usual_s
             start_s, end_s = _reach(period, due_s, due_s, first_s, usual_s)
             start_s = max(start_s, period.since_s or start_s)
 
