@@ -119,9 +119,8 @@ def intervals_s(
     times_s, refused = map(np.array, zip(*beats, strict=True))
     steps_s = np.diff(times_s, append=times_s[-1] + usual_s).round(3)
     same = steps_s[1:] == steps_s[:-1]
-    repeats = (np.append(False, same) | np.append(same & (refused[:-1] | ~refused[1:]), False)) & (
-        steps_s > 0
-    )
+    starts = same & (refused[:-1] | ~refused[1:])
+    repeats = (np.append(False, same) | np.append(starts, False)) & (steps_s > 0)
     shown = repeats & (slow | (steps_s <= usual_s))
     latest = np.maximum.accumulate(np.where(shown, np.arange(len(steps_s)), -1))
     return np.where(latest < 0, usual_s, np.maximum(steps_s[latest], site.round_seconds))
