@@ -182,7 +182,7 @@ class FakeBackend:
         self.log, self.name = log, name
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
-        self.rounds_read, self.stalls = 0, {}
+        self.rounds_read, self.doubted, self.stalls = 0, 0, {}
 
     @property
     def site(self):
@@ -234,6 +234,9 @@ class FakeBackend:
 
     def notes(self, first, limit):
         return self.log.notes[first : first + limit]
+
+    def first_unsaved(self):
+        return self.doubted
 
     async def pending(self, limit, first=0):
         return [decision for decision in self.log.pending if decision.round >= first][:limit]

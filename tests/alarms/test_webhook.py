@@ -151,6 +151,17 @@ def test_a_station_that_lacks_a_revision_does_not_tell_that_the_site_is_unreache
         assert [each["kind"] for each in told] == kinds
 
 
+def test_of_rounds_that_may_be_saved_none_is_listed_and_only_verdicts_raise_alarms(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.backends[0].doubted = 15
+        cluster.pending += [refused(number, "no gateway", 40, 2) for number in range(12)]
+        cluster.pending += [decide(cluster.site, number, [4]) for number in range(12, 16)]
+        cluster.saving = False
+        told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
+        assert [(each["kind"], each["round"]) for each in told] == [("outlier", 14)]
+        assert [each["round"] for each in get(f"{cluster.urls[0]}/api/pending")] == [15]
+
+
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_displacing_saved_ones(
     tmp_path, hook, impatient, restarted

@@ -4,7 +4,6 @@ import asyncio
 import shutil
 import time
 
-from harness.known import known_issue
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
@@ -49,7 +48,6 @@ def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_p
     assert_exact(edited, rounds, revision=1)
 
 
-@known_issue("it lists its pending rounds before it has caught up")
 def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
     site = random_site(tmp_path / "site", "star", 10, rounds=3000)
     _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
@@ -69,6 +67,13 @@ def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
     until(lambda: processes.status(url).get("pending"))
     answer = processes.http.get(f"{url}/api/pending")
     assert answer.status_code == 503 or all(each["round"] >= served for each in answer.json())
+
+    def verdicts():
+        rounds = processes.http.get(f"{url}/api/pending").raise_for_status().json()
+        assert all(each["round"] >= served for each in rounds)
+        return [each for each in rounds if each["status"] == "complete"]
+
+    until(verdicts)
 
 
 def test_a_wired_gateway_lends_a_revision_that_it_has_from_another_station(tmp_path, processes):

@@ -55,6 +55,33 @@ def answer(gateway, round, slot=300):
     return Answer(gateway, round, slot, [], [], [], [], [], 0, 0)
 
 
+def test_no_round_is_new_that_had_begun_before_the_desk_was_made(desk):
+    assert desk.first_new > 100
+    tell(desk, 0, 0, 7 * ROUND - 5)
+    assert tell(desk, 1, 0, 7 * ROUND + 5)[1][0].round == 0 and desk.first_new == 8
+    desk.peer_down(1)
+    tell(desk, 0, 60, 9 * ROUND)
+    tell(desk, 1, 90, 12 * ROUND)
+    assert desk.first_new == 8
+
+
+@pytest.mark.parametrize(("slot", "first_new"), [(4 * ROUND + 5, 3), (9 * ROUND + 5, 10)])
+def test_a_host_that_is_first_heard_late_makes_rounds_old_only_if_it_is_far_ahead(desk, slot, first_new):
+    tell(desk, 0, 0, 2 * ROUND + 5)
+    tell(desk, 0, 60, 4 * ROUND - 5)
+    tell(desk, 1, 60, slot)
+    assert desk.first_new == first_new
+
+
+def test_no_round_on_the_disk_is_new_though_the_hosts_have_forgotten_their_clocks(desk):
+    desk.lead(0, 20)
+    for host in 0, 1:
+        tell(desk, host, 0, 0, running=False)
+    connect(desk, 20 * ROUND)
+    connect(desk, 21 * ROUND)
+    assert desk.first_new == 20
+
+
 def test_round_zero_starts_for_all_hosts_at_once(desk):
     assert tell(desk, 0, 0, 0, running=False)[0][0].clock is None
     replies, _ = tell(desk, 1, GATHER_S - 1, 0, running=False)

@@ -116,9 +116,10 @@ def _rises(
     shelves: dict[str, Shelf],
     decisions: Sequence[Decision],
 ) -> list[Change]:
-    changes, sites = [], backend.history().sites
+    changes, sites, first = [], backend.history().sites, backend.first_unsaved()
     for decision in decisions:
-        if decision.reason == LACKS_REVISION:  # The stations that have it are most likely judging this round.
+        # Other stations have most likely judged these. A verdict is true even on an old disk, so it counts.
+        if decision.reason == LACKS_REVISION or (decision.status == "refused" and decision.round < first):
             tracker.rounds = decision.round + 1
             continue
         step = tracker.take(decision, site := sites[decision.revision])

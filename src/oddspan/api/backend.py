@@ -70,6 +70,9 @@ class Backend(Protocol):
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
 
+    def first_unsaved(self) -> int:
+        """Pending rounds before it may be saved, in a part of the log that this station's disk has lost."""
+
     async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
         """The oldest `limit` rounds from `first` on that are decided but not saved."""
 

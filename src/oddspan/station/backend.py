@@ -128,6 +128,9 @@ class StationBackend:
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         return self._replica_node.reader.notes(first, limit)
 
+    def first_unsaved(self) -> int:
+        return 0 if self._pair.caught_up else self._desk.desk.first_new
+
     async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
         status = self._replica_node.status
         if not status.pending:

@@ -68,6 +68,8 @@ class Desk(ABC, Generic[Report, Reply]):
         """Whether the log has a pair, by all that this station knows."""
         self.rewinds = 0
         """How often its clock has gone back."""
+        self.first_new = ENDLESS_ROUNDS
+        """Earlier rounds may have been saved before this desk was made. Any thread may read it."""
         settings = settings_for(site, cluster.protocol)
         self._cluster = cluster
         self._history = History.played(site) if cluster.lockstep else History.begin(site)
@@ -219,6 +221,9 @@ class ClockDesk(Desk[Report, Reply]):
         self._unsure = False
         self._ran_s = -math.inf
         """When a running peer last reported."""
+        self._met: set[int] = set()
+        self._missed = 0
+        """How many rounds the peers had begun when it first heard them."""
 
     @property
     def standstill(self) -> str | None:
@@ -306,7 +311,18 @@ class ClockDesk(Desk[Report, Reply]):
         passed = max(self.era.age_s, 0) * speed * SLOTS_PER_SECOND
         return slot <= known + passed + SLACK_ROUNDS * self._round_slots
 
+    def _meet(self, peer: int, report: Report) -> None:
+        """Once it is judging, a further peer on the same clock shows no round that it has missed."""
+        self._met.add(peer)
+        begun = -(-report.slot // self._round_slots)
+        if self.first_new == ENDLESS_ROUNDS:
+            self._missed = max(self._missed, begun)
+        elif report.slot > self._latest + self._round_slots:
+            self.first_new = max(self.first_new, begun)
+
     def _receive(self, peer: int, report: Report, now_s: float) -> None:
+        if peer not in self._met:
+            self._meet(peer, report)
         if self._stands_in:
             self._loan.hear(peer, report, now_s)
             self._follow_loan()
@@ -400,6 +416,8 @@ class ClockDesk(Desk[Report, Reply]):
         words, decisions = self._conductor.drain() if self._gathered(now_s) else ([], [])
         if decisions := [*map(self._vouched, decisions)]:
             self._next_round = max(self._next_round, decisions[-1].round + 1)
+            if self.first_new == ENDLESS_ROUNDS:
+                self.first_new = max(self._missed, decisions[0].round)
         return self._replies(words, self._reply(bool(decisions), now_s)), decisions
 
     @abstractmethod

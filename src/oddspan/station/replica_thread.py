@@ -43,6 +43,8 @@ class ReplicaThread(Worker):
         self.handler = Handler(Message, self._receive)
         self.subscribers: list[Callable[[], None]] = [self._log_standing]
         """Called on the event loop after the replica node's status has changed."""
+        self.caught_up = False
+        """Since its start. Until then its disk may be an old one."""
         self._logged = ""
 
     def _receive(self, peer: str, message: Message) -> None:
@@ -56,6 +58,7 @@ class ReplicaThread(Worker):
         rewritten = store.rewritten and status.serving and not status.damage
         if rewritten or (store.exchanged and status.identity and not status.stalled):
             raise LogExchanged(store.rewritten)
+        self.caught_up |= status.serving
         changed = status != before
         return partial(self._announce, sends, changed) if sends or changed else None
 

@@ -97,8 +97,12 @@ async def stream(
 
 @router.get("/pending", response_model=list[PendingRound])
 async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
-    """The oldest rounds that are decided but not saved. They may still change."""
-    decisions = await station.backend.pending(min(limit, MAX_PAGE)) if limit else []
+    """The oldest rounds that are decided but not saved. They may still change.
+
+    Until a station has caught up, it lists only those that began after its start.
+    """
+    first = station.backend.first_unsaved()
+    decisions = await station.backend.pending(min(limit, MAX_PAGE), first) if limit else []
 
     def render() -> list[bytes]:
         bodies: list[bytes] = []

@@ -84,7 +84,11 @@ function pendingList({ pending, status }) {
   return [
     note("Decided but not saved: these may still change. Their alarms are listed as unsaved."),
     status?.pending > pending.length &&
-      note(`These are the oldest ${count(pending.length)} of ${count(status.pending)}.`),
+      note(
+        status.serving
+          ? `These are the oldest ${count(pending.length)} of ${count(status.pending)}.`
+          : `These are ${count(pending.length)} of ${count(status.pending)}. Some may be saved elsewhere.`,
+      ),
     pending.toReversed().map(line),
   ];
 }
