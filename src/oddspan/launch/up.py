@@ -14,7 +14,7 @@ from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.ports import Ports
-from oddspan.launch.resume import first_record, first_round
+from oddspan.launch.resume import first_round
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
@@ -22,6 +22,7 @@ from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
 from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
+from oddspan.station.placing import first_record
 
 USUAL_PORT: Final = 8400
 PATIENCE_S: Final = 10.0
