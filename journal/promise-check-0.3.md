@@ -5,7 +5,7 @@ of pending rounds, times, partitions, a restore from a backup, and revisions tha
 
 **No saved round was wrong or lost, and no confirmed action was lost.** Three bugs showed:
 
-- Open: a station on an old disk [lists saved rounds as pending](bugs/old-disk-lists-saved-rounds-as-pending-open.md) before it has caught up.
+- Fixed: a station on an old disk [listed saved rounds as pending](bugs/old-disk-listed-saved-rounds-as-pending.md) before it had caught up.
 - Fixed: a new `zero` that made a sensor read like others in alarm raised an alarm for it.
 - Fixed: a sensor that was retired and then added again could not be pinned until that revision was in force.
 

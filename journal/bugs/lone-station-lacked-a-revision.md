@@ -30,3 +30,7 @@ Still open: until they are saved, those rounds show as `refused` and raise no al
 ## Attempts that failed
 
 None. Holding the verdicts in memory was weighed: a restart would lose them, and a leader could refuse their rounds first.
+
+Showing the verdict while it is pending was weighed too, and not built. The station sees the same disk and the same reports whether it has missed
+the revision or a restore has lost it. In the second case the round must be saved as `refused`, which breaks the promise that an exact pending round is never
+saved as anything worse. Its alarms alone could go ahead, but they need the borrowed sites, which no store or page has.

@@ -148,10 +148,8 @@ class Placing:
             bool(self._ready) and time.monotonic() - self._ready_s > GATHER_S
         )
         if not self._final and (seen := (self._node.status, gathered)) != self._seen:
-            try:
+            with suppress(StoreError):  # A store that cannot be read must not stop the judging.
                 self._found, self._seen = self._find(history, gathered), seen
-            except StoreError:
-                pass  # A store that cannot be read must not stop the judging.
         return self._found
 
     def _find(self, history: History, gathered: bool) -> int | None:
