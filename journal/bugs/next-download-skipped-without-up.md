@@ -1,6 +1,6 @@
 # Processes that were started by hand skipped records of a next download
 
-**Found by.** A model fixing [the same loss in `up`](up-ignored-edits.md).
+**Found by.** A model, after [the same loss in `up`](up-ignored-edits.md) was fixed.
 
 **How it showed.** Stations and hosts were started by their own commands on a logger's next download. They skipped as many of its
 records as the log had rounds, and said nothing.
