@@ -183,6 +183,7 @@ class FakeBackend:
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
         self.rounds_read, self.doubted, self.stalls = 0, 0, {}
+        self.lent = {}
 
     @property
     def site(self):
@@ -234,6 +235,9 @@ class FakeBackend:
 
     def notes(self, first, limit):
         return self.log.notes[first : first + limit]
+
+    def borrowed(self, seal):
+        return self.lent.get(seal)
 
     def first_unsaved(self):
         return self.doubted

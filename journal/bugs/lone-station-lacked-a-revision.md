@@ -21,7 +21,10 @@ refusal, with a digest of the borrowed files. The leader saves the verdict if it
 
 The port has two more fields, and a pending round one more flag. Saved rounds are as before.
 
-Still open: until they are saved, those rounds show as `refused` and raise no alarm, as the revision may be a lost one.
+Those verdicts at first raised no alarm until they were saved. They now raise unsaved ones, as each is true under the revision that
+the gateways go by. If a restore has lost that revision, no saved alarm follows. A station that is rebuilding its alarms still passes over them.
+
+Still open: until they are saved, those rounds show as `refused`, as the revision may be a lost one.
 
 ## Test
 
@@ -33,4 +36,4 @@ None. Holding the verdicts in memory was weighed: a restart would lose them, and
 
 Showing the verdict while it is pending was weighed too, and not built. The station sees the same disk and the same reports whether it has missed
 the revision or a restore has lost it. In the second case the round must be saved as `refused`, which breaks the promise that an exact pending round is never
-saved as anything worse. Its alarms alone could go ahead, but they need the borrowed sites, which no store or page has.
+saved as anything worse.

@@ -3,15 +3,16 @@ import threading
 from contextlib import closing
 
 import pytest
+from msgspec import structs
 
-from harness.sites import with_cells
+from harness.sites import edit_site, with_cells
 from harness.web.fake import Cluster, decide, served
 from harness.web.helpers import eventually, get, http, small_site, with_sensor
 from oddspan.alarms import indexer, webhook
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Numbering, encode_note
 from oddspan.api.watch import StatusWatch
-from oddspan.log.decision import LACKS_REVISION, refused
+from oddspan.log.decision import LACKS_REVISION, Withheld, refused
 from oddspan.web import stalls
 from tests.alarms.test_index import ALARM, busy_log, post
 from tests.web.receiver import changes, handled, receiving
@@ -149,6 +150,20 @@ def test_a_station_that_lacks_a_revision_does_not_tell_that_the_site_is_unreache
         cluster.saving = False
         told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
         assert [each["kind"] for each in told] == kinds
+
+
+def test_withheld_verdicts_raise_alarms_and_so_do_those_after_their_revision_is_taken_back(tmp_path):
+    with served(site := small_site(tmp_path), tmp_path) as cluster:
+        edited = edit_site(site.folder, tmp_path / "edited", toml={"[alarms]": "[alarms]\noff_rounds = 9"})
+        files = site.files.replacing({"site.toml": edited / "site.toml"})
+        cluster.backends[0].lent[b"seal"] = cluster.history.then(cluster.history.draft(files))
+        for number in range(4):
+            held = Withheld(b"seal", structs.replace(decide(site, number, [4]), revision=1).encode())
+            cluster.pending.append(structs.replace(refused(number, LACKS_REVISION, 40, 2), withheld=held))
+        cluster.pending += [decide(site, number, [6]) for number in range(4, 8)]
+        cluster.saving = False
+        told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
+        assert [each["alarm"] for each in told] == ["outlier-4-2", "outlier-6-6"]
 
 
 def test_of_rounds_that_may_be_saved_none_is_listed_and_only_verdicts_raise_alarms(tmp_path):

@@ -48,6 +48,30 @@ def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_p
     assert_exact(edited, rounds, revision=1)
 
 
+def test_it_raises_the_alarms_of_a_revision_that_it_has_missed(tmp_path, processes):
+    site = random_site(tmp_path / "site", "star", 10)
+    rows = (f"{n},100000,100000" + ",1" * (site.sensors - 2) for n in range(3000))
+    header = ",".join(["round", *site.names[: site.sensors]])
+    (site.folder / "readings.csv").write_text("\n".join([header, *rows]))
+    edit_site(site.folder, tmp_path / "edited")
+    edit_site(site.folder, site.folder, toml={"k = 3": "k = 1"})
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    rounds_under(processes, url := cluster["c"]["url"], 0)
+    kill(cluster["c"])
+    assert oddspan("revise", tmp_path / "edited", "--to", cluster["a"]["url"], "--yes").returncode == 0
+    rounds_under(processes, cluster["a"]["url"], 1)
+    for name in "ab":
+        kill(cluster[name])
+    processes.spawn(cluster["c"]["argv"])
+    until(lambda: processes.status(url).get("pending"))
+
+    def raised():
+        answer = processes.http.get(f"{url}/api/pending/alarms")
+        return answer.status_code == 200 and answer.json()
+
+    assert [(each["kind"], each["settings"]["k"]) for each in until(raised)] == [("outlier", 3)] * 2
+
+
 def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
     site = random_site(tmp_path / "site", "star", 10, rounds=3000)
     _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)

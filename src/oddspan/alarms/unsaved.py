@@ -20,7 +20,8 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import DecodeError
-from oddspan.log.decision import LACKS_REVISION, Decision
+from oddspan.log.decision import LACKS_REVISION, Decision, dated
+from oddspan.site.history import History
 
 _BATCH: Final = 256
 RECENT_ROUNDS: Final = 1000
@@ -43,6 +44,8 @@ class UnsavedAlarms:
         self._tracker = Tracker()
         self._shelves: dict[str, Shelf] = {}
         self._raised: list[Change] = []
+        self._loan: tuple[int, bytes, Tracker] | None = None
+        """The borrowed revision that the tracker is under, its digest, and the tracker from before any."""
 
     async def raised(self) -> list[Change]:
         """In order. Empty while rounds are being saved."""
@@ -55,12 +58,32 @@ class UnsavedAlarms:
             built_on, self._saved, saved = self._saved, None, (self._watch.rounds, status.notes)
             if built_on != saved:
                 (self._tracker, self._shelves), self._raised = await self._indexer.ask(_state), []
+                self._loan = None
             while decisions := await self._backend.pending(_BATCH, self._tracker.rounds):
-                self._raised += await asyncio.to_thread(
-                    _rises, self._backend, self._views, self._tracker, self._shelves, decisions
-                )
+                self._raised += await asyncio.to_thread(self._take, decisions)
             self._saved = saved
             return list(self._raised)
+
+    def _take(self, decisions: Sequence[Decision]) -> list[Change]:
+        """A withheld verdict counts, as it is true under the revision that the gateways go by."""
+        changes, logged, first = [], self._backend.history(), self._backend.first_unsaved()
+        for decision in decisions:
+            history, views = logged, self._views
+            if (held := decision.withheld) and (borrowed := self._backend.borrowed(held.seal)):
+                history, views = borrowed, views.by(borrowed)
+                decision = Decision.decode(dated(held.body, decision.time_ms))
+            if decision.reason != LACKS_REVISION:
+                self._follow_loan(history, decision.revision, history is not logged)
+            changes += _rises(history, first, views, self._tracker, self._shelves, [decision])
+        return changes
+
+    def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:
+        """A tracker cannot go back, but borrowed revisions can be taken back."""
+        if self._loan and not (revision >= self._loan[0] and history.has(*self._loan[:2])):
+            self._tracker, self._loan = self._loan[2], None
+        if borrowed:
+            before = self._loan[2] if self._loan else deepcopy(self._tracker)
+            self._loan = revision, history.digests[revision], before
 
 
 class RecentAlarms:
@@ -86,7 +109,8 @@ class RecentAlarms:
                 decisions = await asyncio.to_thread(self._saved, tracker.rounds, rounds)
             elif not (decisions := await self._backend.pending(_BATCH, tracker.rounds)):
                 break
-            rises = await asyncio.to_thread(_rises, self._backend, self._views, tracker, {}, decisions)
+            history, first = await asyncio.to_thread(self._backend.history), self._backend.first_unsaved()
+            rises = await asyncio.to_thread(_rises, history, first, self._views, tracker, {}, decisions)
             self._raised += (each for each in rises if each.round >= self._first)
         self._tracker = tracker
         return list(self._raised)
@@ -110,16 +134,18 @@ class RecentAlarms:
 
 
 def _rises(
-    backend: Backend,
+    history: History,
+    first_unsaved: int,
     views: AlarmViews,
     tracker: Tracker,
     shelves: dict[str, Shelf],
     decisions: Sequence[Decision],
 ) -> list[Change]:
-    changes, sites, first = [], backend.history().sites, backend.first_unsaved()
+    changes, sites = [], history.sites
     for decision in decisions:
         # Other stations have most likely judged these. A verdict is true even on an old disk, so it counts.
-        if decision.reason == LACKS_REVISION or (decision.status == "refused" and decision.round < first):
+        missed = decision.status == "refused" and decision.round < first_unsaved
+        if missed or decision.reason == LACKS_REVISION:
             tracker.rounds = decision.round + 1
             continue
         step = tracker.take(decision, site := sites[decision.revision])

@@ -70,6 +70,9 @@ class Backend(Protocol):
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
 
+    def borrowed(self, seal: bytes) -> History | None:
+        """The revisions of a pending round's withheld verdict, if a gateway has lent them since the start."""
+
     def first_unsaved(self) -> int:
         """Pending rounds before it may be saved, in a part of the log that this station's disk has lost."""
 

@@ -68,6 +68,10 @@ class Views:
         """By default the latest. It may block."""
         return self.of(self._history().sites[revision])
 
+    def by(self, history: History) -> Self:
+        """For other revisions than the log's."""
+        return type(self)(history.site, self._times, lambda: history)
+
     def round(self, entry: Entry) -> bytes:
         """The JSON of a `models.Round`."""
         chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}

@@ -128,6 +128,9 @@ class StationBackend:
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         return self._replica_node.reader.notes(first, limit)
 
+    def borrowed(self, seal: bytes) -> History | None:
+        return self._desk.desk.borrowed.get(seal)
+
     def first_unsaved(self) -> int:
         return 0 if self._pair.caught_up else self._desk.desk.first_new
 

@@ -68,6 +68,8 @@ class Desk(ABC, Generic[Report, Reply]):
         """Whether the log has a pair, by all that this station knows."""
         self.rewinds = 0
         """How often its clock has gone back."""
+        self.borrowed: dict[bytes, History] = {}
+        """By seal, the revisions under which it has withheld verdicts. Any thread may read it."""
         self.first_new = ENDLESS_ROUNDS
         """Earlier rounds may have been saved before this desk was made. Any thread may read it."""
         settings = settings_for(site, cluster.protocol)
@@ -274,6 +276,7 @@ class ClockDesk(Desk[Report, Reply]):
         if self._seal[0] != key:
             borrowed = self._history.revisions[site.revision + 1 : revision + 1]
             self._seal = key, seal_of(notes_of(each)[-1][1] for each in borrowed)
+            self.borrowed[self._seal[1]] = self._history
         return structs.replace(
             refused(decision.round, LACKS_REVISION, 0, len(site.channels), decision.decided_slot),
             unreached=site.roster,
