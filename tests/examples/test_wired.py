@@ -1,8 +1,10 @@
 """The example gateway and real stations, with no simulator and no readings in the site."""
 
 import asyncio
+import os
 import runpy
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -263,3 +265,24 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch):
     monkeypatch.setitem(example["serve"].__globals__, "threading", SimpleNamespace(Thread=arrive))
     asyncio.run(example["serve"](Waited()))
     assert told == [{"H2": 2.0}]
+
+
+def test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one():
+    script = (
+        "import runpy, sys; arrived = {}\n"
+        "read_input = runpy.run_path(sys.argv[1])['read_input']\n"
+        "class Port:\n"
+        "    @property\n"
+        "    def sensors(self): print(flush=True); return {'H1', 'H2'}\n"
+        "read_input(Port(), arrived); print(arrived['H2'][0])"
+    )
+    argv = [sys.executable, "-c", script, EXAMPLE / "gateway.py"]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as reader:
+        reader.stdin.write(b"H1,1\n")
+        reader.stdout.readline()
+        reader.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, reader.pid, os.WSTOPPED)
+        reader.stdin.write(b"H2,2\n")
+        written_s = time.monotonic()
+        reader.send_signal(signal.SIGCONT)
+        assert float(reader.communicate(timeout=60)[0]) <= written_s
