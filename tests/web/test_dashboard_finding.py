@@ -253,3 +253,22 @@ def test_a_sensors_label_keeps_off_another_sensors_alarm(tmp_path, visit):
         assert (
             max(abs(label["x"] - mark["x"] * box["width"]), abs(label["y"] - mark["y"] * box["height"])) > 18
         )
+
+
+def test_the_address_and_the_search_may_change_before_the_roster_has_come(cluster, visit):
+    cluster.save()
+    page = visit("about:blank")
+    held = hold(page, "**/api/layout*")
+    page.goto(cluster.urls[0])
+    layout = next_held(page, held)
+    page.evaluate("new Promise((done) => { onhashchange = () => done(); location.hash = 'tab=log'; })")
+    page.evaluate(
+        """() => {
+          const find = document.getElementById("find");
+          find.value = "S4";
+          find.dispatchEvent(new Event("input"));
+          find.form.requestSubmit();
+        }"""
+    )
+    layout.continue_()
+    expect_sensor(page, "S4")

@@ -36,11 +36,12 @@ export const matchList = (names, toLink) => [
   names.length > MOST_MATCHES && note(`and ${count(names.length - MOST_MATCHES)} more`),
 ];
 
-/** `roster()` is that of the round shown. */
+/** `roster()` is that of the round shown, once one has loaded. */
 export function watchFind(roster) {
   const [find, list] = [byId("find"), byId("find-matches")];
-  const matches = () => (find.value.trim() ? roster().search(find.value.trim()) : []);
+  const matches = () => (roster() && find.value.trim() ? roster().search(find.value.trim()) : []);
   const offer = () => {
+    if (!roster()) return;
     const names = matches();
     const none = roster().sampled ? "No sensor of the sample matches. Enter a whole name." : "No sensor matches.";
     fill(list, names.length > 0 ? matchList(names, sensorLink) : find.value.trim() !== "" && note(none));
@@ -56,7 +57,7 @@ export function watchFind(roster) {
   byId("find-form").addEventListener("submit", (event) => {
     event.preventDefault();
     const [typed, names] = [find.value.trim(), matches()];
-    const name = roster().meant(typed);
+    const name = roster()?.meant(typed);
     if (name === undefined && names.length > 1) return list.querySelector("a").focus();
     // A very large site has sensors that only the station knows.
     go({ sensor: name ?? typed });
