@@ -217,15 +217,15 @@ class Absence:
                 if able and target not in served:
                     helper = rng.choice([at for at in able if nodes[at] not in calling] or able)
                     helpers[int(nodes[helper])] = int(nodes[target])
-                    served.update(graph.peers(helper).tolist())
-                    barred.update(peers)
+                    served.update(graph.earshot(helper).tolist())
+                    barred.update(graph.earshot(target).tolist())
         return helpers
 
     def _is_inland(self, sensor: int) -> bool:
         """Other gateways' helpers cannot reach it, so a train for it jams none of theirs."""
         survey, at = self._graph.survey, self._graph.survey.position(sensor)
         return sensor in self.own and all(
-            survey.own[peer] or peer == self._graph.root for peer in self._graph.peers(at)
+            survey.own[peer] or peer == self._graph.root for peer in self._graph.earshot(at)
         )
 
     def _helpers(self, targets: list[int], heard: Set[int], rng: Random) -> dict[int, list[int]]:

@@ -432,9 +432,10 @@ class Gateway:
             yield from self._growth.grow(steps)
         yield PAUSE, link.base + timeline.train()
         own = errands_for([each for sent in self._errands.values() for each in sent], [link.node])
-        if any(each.means == Means.BEACONS for each in own):
-            yield from beacons.train(link, link.base + timeline.train(), self._around.links, helper=True)
-        elif self._calling >= link.round or any(each.means == Means.PARENTS_BEACONS for each in own):
+        if trains := {each.means for each in own if each.means >= Means.BEACONS}:
+            helper = Means.BEACONS in trains
+            yield from beacons.train(link, link.base + timeline.train(), self._around.links, helper)
+        elif self._calling >= link.round:
             yield from self._train(timeline.train())
 
     def _has_lost_its_heir(self) -> bool:

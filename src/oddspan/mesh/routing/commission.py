@@ -85,6 +85,10 @@ class Graph:
     def peers(self, position: int) -> Ints:
         return self.heads[self.starts[position] : self.starts[position + 1]]
 
+    def earshot(self, position: int) -> NDArray[np.int32]:
+        """All that the survey links it with. A link that carries no tree still jams."""
+        return self.survey.peers[slice(*self.survey.starts[position : position + 2])]
+
     @cached_property
     def _relays(self) -> list[set[int]]:
         return [set(self.peers(position).tolist()) - {self.root} for position in range(self.root + 1)]
