@@ -1,7 +1,7 @@
 """Whom a gateway lacks, and who should send trains of beacons for them.
 
-It never guesses why a sensor is missing. The longer one has been, the rarer its trains, and however many are
-missing, their trains stay under a hundredth of raw collection.
+It never guesses why a sensor is missing. The longer one has been sought, the rarer its trains, and however
+many are missing, their trains stay under a hundredth of raw collection.
 """
 
 from collections.abc import Container, Set
@@ -17,7 +17,7 @@ from oddspan.mesh.planned.updates import Hail
 
 class _Effort(NamedTuple):
     until_rounds: float
-    """Of a sensor's absence."""
+    """Since a sensor's first hail."""
     most_sensors: float
     """At a time. Any more get the next effort."""
     helpers: int
@@ -46,6 +46,8 @@ class Absences:
         """The missing sensors, each with the first round that lacked it."""
         self._served: dict[int, tuple[int, int, int]] = {}
         """Those for which trains are being sent: until which round, with which effort, and among how many."""
+        self._sought: dict[int, int] = {}
+        """The round of each one's first hail. Deep in a lost region, that is long after it went missing."""
         self._elsewhere: Set[int] = frozenset()
         self.strays: Set[int] = frozenset()
         """These are best left to rest."""
@@ -68,6 +70,7 @@ class Absences:
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` is as in a Finish. What another gateway has covered needs no trains."""
         self.since = {node: self.since.get(node, number) for node in sorted(self.own - heard)}
+        self._sought = {node: first for node, first in self._sought.items() if node in self.since}
         # Trains that were made rare while many were missing are asked for anew.
         self._served = {
             node: held
@@ -95,9 +98,13 @@ class Absences:
             self.since.keys() - self._served.keys(),
             key=lambda each: (-self.since[each], draw(999, each, number)),
         ):
-            age = number - self.since[sensor]
-            if (flurry and not age) or sensor in self._elsewhere or sensor in self.strays:
+            if (
+                (flurry and self.since[sensor] == number)
+                or sensor in self._elsewhere
+                or sensor in self.strays
+            ):
                 continue
+            age = number - self._sought.get(sensor, number)
             row, effort = next(
                 (row, each)
                 for row, each in enumerate(_EFFORTS)
@@ -113,7 +120,9 @@ class Absences:
                 lane = (draw(TRAIN_LANES, sensor, number) + turn) % TRAIN_LANES
                 hails.append((helper, Hail(sensor, lane, period, effort.trains, spread or among_missing)))
                 self._served[sensor] = number + period * effort.trains - (period == 1), row, len(self.since)
-            served[row] += bool(helpers)
+            if helpers:
+                served[row] += 1
+                self._sought.setdefault(sensor, number)
             if len(hails) >= _MOST_REQUESTS:
                 break
         return hails
