@@ -28,6 +28,8 @@ _EAGER_ROUNDS: Final = 64
 """A blind sensor scans all the time for so long, which is as long as its hails are frequent."""
 _RESTING_ROUNDS: Final = 6
 """After its eager rounds, a blind sensor sleeps for so many between two of scanning."""
+LATE_WAKING_ROUNDS: Final = 1 + 2 * (1 + _RESTING_ROUNDS)
+"""A wake-up for such sensors lasts through two of their rests, as it changes frequency with each round."""
 _MOST_SCANS: Final = 32
 """For one train. With more, scanning blindly is cheaper."""
 
@@ -37,6 +39,8 @@ class Beacon(NamedTuple):
     spread: bool
     """Whoever it wakes should send wake-ups."""
     hail: bool
+    late: bool = False
+    """It came when the blind sensor's eager rounds were over."""
 
 
 def train(link: Link, start: int, on: int, rank: int, flags: int) -> Steps[None]:
@@ -104,7 +108,7 @@ def scan_blindly(link: Link, waker: int) -> Steps[Beacon]:
             delay += _RESTING_ROUNDS * round_slots * (rounds > _EAGER_ROUNDS)
         for on in wanted:
             if beacon := (yield from _read(link, (yield SCAN, delay, 1, on))):
-                return beacon
+                return beacon._replace(late=rounds > _EAGER_ROUNDS)
             delay = 0
         slots += length
 
