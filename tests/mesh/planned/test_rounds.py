@@ -10,16 +10,21 @@ import numpy as np
 import pytest
 
 from harness import scenes
+from harness.known import known_issue
 from harness.scenes import event, power, unreached
-from harness.sites import edit_site, random_site
+from harness.sites import edit_site, random_site, write_site
 from oddspan.mesh.planned import sensor
 from oddspan.mesh.planned.collect.reports import NO_PLAN
 from oddspan.mesh.planned.gateway import shifts
+from oddspan.mesh.planned.gateway.absences import Absences
 from oddspan.mesh.planned.gateway.collector import Collector
 from oddspan.mesh.planned.gateway.shifts import Ledger
 from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.link import Link
+from oddspan.mesh.planned.planner.estimates import Estimates
+from oddspan.mesh.planned.planner.graph import Graph
 from oddspan.mesh.planned.routes import UNDECIDED
+from oddspan.mesh.planned.timetable import Timetable
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
@@ -173,6 +178,34 @@ def test_the_mesh_rests_without_its_gateway_and_wakes_with_it(tmp_path):
     result = played(site, *power(site, [SENSORS], 30, 0, "off"), *power(site, [SENSORS], 60, 0, "on"))
     assert result.radio[55].air_bytes < 0.6 * result.radio[28].air_bytes
     assert {decision.status for decision in result.decisions[66:]} == {"complete"}
+
+
+def unpowered_for_80_rounds(folder, sensors, degree, seed, rounds):
+    """The statuses from the gateway's return on. The sensors had power again at once, and are blind."""
+    site = random_site(folder, "strip", sensors, rounds=90 + rounds, degree=degree, seed=seed)
+    events = power(site, range(sensors + 1), 10, 0, "off") + power(site, range(sensors), 11, 0, "on")
+    return [
+        each.status for each in played(site, *events, *power(site, [sensors], 90, 0, "on")).decisions[90:]
+    ]
+
+
+def test_a_wake_up_spreads_among_sensors_that_have_long_been_blind(tmp_path):
+    assert "complete" in unpowered_for_80_rounds(tmp_path, 300, 12, 1, 60)
+
+
+@known_issue("those that a wake-up misses scan rarely, and requests to hail them are lost on the way")
+def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_150_rounds(tmp_path):
+    assert "complete" in unpowered_for_80_rounds(tmp_path, 100, 6, 3, 150)
+
+
+def test_a_sensor_that_nobody_could_hail_so_far_is_hailed_in_every_round(tmp_path):
+    site = write_site(tmp_path, np.zeros((1, 3)), [(3, 0), (0, 1), (1, 2)])
+    graph = Graph(site.survey(0), Timetable.of(3000, site.extent))
+    absences, tries = Absences(graph), Estimates(graph).tries()
+    for number in range(101):
+        absences.close_round(number, {0} if number < 100 else {0, 1}, None)
+        hails = absences.hails(number, tries, np.zeros(graph.size), ())
+    assert [(helper, hail.sensor, hail.period) for helper, hail in hails] == [(1, 2, 1)]
 
 
 def test_fades_of_which_it_is_told_nothing_cost_few_readings(tmp_path):
