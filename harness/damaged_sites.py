@@ -5,6 +5,7 @@ verdicts are exact. As in a mesh, the watch list lags, and few values of a crowd
 
 A `HarshSite` adds dead gauges, lost readings, sudden loads, long outages while it warms, and resets.
 On an `UnseenSite`, more than k hangers also fail alike at once, and a new zero can displace a sound gauge.
+A `WideSite` has one wide crowd, and every gauge that is sound again must clear.
 """
 
 import random
@@ -246,3 +247,39 @@ class UnseenSite(DamagedSite):
         self.start = self.dice.randrange(25, 90)
         self.offsets[self.start :, self.slack] = self.dice.choice(self.losses)
         self.dice.choice([self._leap, self._slide, self._alike, self._row])(self.dice.randrange(3, 90))
+
+
+class WideSite(DamagedSite):
+    """One crowd of 4.5 d, with hot days, a lorry as a hanger fails, and outages that take the crowd's edge."""
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        dice, numbers, rng = self.dice, np.arange(ROUNDS), np.random.default_rng(seed)
+        self.deck, self.edits, self.gone = (), {}, [[] for _ in numbers]
+        self.offsets, self.unharmed = np.zeros((ROUNDS, SENSORS)), [*range(SENSORS)]
+        level = HANGER + rng.permutation(np.linspace(-450, 450, SENSORS))
+        warmth = dice.choice([0, 250, 350]) * np.sin(numbers * np.pi / 12 + dice.uniform(0, 6))
+        rows = level + warmth[:, None] + rng.normal(0, 5, self.offsets.shape)
+        for _ in range(dice.randint(0, 3)):
+            sensor, start = self._take(), dice.randrange(20, 90)
+            self.offsets[start:, sensor] = loss = dice.choice([-2000, 2000])
+            across = -np.sign(loss) * min(900, 450 + np.sign(loss) * (level[sensor] - HANGER))
+            self.offsets[start + dice.randint(10, 60) :, sensor] = dice.choice([0, 0, loss, -across])
+            if self.named == 1 and dice.random() < 0.5:
+                rows[start - 1] += 450 * np.exp(-(((np.arange(SENSORS) - sensor) / 15) ** 2))
+            elif dice.random() < 0.5:
+                rows[start - dice.randint(1, 15) : start, sensor] = np.nan
+        side, start = dice.choice([-1, 1]), dice.randrange(20, ROUNDS - CALM_ROUNDS)
+        outermost = max(self.unharmed, key=lambda each: side * level[each])
+        edge = abs(level - level[outermost]) < dice.uniform(1, 2.5) * D
+        for number in range(start, start + dice.choice([0, 12])):
+            self.gone[number] = ranges(each for each in self.unharmed if edge[each] and each != outermost)
+        self.rows = np.rint(rows + self.offsets)
+
+    def _act(self, tracker, number, step):
+        for rise in step.raised:
+            if rise.reading and rise.escalated and not self.offsets[number, rise.alarm.sensor]:
+                yield f"{rise.alarm} is raised again in round {number}, though it is sound"
+        for alarm in tracker.active() if number == ROUNDS - 1 else ():
+            if alarm.kind == "outlier" and not self.offsets[number, alarm.sensor]:
+                yield f"{alarm} stands though it is sound"

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from harness.damaged_sites import DamagedSite, HarshSite, UnseenSite
+from harness.damaged_sites import DamagedSite, HarshSite, UnseenSite, WideSite
 from harness.known import known_issue
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide, decide_exactly, served
@@ -79,6 +79,16 @@ def test_neither_damage_that_was_never_listed_nor_a_new_zero_clears_an_alarm_or_
 
 def test_one_of_many_that_failed_unseen_keeps_the_alarm_that_noise_at_their_edge_raises(tmp_path):
     assert list(UnseenSite(tmp_path, 20282).play()) == []
+
+
+@pytest.mark.parametrize("seed", [*range(6, 36), 63, 145, 172, 230, 260, 288])
+def test_in_one_wide_crowd_every_sound_gauge_clears_and_no_repair_is_taken_for_growth(tmp_path, seed):
+    assert list(WideSite(tmp_path, seed).play()) == []
+
+
+@known_issue("the bands show a fast change of temperature only roughly until neighbours are watched")
+def test_a_sound_gauge_that_an_outage_lists_while_it_cools_fast_clears(tmp_path):
+    assert list(WideSite(tmp_path, 5).play()) == []
 
 
 def bridge(rounds, deck=DECK):
@@ -678,3 +688,78 @@ def test_a_home_from_before_the_unseen_damage_still_counts(tmp_path):
     rows = with_unseen_damage()
     rows[5:30, 25] += 600
     assert [*Played(tmp_path, rows, pins=[25]).cleared] == [25]
+
+
+def wide_crowd(rounds):
+    return np.tile(np.linspace(5550, 6450, 61), (rounds, 1))
+
+
+@pytest.mark.parametrize("cause", ["go missing", "fail"])
+def test_a_gauge_that_never_moved_clears_when_those_that_read_like_it_are_back(tmp_path, cause):
+    rows = wide_crowd(60)
+    rows[20:32, 40:60] += np.nan if cause == "go missing" else 2000 + 300 * np.arange(20)
+    played = Played(tmp_path, rows, named=range(61))
+    assert (22, 60) in played.rises
+    assert played.active == {}
+
+
+def mended_in_a_wide_crowd(folder, before, then=0):
+    """`before` is added to its readings in the ten rounds before it fails."""
+    rows = wide_crowd(70)
+    rows[10:20, SLACK] += before
+    rows[20:40, SLACK] -= 2000
+    rows[40:, SLACK] += then
+    return Played(folder, rows, named=[SLACK])
+
+
+@pytest.mark.parametrize("load", [350, 450])
+def test_a_hanger_that_fails_under_a_lorry_clears_when_it_is_mended(tmp_path, load):
+    played = mended_in_a_wide_crowd(tmp_path, [0] * 9 + [load])
+    assert (played.rises, played.active) == ([(22, SLACK)], {})
+
+
+def test_a_load_that_had_passed_adds_nothing_to_home(tmp_path):
+    rows = wide_crowd(70)
+    rows[18, 50] -= 600
+    rows[20:, 50], rows[40:, 50] = 4000, rows[18, 50]
+    assert Played(tmp_path, rows, named=[50]).active == {50: "aside"}
+
+
+def test_a_repair_to_elsewhere_in_the_only_crowd_is_no_growth_and_asks_for_a_reset(tmp_path):
+    played = mended_in_a_wide_crowd(tmp_path, 450)
+    assert (played.rises, played.active) == ([(22, SLACK)], {SLACK: "aside"})
+
+
+def test_an_earlier_value_moves_with_the_only_crowd(tmp_path):
+    rows = wide_crowd(70) - np.interp(range(70), (10, 20), (0, 500))[:, None]
+    rows[10:20, SLACK] = np.nan
+    rows[20:40, SLACK] -= 2000
+    played = Played(tmp_path, rows, named=[SLACK])
+    assert (played.rises, played.active) == ([(22, SLACK)], {})
+
+
+def damaged_from_the_start():
+    rows = bridge(70)
+    rows[:, SLACK], rows[40:, SLACK] = 4000, 1550
+    return rows
+
+
+@known_issue("with no earlier value, the move reads just like the repair of a deck gauge")
+def test_a_hanger_that_was_damaged_from_the_start_is_raised_again_when_it_goes_slack(tmp_path):
+    assert Played(tmp_path, damaged_from_the_start()).rises == [(2, SLACK), (42, SLACK)]
+
+
+@pytest.mark.parametrize("snaps", [True, False])
+def test_a_hanger_that_snaps_just_after_a_reset_is_raised_again(tmp_path, snaps):
+    rows = damaged_from_the_start()
+    rows[20 : 40 if snaps else None, SLACK] = 6050
+    played = Played(tmp_path, rows, resets=[(35, SLACK)])
+    assert played.rises == [(2, SLACK), (42, SLACK)][: 1 + snaps]
+    assert (SLACK in played.active) == snaps
+
+
+def test_after_a_reset_the_old_place_is_home_no_more(tmp_path):
+    rows = hidden_in_the_deck(90)
+    rows[60:66, SLACK] += 1500
+    played = Played(tmp_path, rows, named=[SLACK], resets=[(30, SLACK)])
+    assert ([rise for rise in played.rises if rise[0] > 30], played.active) == ([(62, SLACK)], {})

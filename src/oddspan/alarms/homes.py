@@ -33,7 +33,7 @@ DEPTH: Final = 5
 """So many thresholds into its crowd a home reaches. The last value before a listing is often at the edge."""
 MOST_HIDERS: Final = 20
 
-Hiding = Literal["moved", "joined", "hides", "unknown", "unsure", "unwatched"]
+Hiding = Literal["moved", "joined", "hides", "unknown", "unsure", "aside", "unwatched"]
 WORDS: Final[dict[Hiding, str]] = {
     "moved": "no longer an outlier, because it now reads like {}; its own value has not come back",
     "joined": "no longer an outlier, because {} now read like it; its own value has not come back",
@@ -43,6 +43,8 @@ WORDS: Final[dict[Hiding, str]] = {
     "unsure": "no longer an outlier, because it now reads like {}; the sensors round it have moved or are"
     " missing, or its channel has a new crowd, so nothing shows that it is back; reset the alarm if its"
     " value is right",
+    "aside": "no longer an outlier, because it now reads like {}; it is back among its channel's readings,"
+    " but not at its earlier value, which a load may have moved; reset the alarm if its value is right",
     "unwatched": "no longer an outlier, but the watch list has had no room to fetch its value; end a pin, or"
     " raise watched_sensors",
 }
@@ -92,6 +94,8 @@ class Home(Struct, omit_defaults=True):
     """What a revision has changed that could end the alarm. A listing under the new terms takes it back."""
     vouched: float | None = None
     """A place that an operator has declared right, or for which it is excused."""
+    declared: bool = False
+    """An operator has declared a place right, so a move from there is no repair."""
     hider: bool = False
     """It has never been listed, but has come to hide a sensor that was."""
     unlisted: int = 0
@@ -114,9 +118,17 @@ class Home(Struct, omit_defaults=True):
         return cls(threshold, sighting, sighting, place=value)
 
     def find(
-        self, before: float | None, crowds: Sequence[Span], lone: Span | None, left: Span | None
+        self,
+        before: float | None,
+        crowds: Sequence[Span],
+        lone: Span | None,
+        left: Span | None,
+        thinned: bool,
     ) -> None:
-        """In the round of `first`. `before`, `lone` and `left` are the three kinds of evidence."""
+        """In the round of `first`. `before`, `lone` and `left` are the three kinds of evidence.
+
+        `thinned` says that enough sensors have just gone missing to take its crowd's edge away.
+        """
         value, threshold, self.crowd = self.first.place, self.threshold, lone
         if before is None or (lone and lone.gap(before) > LEAP * threshold):
             self.span = lone or left
@@ -133,11 +145,18 @@ class Home(Struct, omit_defaults=True):
                 edge = median((*crowd, before))
         else:  # It is the others that have left, and they may have been hiding it.
             return
+        # It was no outlier at `before`. So if the edge is over a threshold from there, the edge has moved.
+        reach = 0 if thinned else threshold
+        edge = median((before - reach, edge, before + reach))
         depth, self.crowded = DEPTH * threshold, crowd is not None
-        if value < edge:
+        if value < (median(crowd) if crowd and abs(value - edge) < LEAP * threshold else edge):
             self.span = Span(edge, edge + min(max(crowd.high - edge, 0), depth) if crowd else edge)
         else:
             self.span = Span(edge - min(max(edge - crowd.low, 0), depth) if crowd else edge, edge)
+
+    def admit(self, place: float) -> None:
+        if self.span:
+            self.span = Span(min(self.span.low, place), max(self.span.high, place))
 
     def see_listed(self, outlier: Outlier, round: Judged, proved: bool) -> None:
         self.see_place(outlier.value, round.threshold(outlier.sensor))
@@ -176,6 +195,12 @@ class Home(Struct, omit_defaults=True):
             shifts.append(median((0, lone.low - self.crowd.low, lone.high - self.crowd.high)))
         return any(self.span.gap(value - each) <= SLACK * max(threshold, self.threshold) for each in shifts)
 
+    def has_returned(self, value: int, threshold: int) -> bool:
+        """Whether it has come home from afar, though it may still be listed there."""
+        if self.span is None or self.warmth.doubted:
+            return False
+        return self.span.gap(value - self.warmth.shift) <= SLACK * threshold < self.span.gap(self.first.place)
+
     def is_in_question(self, grown: bool | None) -> bool:
         """Whether home may be damage that was never listed. One of the two rounds must show a new crowd."""
         return False not in (self.grown, grown) and True in (self.grown, grown)
@@ -211,14 +236,21 @@ class Home(Struct, omit_defaults=True):
         return within and not self.adrift and not is_among(other.sensor, missing)
 
     def why_hidden(self, lone: Span | None, threshold: int) -> Hiding:
+        if self.span and lone and not lone.gap(self.place + self.warmth.shift):
+            return "aside"
         if abs(self.place - self.last.place) + LEAP * threshold <= self.last.distance:
             return "joined"
         return "moved" if self.span or lone else "unknown"
 
     def is_astray(self, threshold: int) -> bool:
-        """It is hidden, and not just in the crowd that was nearest, which an unknown home may be."""
-        nearby = abs(self.place - self.first.place) <= self.first.distance + DEPTH * threshold
-        return bool(self.away) and not (self.hiding == "unsure" or (self.span is None and nearby))
+        """It is hidden, and its move cannot have been a repair."""
+        if not self.away or self.hiding == "unsure":
+            return False
+        if self.declared:
+            return True
+        if self.span is None:  # Home may be the crowd that was nearest.
+            return abs(self.place - self.first.place) > self.first.distance + DEPTH * threshold
+        return self.hiding != "aside" or self.span.gap(self.place) > self.span.gap(self.first.place)
 
     def forget(self, jump: float | None) -> None:
         """A revision has changed its own value, by `jump` if it is the same gauge."""

@@ -1,6 +1,6 @@
 """The evidence on which homes rest: sensors' earlier values, and their channels' crowds."""
 
-from collections.abc import Callable, Collection, Container
+from collections.abc import Callable, Collection, Container, Iterator
 from typing import Final
 
 from msgspec import Struct, field
@@ -20,6 +20,8 @@ WIDEST: Final = 10
 _DEAD_ROUNDS: Final = 60
 """A few sensors that have been missing for so long are taken for dead gauges, and not for a crowd."""
 _RECOUNT_ROUNDS: Final = 8
+_LOAD_ROUNDS: Final = 3
+"""A value that has lasted no longer may be a passing load's."""
 _FRESH_ROUNDS: Final = 8
 """An older value cannot show that a sensor has not moved, as temperature may have made up for the move."""
 
@@ -38,7 +40,7 @@ class Origins(Struct, omit_defaults=True):
     missing: Ranges = field(default_factory=list)
     """From the last round that had a verdict."""
     outlines: dict[str, list[tuple[int, Outline]]] = field(default_factory=dict)
-    """For the channels not known to be plain, the crowds from each round on in which they changed."""
+    """By channel, the crowds from each round on in which they changed."""
     turn: int = 0
     """Counts the verdicts, and begins again at `_DEAD_ROUNDS`."""
     fitful: Ranges = field(default_factory=list)
@@ -69,8 +71,8 @@ class Origins(Struct, omit_defaults=True):
                         continue  # A later round may tell whether it was the crowds that moved.
                     before = self.before_at_present_warmth(sensor, round, now)
                 if before is None or not _has_deserted(known, before, round):
-                    if before is not None and abs(known.value - before) >= LEAP * round.threshold(sensor):
-                        self.leapt_from[sensor] = self.recent[sensor]
+                    if before is not None and abs(known.value - before) > round.threshold(sensor):
+                        self._note_leap(known, round)
                     before = known.value
                 self.recent[sensor] = number, before
                 self.disputed.discard(sensor)
@@ -81,12 +83,19 @@ class Origins(Struct, omit_defaults=True):
             due = channel.name in counted or not number % _RECOUNT_ROUNDS
             if due and self.plain.get(channel.name) is False and (counts := _full_counts(round, index)):
                 self.counts[channel.name] = [*counts.items()]
-            if self.plain.get(channel.name) or not channel.threshold_steps:
+            if not channel.threshold_steps:
                 self.outlines.pop(channel.name, None)
             elif (now := outline(index)).crowds:
                 drawn = self.outlines.get(channel.name, [])
                 if not drawn or drawn[-1][1] != now:
                     self.outlines[channel.name] = [*drawn[-MEMORY_ROUNDS:], (number, now)]
+
+    def _note_leap(self, known: Value, round: Judged) -> None:
+        """If it has only leapt back, the value in between was a load's."""
+        (seen, value), number = self.leapt_from.get(known.sensor, (0, None)), round.decision.round
+        back = value is not None and abs(known.value - value) <= round.threshold(known.sensor)
+        passing = back and number - seen <= _LOAD_ROUNDS + 1
+        self.leapt_from[known.sensor] = (number, known.value) if passing else self.recent[known.sensor]
 
     def recall(self, round: Judged, suspect: Container[int]) -> None:
         for sensor, value in round.decision.earlier:
@@ -120,9 +129,25 @@ class Origins(Struct, omit_defaults=True):
         seen, value = self.recent.get(sensor, (0, None))
         return value if seen >= round.decision.round - MEMORY_ROUNDS else None
 
+    def other_readings(self, sensor: int, round: Judged, now: Outline) -> Iterator[float]:
+        """In a channel's only crowd, where else its earlier values could put it now.
+
+        Bands show the crowd's move only roughly, and a value just after a leap may be a load's.
+        """
+        for seen, value in filter(None, (self.recent.get(sensor), self.leapt_from.get(sensor))):
+            then = self._outline_at(seen, sensor, round)
+            if then and self.recent[sensor][0] - seen <= _LOAD_ROUNDS:
+                yield value + then.mean_move(now)
+
+    def forget(self, sensor: int) -> None:
+        for each in self.recent, self.leapt_from:
+            each.pop(sensor, None)
+        self.disputed.discard(sensor)
+
     def before_at_present_warmth(self, sensor: int, round: Judged, now: Outline) -> float | None:
         """`before`, moved as its crowd has moved since. Else another crowd may have taken its place."""
-        k, threshold = round.site.channels[round.channel(sensor)].k, round.threshold(sensor)
+        settings, threshold = round.site.channels[round.channel(sensor)], round.threshold(sensor)
+        k, plain = settings.k, self.plain.get(settings.name)
         for seen, before in filter(None, (self.recent.get(sensor), self.leapt_from.get(sensor))):
             if seen < round.decision.round - MEMORY_ROUNDS:
                 return None
@@ -130,6 +155,8 @@ class Origins(Struct, omit_defaults=True):
             if (then := self._outline_at(seen, sensor, round)) is None:
                 crowded = any(each.gap(before) <= LEAP * threshold for each in now.crowds)
                 return before if fresh or crowded else None
+            if plain:  # Its crowd is better evidence than a value that cannot be brought up to date.
+                fresh = seen == round.decision.round - 1
             if (move := then.move(before, now, k, threshold)) is None and (
                 not fresh or sensor in self.disputed
             ):

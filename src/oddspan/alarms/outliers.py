@@ -7,7 +7,7 @@ from typing import Final, NamedTuple, get_args
 from msgspec import Struct, field
 
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
-from oddspan.alarms.judged import Judged, Span
+from oddspan.alarms.judged import Judged, Span, count_by_channel
 from oddspan.alarms.origins import Origins
 from oddspan.alarms.outline import Outline
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
@@ -211,7 +211,12 @@ class Outliers(Episodic, tag=4):
 
     def reset(self, sensor: int) -> None:
         home = self.homes[sensor]
-        home.vouched, home.away, home.starved = home.place, False, 0
+        home.vouched, home.declared, home.away, home.starved = home.place, True, False, 0
+        self.origins.forget(sensor)
+        if (course := self.courses[sensor]).revised != "value":  # Growth counts from here.
+            seen = max(course.seen, home.warmth.told)
+            self.courses[sensor] = course._replace(baseline=home.place + home.warmth.shift, seen=seen)
+            home.warmth.take_drift()
 
     def carry_over(self, terms: Terms) -> None:
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
@@ -265,10 +270,17 @@ class Outliers(Episodic, tag=4):
         )
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
         left = self.origins.left(round, round.channel(sensor)) if telling else None
-        home.find(before, crowds, lone if proved else None, left if proved else None)
         home.grown = grown
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
         home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
+        thinned = (
+            not proved and count_by_channel(round.site, home.lost)[round.channel(sensor)] >= home.wanting
+        )
+        home.find(before, crowds, lone if proved else None, left if proved else None, thinned)
+        if before is not None and lone:
+            for place in self.origins.other_readings(sensor, round, now):
+                if not lone.gap(place):
+                    home.admit(place)
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
@@ -406,7 +418,11 @@ class Outliers(Episodic, tag=4):
             self.courses[reading.sensor],
             round.threshold(reading.sensor),
         )
-        home, drift = self.homes[sensor], self.homes[sensor].warmth.take_drift()
+        home, further = self.homes[sensor], proved and reading.distance > course.size
+        if not course.revised and not further and home.has_returned(reading.value, threshold):
+            self.courses[sensor] = course._replace(worse_rounds=0)
+            return False
+        drift = home.warmth.take_drift()
         if course.revised == "value":
             added = home.take_jump(reading.value - course.value, SLACK * threshold)
             course = course._replace(baseline=course.baseline + added, revised="distance")

@@ -61,6 +61,13 @@ class Outline(NamedTuple):
                 return None
         return _move(was, heir, guess)
 
+    def mean_move(self, now: "Outline") -> float:
+        """That of its two ends, if both have gone the same way."""
+        if not self.crowds or not now.crowds:
+            return 0
+        low, high = now.crowds[0].low - self.crowds[0].low, now.crowds[-1].high - self.crowds[-1].high
+        return (low + high) / 2 if low * high > 0 else 0
+
     def _may_have_regrouped(self, now: "Outline", k: int, threshold: int) -> bool:
         """Whether one crowd may have gone and another have come, which leaves as many.
 
