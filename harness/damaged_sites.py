@@ -6,6 +6,7 @@ verdicts are exact. As in a mesh, the watch list lags, and few values of a crowd
 A `HarshSite` adds dead gauges, lost readings, sudden loads, long outages while it warms, and resets.
 On an `UnseenSite`, more than k hangers also fail alike at once, and a new zero can displace a sound gauge.
 A `WideSite` has one wide crowd, and every gauge that is sound again must clear.
+On a `NearSite`, damage begins with a leap that is saved, but not listed.
 """
 
 import random
@@ -283,3 +284,25 @@ class WideSite(DamagedSite):
         for alarm in tracker.active() if number == ROUNDS - 1 else ():
             if alarm.kind == "outlier" and not self.offsets[number, alarm.sensor]:
                 yield f"{alarm} stands though it is sound"
+
+
+class NearSite(DamagedSite):
+    """A pinned hanger falls to beside a deck that reads near, where no round lists it, and moves on later."""
+
+    def __init__(self, folder, seed):
+        self.gap = random.Random(f"near {seed}").choice([-1300, -1700, -2100])
+        super().__init__(folder, seed)
+        self.pins, self.edits = [self.faller], {}
+        self.gone[:4] = [[]] * 4
+        if self.dice.random() < 0.3:
+            for number in range(self.start, self.start + self.dice.choice([1, 4])):
+                lost = self.dice.choice([self.unharmed, [*self.unharmed, *self.deck]])
+                self.gone[number] = ranges(lost, self.gone[number])
+
+    def _damage(self):
+        self.faller, self.start, dice = self._take(), self.dice.randrange(10, 60), self.dice
+        stops = (1, self.gap + 100, dice.choice([0, 1, 8, 40])), (1, self.gap + 500, 20), (1, self.gap, 30)
+        self._path(self.faller, self.start, *stops)
+
+    def _is_beyond_the_method(self, offsets):
+        return np.zeros(SENSORS, bool)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from harness.damaged_sites import DamagedSite, HarshSite, UnseenSite, WideSite
+from harness.damaged_sites import DamagedSite, HarshSite, NearSite, UnseenSite, WideSite
 from harness.known import known_issue
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide, decide_exactly, served
@@ -89,6 +89,11 @@ def test_in_one_wide_crowd_every_sound_gauge_clears_and_no_repair_is_taken_for_g
 @known_issue("the bands show a fast change of temperature only roughly until neighbours are watched")
 def test_a_sound_gauge_that_an_outage_lists_while_it_cools_fast_clears(tmp_path):
     assert list(WideSite(tmp_path, 5).play()) == []
+
+
+@pytest.mark.parametrize("seed", [*range(12), 53, 110, 159, 306])
+def test_a_saved_leap_that_no_round_lists_does_not_move_home(tmp_path, seed):
+    assert list(NearSite(tmp_path, seed).play()) == []
 
 
 def bridge(rounds, deck=DECK):
@@ -669,11 +674,15 @@ def with_unseen_damage():
 
 
 @pytest.mark.parametrize("way", [1, 12], ids=["leaps", "creeps"])
-def test_a_hanger_that_leaves_unseen_damage_and_falls_back_into_it_keeps_its_alarm(tmp_path, way):
+@pytest.mark.parametrize(("unheard", "why"), [(True, "unsure"), (False, "moved")], ids=["unsaved", "saved"])
+def test_a_hanger_that_leaves_unseen_damage_and_falls_back_into_it_keeps_its_alarm(
+    tmp_path, way, unheard, why
+):
     rows = with_unseen_damage()
+    rows[: 10 * unheard, SLACK] = np.nan
     rows[20:50, SLACK] -= np.minimum(np.arange(1, 31) / way, 1) * 600
-    played = Played(tmp_path, rows, pins=[SLACK])
-    assert (played.cleared, played.active) == ({}, {SLACK: "unsure"})
+    played = Played(tmp_path, rows, pins=[SLACK], unreached_rounds=20)
+    assert (played.cleared, played.active) == ({}, {SLACK: why})
 
 
 def test_a_gauge_that_is_back_in_a_channel_with_unseen_damage_clears_once_that_is_mended(tmp_path):
@@ -763,3 +772,12 @@ def test_after_a_reset_the_old_place_is_home_no_more(tmp_path):
     rows[60:66, SLACK] += 1500
     played = Played(tmp_path, rows, named=[SLACK], resets=[(30, SLACK)])
     assert ([rise for rise in played.rises if rise[0] > 30], played.active) == ([(62, SLACK)], {})
+
+
+@pytest.mark.parametrize("alone", [False, True], ids=["beside the deck", "while all others are missing"])
+def test_one_unlisted_round_after_a_leap_does_not_make_the_deck_a_hangers_home(tmp_path, alone):
+    rows = bridge(60)
+    rows[:, HANGERS:] += 2900
+    rows[20:, SLACK], rows[20, SLACK], rows[35:, SLACK] = 4800, 4800 if alone else 4600, 4450
+    gone = during(20, 20 + alone, (0, SLACK), (SLACK + 1, HANGERS + DECK))
+    assert Played(tmp_path, rows, named=[SLACK], gone=gone).active == {SLACK: "moved"}

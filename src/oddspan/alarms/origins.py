@@ -19,6 +19,8 @@ WIDEST: Final = 10
 """In thresholds. To lie somewhere in a wider crowd does not show that a sensor is back."""
 _DEAD_ROUNDS: Final = 60
 """A few sensors that have been missing for so long are taken for dead gauges, and not for a crowd."""
+_ANCHOR_ROUNDS: Final = 60
+"""A crowd's move is measured over up to so many. From round to round, the bands hide a slow one."""
 _RECOUNT_ROUNDS: Final = 8
 _LOAD_ROUNDS: Final = 3
 """A value that has lasted no longer may be a passing load's."""
@@ -31,6 +33,8 @@ class Origins(Struct, omit_defaults=True):
     """By sensor, the last round that saved its value while it was not suspect, and that value in steps."""
     leapt_from: dict[int, tuple[int, float]] = field(default_factory=dict)
     """The same from before its last leap, which may have been a passing load's doing."""
+    deserted: dict[int, tuple[int, float]] = field(default_factory=dict)
+    """The same for those that have left their crowd unlisted. Their `recent` is this, moved with that crowd."""
     disputed: set[int] = field(default_factory=set)
     """Those saved far from their `recent` since. Either they or the crowds have moved."""
     plain: dict[str, bool] = field(default_factory=dict)
@@ -53,29 +57,13 @@ class Origins(Struct, omit_defaults=True):
     def remember(self, round: Judged, suspect: Container[int], outline: Callable[[int], Outline]) -> None:
         number = round.decision.round
         if not number % MEMORY_ROUNDS:
-            self.recent, self.leapt_from = (
+            self.recent, self.leapt_from, self.deserted = (
                 {s: known for s, known in each.items() if known[0] >= number - MEMORY_ROUNDS}
-                for each in (self.recent, self.leapt_from)
+                for each in (self.recent, self.leapt_from, self.deserted)
             )
         for sensor, known in round.values.items():
             if sensor not in suspect:
-                before = self.before(sensor, round)
-                if before is not None and _has_deserted(known, before, round):
-                    index, then = (
-                        round.channel(sensor),
-                        self._outline_at(self.recent[sensor][0], sensor, round),
-                    )
-                    k, now = round.site.channels[index].k, outline(index)
-                    if then and then.move(before, now, k, round.threshold(sensor)) is None:
-                        self.disputed.add(sensor)
-                        continue  # A later round may tell whether it was the crowds that moved.
-                    before = self.before_at_present_warmth(sensor, round, now)
-                if before is None or not _has_deserted(known, before, round):
-                    if before is not None and abs(known.value - before) > round.threshold(sensor):
-                        self._note_leap(known, round)
-                    before = known.value
-                self.recent[sensor] = number, before
-                self.disputed.discard(sensor)
+                self._note(known, round, outline)
         if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
@@ -90,6 +78,31 @@ class Origins(Struct, omit_defaults=True):
                 if not drawn or drawn[-1][1] != now:
                     self.outlines[channel.name] = [*drawn[-MEMORY_ROUNDS:], (number, now)]
 
+    def _note(self, known: Value, round: Judged, outline: Callable[[int], Outline]) -> None:
+        """A saved value replaces the earlier one, unless the sensor may have left its crowd behind."""
+        sensor, number, threshold = known.sensor, round.decision.round, round.threshold(known.sensor)
+        before = self.before(sensor, round)
+        if before is not None and abs(known.value - before) >= LEAP * threshold:
+            seen, place = self.deserted.get(sensor, self.recent[sensor])
+            index, then = round.channel(sensor), self._outline_at(seen, sensor, round)
+            k, now = round.site.channels[index].k, outline(index)
+            move = None if not now.crowds else then.move(place, now, k, threshold) if then else 0
+            if move is None:
+                unseen = not now.crowds or (then is not None and now.missing > then.missing + k)
+                if unseen or sensor in self.deserted or _has_deserted(known, before, round):
+                    self.disputed.add(sensor)
+                    return  # A later round may tell whether it was the crowds that moved.
+            elif _has_deserted(known, moved := place + move * (abs(move) > threshold), round):
+                self.deserted[sensor] = (seen, place) if number - seen < _ANCHOR_ROUNDS else (number, moved)
+                self.recent[sensor] = number, moved
+                self.disputed.discard(sensor)
+                return
+        if before is not None and abs(known.value - before) > threshold:
+            self._note_leap(known, round)
+        self.recent[sensor] = number, known.value
+        self.disputed.discard(sensor)
+        self.deserted.pop(sensor, None)
+
     def _note_leap(self, known: Value, round: Judged) -> None:
         """If it has only leapt back, the value in between was a load's."""
         (seen, value), number = self.leapt_from.get(known.sensor, (0, None)), round.decision.round
@@ -100,8 +113,8 @@ class Origins(Struct, omit_defaults=True):
     def recall(self, round: Judged, suspect: Container[int]) -> None:
         for sensor, value in round.decision.earlier:
             if sensor not in suspect and self.before(sensor, round) is None:
+                self.forget(sensor)
                 self.recent[sensor] = round.decision.round - 1, value
-                self.disputed.discard(sensor)
 
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
@@ -140,7 +153,7 @@ class Origins(Struct, omit_defaults=True):
                 yield value + then.mean_move(now)
 
     def forget(self, sensor: int) -> None:
-        for each in self.recent, self.leapt_from:
+        for each in self.recent, self.leapt_from, self.deserted:
             each.pop(sensor, None)
         self.disputed.discard(sensor)
 
@@ -257,9 +270,9 @@ class Origins(Struct, omit_defaults=True):
         return None if census and census.parted is not None else _narrow(crowds[0], round, channel)
 
     def revise(self, terms: Terms) -> None:
-        self.recent, self.leapt_from = (
+        self.recent, self.leapt_from, self.deserted = (
             {s: (seen, value * terms.scale(s)) for s, (seen, value) in each.items() if s not in terms.moved}
-            for each in (self.recent, self.leapt_from)
+            for each in (self.recent, self.leapt_from, self.deserted)
         )
         # If most sensors are displaced, it is the others that have changed places.
         self.censuses = {
@@ -283,10 +296,11 @@ class Origins(Struct, omit_defaults=True):
 def _has_deserted(known: Value, before: float, round: Judged) -> bool:
     """Whether it has leapt straight into another crowd, and left its own behind. No verdict shows that."""
     threshold = round.threshold(known.sensor)
-    if abs(known.value - before) <= WIDEST * threshold:
+    if abs(known.value - before) < LEAP * threshold:
         return False
     crowds = round.headcounts(round.channel(known.sensor), round.listed)
-    return any(crowd.gap(before) <= threshold < crowd.gap(known.value) for crowd in crowds)
+    own = min(crowds, key=lambda each: each.gap(before), default=None)
+    return own is not None and own.gap(before) <= LEAP * threshold and own.gap(known.value) > threshold
 
 
 def _has_passed(before: float, sensor: int, then: Outline, now: Outline, round: Judged) -> bool:

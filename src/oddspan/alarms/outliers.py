@@ -269,6 +269,7 @@ class Outliers(Episodic, tag=4):
             first.value, first.distance, round.missing, round.threshold(sensor)
         )
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
+        telling &= sensor not in self.origins.disputed  # It may not have belonged where it last was.
         left = self.origins.left(round, round.channel(sensor)) if telling else None
         home.grown = grown
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
