@@ -251,7 +251,7 @@ class UnseenSite(DamagedSite):
 
 
 class WideSite(DamagedSite):
-    """One crowd of 4.5 d, with hot days, a lorry as a hanger fails, and outages that take the crowd's edge."""
+    """One crowd of 4.5 d, with hot days, a lorry as a hanger fails, and outages that take its edge."""
 
     def __init__(self, folder, seed):
         super().__init__(folder, seed)

@@ -34,7 +34,7 @@ class Origins(Struct, omit_defaults=True):
     leapt_from: dict[int, tuple[int, float]] = field(default_factory=dict)
     """The same from before its last leap, which may have been a passing load's doing."""
     deserted: dict[int, tuple[int, float]] = field(default_factory=dict)
-    """The same for those that have left their crowd unlisted. Their `recent` is this, moved with that crowd."""
+    """The same for those that have left their crowd unlisted. Their `recent` is this, moved with it."""
     disputed: set[int] = field(default_factory=set)
     """Those saved far from their `recent` since. Either they or the crowds have moved."""
     plain: dict[str, bool] = field(default_factory=dict)

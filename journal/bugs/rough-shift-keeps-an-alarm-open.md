@@ -1,0 +1,13 @@
+# A sound gauge can keep its alarm if it was first listed under a load or a fast change of temperature
+
+**Found by** the property test of the alarms.
+
+**How it showed.** In about 1 in 100 seeds of `WideSite`, a sound gauge stands, and asks for a reset. In fewer, its repair raises it again.
+
+**Cause.** Until its neighbours are watched, only the bands tell the shift, and they can be over 1.5 d off. Neighbours that are first heard under a load are off by that load.
+
+**Why it is open.** More slack would clear real damage.
+
+**Test.** `test_a_sound_gauge_that_an_outage_lists_while_it_cools_fast_clears`, in `tests/alarms/test_proof.py`.
+
+**Attempts that failed.** Moving the earlier value by the mean of its crowd's edges mended most such seeds, but not those in which the shift goes wrong after the listing.
