@@ -781,3 +781,14 @@ def test_one_unlisted_round_after_a_leap_does_not_make_the_deck_a_hangers_home(t
     rows[20:, SLACK], rows[20, SLACK], rows[35:, SLACK] = 4800, 4800 if alone else 4600, 4450
     gone = during(20, 20 + alone, (0, SLACK), (SLACK + 1, HANGERS + DECK))
     assert Played(tmp_path, rows, named=[SLACK], gone=gone).active == {SLACK: "moved"}
+
+
+@known_issue("unlisted steps of under 2 d pass for traffic or temperature, and replace its earlier value")
+def test_a_hanger_that_steps_unlisted_to_beside_a_near_crowd_does_not_clear_in_it(tmp_path):
+    rows = bridge(60)
+    rows[:, HANGERS:] += 3800
+    rows[18:, SLACK], rows[19:, SLACK], rows[20:, SLACK], rows[35:, SLACK] = 5860, 5550, 5620, 5350
+    played = Played(tmp_path, rows, named=[SLACK])
+    if (22, SLACK) not in played.rises:
+        pytest.fail("it raised no alarm")
+    assert SLACK not in played.cleared
