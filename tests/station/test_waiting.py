@@ -2,8 +2,7 @@
 
 from functools import partial
 
-from harness.known import known_issue
-from harness.paper_mesh import ROUND_SLOTS
+from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
 from tests.station.test_conductor import mend, paced, warm
 
 
@@ -20,9 +19,16 @@ def test_a_gateway_that_has_been_slow_is_waited_for_longer():
     assert [decision.status for decision in rounds] == ["complete"] * 2
 
 
-@known_issue("the mending gateway stays covered, and its doubts leave the round incomplete")
 def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
-    mesh = warm()
+    mesh, asked = warm(), {}
     for gateway in mesh.gateways:
         gateway.plan = next(iter(gateway.known))
-    assert mend(mesh, [1500], 2 * ROUND_SLOTS).status == "partial"
+
+    def answers(gateway, ask):
+        if ask:
+            asked.setdefault(gateway.row, gateway.slot)
+        return gateway.row != 2
+
+    decision = mend(mesh, [1500], 2 * ROUND_SLOTS, answers=answers)
+    assert max(asked[0], asked[1]) + PASS_SLOTS <= decision.decided_slot < ROUND_SLOTS
+    assert decision.unreached == [(1500, 1501)]
