@@ -1,13 +1,17 @@
-# A backup that ended among placeholders stopped the sound pair
+# A backup that ended among placeholders stopped the sound pair, and could not join it
 
-**Found by.** A model testing the stations, on the fix that regains lost records.
+**Found by.** Models testing the stations, on the fix that regains lost records.
 
-**How it showed.** With it restored at one station, the others never finished their next start.
+**How it showed.** With it restored at one station, the others never finished their next start. Once that was mended, the restored
+station never caught up, and said that the others had saved other rounds. The cluster then had no spare.
 
-**Cause.** They compared its last digest with a placeholder's, which is true only at the end of a run, and took it for another log.
+**Cause.** Only the last placeholder of a run has its record's true digest. The others compared the backup's last digest with a
+placeholder's, and the next placeholder did not follow from the backup's end. Notes had the same fault.
 
-**Fix and cost.** No digest within a run is compared. Such a backup still cannot join, and its folder must be emptied.
+**Fix and cost.** No digest within a run is compared. A backup that ends within one, and is the same log up to it, takes the
+placeholders before it copies more. Its part of the run cannot be checked against the log, so that is kept in `damaged` and not served.
 
-**Test.** `test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair`.
+**Test.** `test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair`, `test_a_backup_that_ends_among_placeholders_catches_up`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** Taking the placeholders only once copying had stuck. With notes lost, the rounds had by then run on past
+the next note's place.

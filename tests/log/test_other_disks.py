@@ -329,6 +329,45 @@ def test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair(cluster, t
     assert note.done()
 
 
+@pytest.mark.parametrize("chains", [["round"], ["note"], ["round", "note"]], ids="+".join)
+def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, monkeypatch, chains):
+    monkeypatch.setattr("oddspan.log.transfer.PATCH_RECORDS", 1)
+    stations, rounds = cluster("abc")
+    stations.run(10, rounds)
+    backup(tmp_path / "a", tmp_path / "copy")
+    copy = Reader(tmp_path / "copy")
+    ends = {chain: copy.head()[1].saved.length(chain) for chain in chains}
+    originals = {each.body for chain, end in ends.items() for each in copy.records(chain, end - 2, 2)}
+    for number in range(3):
+        stations.submit("a", f"later{number}")
+    stations.run(10, rounds)
+    lose(stations, tmp_path, "b", "c")
+    stations.run(0.1)
+    for chain, end in ends.items():
+        execute(tmp_path / "a", f"DELETE FROM {chain}s WHERE number BETWEEN {end - 2} AND {end + 1}")
+    stations.start("c")
+    stations.run(5)
+    replace(stations, tmp_path, "b", accept_loss=True)
+    given_up = Reader(tmp_path / "b")
+    stations.rounds, stations.notes = given_up.rounds(0, 999), given_up.notes(0, 999)
+    assert goes_on(stations, rounds)
+
+    stations.kill("b")
+    shutil.rmtree(tmp_path / "b")
+    (tmp_path / "copy").rename(tmp_path / "b")
+    stations.start("b")
+    assert stations.run_until(lambda: stations.status("b").serving, 30) is not None
+    stations.kill("c")
+    note = stations.submit("a", "without c")
+    stations.run(5)
+    assert note.done()
+    a, b = Reader(tmp_path / "a"), Reader(tmp_path / "b")
+    assert (b.rounds(0, 999), b.notes(0, 999), b.gaps()) == (a.rounds(0, 999), a.notes(0, 999), a.gaps())
+    assert verify(tmp_path / "b").faults == verify(tmp_path / "a").faults
+    with closing(connect(b.path, "ro")) as db:
+        assert {body for (body,) in db.execute("SELECT body FROM damaged")} >= originals
+
+
 @pytest.mark.parametrize("peeked", [False, True], ids=["stopped", "started"])
 @pytest.mark.parametrize("ending", ["closed", "killed"])
 def test_a_store_on_a_full_disk_can_be_checked(tmp_path, ending, peeked):

@@ -240,6 +240,45 @@ def test_the_log_skips_to_an_absent_station_s_numbers_only_for_a_time_that_the_p
     assert kept(stations, "a") == list(range(1, last + 1 if rounds == 4 else 23))
 
 
+def test_a_station_that_returns_ahead_campaigns_without_ordering_its_old_numbers():
+    stations = idle()
+    judge(stations, "a", 0, 0)
+    stations.isolate("a")
+    stations.run(4)
+    for number in range(1, 24):
+        judge(stations, "a", number, 30 * number)
+    for number in range(1, 4):
+        judge(stations, "b", number, 600 + 30 * number)
+    stations.kill("b")
+    stations.run(3)
+    stations.heal()
+    duties = set()
+    stations.run(5, lambda: duties.add(stations.duty("a")))
+    assert {duty.next_round for duty in duties if duty and duty.term >= 3} == {4}
+
+
+def test_what_a_desk_decides_before_it_learns_that_its_numbers_were_given_up_is_late_too():
+    stations = idle()
+    node = stations.machines["a"].replica_node
+    node.heeded = 0
+    judge(stations, "a", 0, 0)
+    stations.isolate("a")
+    stations.run(4)
+    for number in range(1, 9):
+        judge(stations, "a", number, 30 * number)
+    judge(stations, "b", 1, 270)
+    stations.heal()
+    assert settles(stations)
+    judge(stations, "a", 9, 270)
+    assert settles(stations)
+    assert (len(stations.rounds), kept(stations, "a")) == (2, list(range(1, 10)))
+    assert (node.status.recounts, node.status.given_up) == (1, 8)
+    node.heeded = 1
+    judge(stations, "a", 2, 300)
+    assert settles(stations)
+    assert stations.decisions()[2].time_ms / 1000 - START_TIME.timestamp() == 300
+
+
 def test_a_verdict_on_a_saved_round_is_kept_if_it_is_better_and_verify_lists_it(tmp_path, capsys):
     stations, _ = real_stations(tmp_path)
     assert settles(stations)

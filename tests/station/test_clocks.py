@@ -1,14 +1,20 @@
 """Which peers' clocks a desk believes."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
+from oddspan.log.election import Duty
+from oddspan.log.status import Status
 from oddspan.net.config import Cluster, Station
 from oddspan.net.hostlink import HostToStation
 from oddspan.net.port import GatewayToStation
+from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
+from oddspan.station import desk_thread
 from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
 from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
@@ -113,3 +119,84 @@ def test_a_station_whose_gateways_were_started_afresh_by_a_leader_forgets_its_cl
     decisions = [each for n in range(10, 27) for each in report(wired, 0, 30 * n + 490, n * ROUND)[1]]
     assert [each.round for each in decisions] == list(range(9, 26))
     assert {each.reason for each in decisions} == {"no gateway's answer reached a station in time"}
+
+
+def mixes(desk, now_s, number):
+    """Whether it takes gateway 0's old Answer for one to this round, which gateway 1 now answers."""
+    desk.lead(4, number)
+    report(desk, 1, now_s, number * ROUND + 1)
+    report(desk, 1, now_s + 4, number * ROUND + 400, told=[answer(1, number)])
+    return {each.gateway for each in desk._conductor._kept() if each.round == number} != {1}
+
+
+@pytest.mark.parametrize("number", [1, 2])
+@pytest.mark.parametrize("term", [None, 0, 4])
+def test_a_round_is_not_judged_from_the_answers_of_an_earlier_moment_with_its_number(wired, term, number):
+    wired.lead(term, 0)
+    for old in range(3):
+        for gateway in 0, 1:
+            report(wired, gateway, 30 * old + 3, old * ROUND + 300, told=[answer(gateway, old)])
+    for gateway in 0, 1:
+        wired.peer_down(gateway)
+    assert not mixes(wired, 200, number)
+
+
+def test_a_gateway_on_another_clock_adds_no_answer_to_a_round_of_the_running_ones(wired):
+    wired.lead(None, 0)
+    for old in range(5):
+        report(wired, 0, 30 * old + 3, old * ROUND + 300, told=[answer(0, old)])
+    report(wired, 1, 124, 2 * ROUND + 300, told=[answer(1, 2)])
+    assert {each.gateway for each in wired._conductor._kept()} == {0}
+
+
+def test_a_follower_tells_a_host_that_was_started_anew_neither_its_old_clock_nor_its_pace(site):
+    desk = desk_for(site, 1)
+    desk.lead(0, 0)
+    tell(desk, 0, 0, 22 * ROUND, pace=22 * ROUND)
+    desk.peer_down(0)
+    desk.lead(None, 0)
+    reply = tell(desk, 0, 1, 5 * ROUND, pace=5 * ROUND)[0][0]
+    assert (reply.clock, reply.pace) == (5 * ROUND, 5 * ROUND)
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_a_new_leader_does_not_skip_to_the_numbers_that_its_log_has_given_up(site, monkeypatch, order):
+    node = SimpleNamespace(status=Status("a", rounds=40, duty=Duty(0, 40)), decide=(decisions := []).append)
+    log = History.begin(site)
+    known = SimpleNamespace(tend=lambda *_: log, behind=False, place=lambda _: None)
+    pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0, wake=lambda: None)
+    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2)
+    thread, replies = desk_thread.DeskThread(cluster, site, pair), {}
+
+    def hear(gateway, now_s, slot):
+        monkeypatch.setattr(desk_thread, "time", SimpleNamespace(monotonic=lambda: now_s))
+        thread.handler.message(cluster.peer_names[gateway], GatewayToStation(slot))
+        thread._step()(SimpleNamespace(send=replies.__setitem__))
+        return replies.pop(cluster.peer_names[gateway])
+
+    hear(0, 0, 41 * ROUND)
+    hear(0, 5, 41 * ROUND + 500)
+    assert [each.round for each in decisions] == [40]
+    node.status = Status("a", pair=("a", "b"), rounds=12, duty=Duty(4, 12), recounts=1, given_up=40)
+    for now_s in 6, 12:
+        heard = {g: hear(g, now_s, (41, 12)[g] * ROUND + 100 * now_s) for g in order}
+    assert (heard[0].afresh, heard[1].afresh, heard[1].clock) == (True, False, 12 * ROUND + 1200)
+    assert (len(decisions), node.heeded) == (1, 1)
+
+
+def test_a_clock_that_was_given_up_counts_again_once_the_log_has_gone_on_by_it(wired):
+    report(wired, 0, 0, 41 * ROUND)
+    wired.lead(None, 0)
+    wired.give_up(40)
+    assert report(wired, 0, 1, 41 * ROUND + 100)[0].afresh
+    wired.era = Era("log", 41, DAY_S)
+    assert not report(wired, 0, 2, 41 * ROUND + 200)[0].afresh
+
+
+def test_a_desk_that_is_on_the_log_s_clock_already_keeps_the_answers_of_the_present_round(wired):
+    report(wired, 0, 0, 2 * ROUND + 300, told=[answer(0, 2)])
+    wired.lead(None, 0)
+    report(wired, 0, 100, 2 * ROUND + 200, told=[new := answer(0, 2, 200)])
+    wired.era = Era("log", 2, DAY_S)
+    wired.give_up(2)
+    assert wired._conductor._kept() == [new]

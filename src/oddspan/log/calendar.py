@@ -75,6 +75,11 @@ class Calendar:
                 del self._sightings[min(self._sightings)]
             self.errors_ms = {each: self._error_ms(each) for each in {*seen, *self.errors_ms}}
 
+    def forget(self) -> None:
+        """All but the log, whose next rounds will be other moments than those that were seen."""
+        self._sightings.clear()
+        self._decided = Sighting(-1, 0)
+
     def _forget_after(self, witness: str, sighting: Sighting) -> None:
         """A witness that saw later rounds begin before this one has gone back to other numbers, at a heal."""
         later = [number for number in self._sightings if number > sighting.round]

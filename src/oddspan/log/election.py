@@ -43,7 +43,7 @@ class Election:
         self._heard_s: dict[int, float] = {}
         self._ever_saved = 0
         self._outranked_s: float | None = None
-        self._now_s = self._led_s = self._alone_s = self._whole_s = now_s
+        self._now_s = self._led_s = self._alone_s = self._whole_s = self._level_s = now_s
         self._gateways_before = 0
         self._frontiers: dict[int, int] = {}
         self.patience = Patience(now_s, poll)
@@ -80,6 +80,8 @@ class Election:
             self._led_s = now_s
         if not self.gateways or any(each.reach > 0 for each in self.present.values()):
             self._alone_s = now_s
+        if not self._overtaken:
+            self._level_s = now_s
         self._tell_patience()
 
     def _tell_patience(self) -> None:
@@ -143,6 +145,11 @@ class Election:
         return max(state.saved.rounds for state in states)
 
     @property
+    def _overtaken(self) -> bool:
+        """It has pending rounds, and has yet to copy saved ones that may have taken their numbers."""
+        return self._replica.state.saved.rounds < min(self.frontier, self.furthest_saved)
+
+    @property
     def reach(self) -> int:
         far_behind = self.furthest_saved > self._replica.state.saved.rounds + 2 * BATCH_ROUNDS
         return -1 if far_behind else self.gateways
@@ -155,6 +162,9 @@ class Election:
     @property
     def duty(self) -> Duty | None:
         replica = self._replica
+        # It would move the gateways on to numbers that it may be about to give up.
+        if self._overtaken and self._now_s - self._level_s < SILENCE_S:
+            return None
         if replica.role >= Role.CANDIDATE:
             proposal = replica.state.proposal
             return Duty(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))

@@ -132,6 +132,9 @@ class Intake:
         if all(_outdoes(draft, record.body) for record in saved):
             self._set_aside(draft)
 
+    def add_late(self, draft: Draft) -> None:
+        self._set_aside(self._opened(draft))
+
     def _opened(self, draft: Draft) -> Draft:
         """The verdict that it withholds if the log has that one's revisions, or else the bare refusal."""
         if not (withholds(draft.body) and (held := (refusal := Decision.decode(draft.body)).withheld)):
@@ -158,8 +161,11 @@ class Intake:
         if room and note_id not in self._notes and not self._store.has_note(note_id):
             self._notes[note_id] = body
 
-    def saved(self, records: Iterable[LogRecord]) -> None:
-        """Call this with the records that are saved but not yet stored, after the last `add_note`."""
+    def saved(self, records: Iterable[LogRecord]) -> bool:
+        """Call this with the records that are saved but not yet stored, after the last `add_note`.
+
+        Returns whether they go by another clock than its drafts did, and have left none of those pending.
+        """
         entries: dict[int, Entry] = {}
         for record in records:
             if isinstance(record, Note):
@@ -170,7 +176,7 @@ class Intake:
                 self._calendar.saved = Sighting.of(record.round, time_of(record.body))
                 self.revision = revision_of(record.body)
         if not entries:
-            return
+            return False
         renumbered, end = False, max(entries) + 1
         for draft in list(self._drafts(min(entries), end)):
             self.add_belated(draft, [entries[draft.round]])
@@ -178,12 +184,13 @@ class Intake:
             renumbered |= _renumbered(draft, entries[draft.round].body)
         if renumbered:
             self._drop_earlier(end)
+        return renumbered and self.pending_end == end
 
     def _drop_earlier(self, first: int) -> None:
         end, needless = first, self._outruns(self.pending_end, self.pending_ms)
         for draft in list(self._drafts(first, self.pending_end)):
             if needless or _precedes(draft.body, self._saved_ms):
-                self._set_aside(self._opened(draft))
+                self.add_late(draft)
                 self._stale.add(draft.round)
                 self._unstored.pop(draft.round, None)
             else:

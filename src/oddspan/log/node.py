@@ -29,9 +29,9 @@ from oddspan.log.disks import Disks
 from oddspan.log.election import BEAT_S, SILENCE_S, Election
 from oddspan.log.intake import Intake, draft_of
 from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Offer, Patch, Standing
-from oddspan.log.originals import Originals
+from oddspan.log.originals import Originals, Placeholders
 from oddspan.log.poll import Polls
-from oddspan.log.record import MAX_NOTE_BYTES, Identity, LogRecord, Tip
+from oddspan.log.record import MAX_NOTE_BYTES, Gap, Identity, LogRecord, Tip
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
 from oddspan.log.standin import StandIn
@@ -85,6 +85,8 @@ class ReplicaNode:
         """Set this to the number of gateways that the station is connected to."""
         self.sighted: tuple[Sighting, Sighting] | None = None
         """In real time, set this to when the latest round began, by this station's clock and by a host's."""
+        self.heeded: int | None = None
+        """Set this to `status.recounts` once all that is decided and sighted takes account of that."""
         self.fit = True
         """Clear this while another part of the station cannot do its share of a leader's job."""
         self._store = store
@@ -94,7 +96,7 @@ class ReplicaNode:
         self._calendar = calendar or Calendar()
         self._new_start = new_start
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
-        self._decisions: deque[Decision] = deque()
+        self._decisions: deque[tuple[Decision, int | None]] = deque()
         self._submitted: deque[tuple[str, bytes, Future[None]]] = deque()
         self._polls = Polls()
         self._lags_s = deque([0.0] * 3, maxlen=3)
@@ -109,7 +111,7 @@ class ReplicaNode:
 
         By that file's identity or, if that was lost, by its origin.
         """
-        self._late = 0
+        self._late = self._recounts = self._given_up = 0
         self._dating_s = float("inf")
         """Since when decisions have waited for sightings."""
         self._open = False
@@ -126,7 +128,7 @@ class ReplicaNode:
         self._messages.append((self._names.index(peer), message))
 
     def decide(self, decision: Decision) -> None:
-        self._decisions.append(decision)
+        self._decisions.append((decision, self.heeded))
 
     def submit(self, note_id: str, body: bytes) -> Future[None]:
         """The future ends once this station has saved a note with this id. A cancelled one may still be."""
@@ -187,6 +189,9 @@ class ReplicaNode:
         self._intake = Intake(self._store, _refusal, self._calendar)
         self._transfer = Transfer(self._store)
         self._originals, self._gaps = Originals(self._transfer), self._store.gaps()
+        self._placeholders = Placeholders(self._transfer)
+        self._replacing: list[LogRecord] = []
+        """Placeholders for its last records, which go into the write that changes its tip."""
         self._calendar.saved = None
         self._intake.saved(self._last_round(state.saved.rounds))
         for draft in self._held:
@@ -195,6 +200,7 @@ class ReplicaNode:
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[LogRecord] = []
         self._regained: list[LogRecord] = []
+        self._gaps_of: dict[int, tuple[Gap, ...]] = {}
         self._logs: dict[int, Identity | None] = {}
         self._backed_s = self._started_s = now_s
         self._open = True
@@ -269,7 +275,10 @@ class ReplicaNode:
                 for draft in self._salvaged.pop(source, ()):
                     self._add_draft(draft)
         self._take_decisions(now_s)
-        intake.saved(replica.unstored)
+        last = intake.pending_end - 1
+        if intake.saved(replica.unstored):
+            self._recounts, self._given_up = self._recounts + 1, last
+            self._calendar.forget()
 
         election.gateways = self.gateways
         election.fit = self.fit and self._transfer.broken is None
@@ -282,7 +291,9 @@ class ReplicaNode:
                 )
             )
 
-        if not self._write(Write(self._identity, replica.state, replica.drain(), disks=self._disks), now_s):
+        replacing, self._replacing = self._replacing, []
+        write = Write(self._identity, replica.state, replica.drain(), disks=self._disks, originals=replacing)
+        if not self._write(write, now_s):
             return []
         self._refuse_if_replaced()
         self._stand_in, self._held = None, ()
@@ -301,13 +312,23 @@ class ReplicaNode:
     def _start_ms(self) -> int:
         return 1000 * self._identity.start_s if self._identity else 0
 
+    def _is_current(self, heeded: int | None) -> bool:
+        return heeded in (None, self._recounts)
+
+    @property
+    def _sightings(self) -> tuple[Sighting, ...]:
+        return (self._is_current(self.heeded) and self.sighted) or ()
+
     def _take_decisions(self, now_s: float) -> None:
         # Counted first, as a round's sighting is set before its decision.
         decided = len(self._decisions)
-        for witness, sighting in zip((self.status.name, "a host"), self.sighted or (), strict=False):
+        for witness, sighting in zip((self.status.name, "a host"), self._sightings, strict=False):
             self._calendar.sight(witness, sighting)
         for _ in range(decided):
-            decision = self._decisions[0]
+            decision, heeded = self._decisions[0]
+            if not self._is_current(heeded):
+                self._intake.add_late(draft_of(self._decisions.popleft()[0]))
+                continue
             if self._awaits_sighting(decision.round):
                 self._dating_s = min(self._dating_s, now_s)
                 if now_s - self._dating_s < SILENCE_S:
@@ -345,11 +366,22 @@ class ReplicaNode:
                 record for record in message.records if record.intact and self._transfer.wants_patches
             )
             self._regained += self._originals.take(message.records)
+            self._take_placeholders(message.records)
         elif message.records and message.after == self._replica.state.saved:
+            # First, or the rounds would run on past the place of a note that does not fit yet.
+            theirs = self._gaps_of.get(peer, ()) if self._replica.state.lost else ()
+            if mend := self._placeholders.request(message.after, self._gaps, theirs):
+                return mend
             self._replica.learn(message.records)
             if message.after == self._replica.state.saved and peer in self._election.beats:
                 self._forked.add((peer, self._election.beats[peer].report.start))
         return None
+
+    def _take_placeholders(self, records: tuple[LogRecord, ...]) -> None:
+        state = self._replica.state
+        if state.lost and (run := self._placeholders.take(state.saved, records)):
+            self._replacing += run
+            self._replica.state = structs.replace(state, saved=state.saved.after(run), proposal=None)
 
     def _hear(self, peer: int, beat: Beat, now_s: float) -> None:
         replica = self._replica
@@ -363,6 +395,7 @@ class ReplicaNode:
             replica.answers.pop(peer, None)
             return
         self._strangers.pop(peer, None)
+        self._gaps_of[peer] = beat.gaps
         if beat.report.role is not Role.RECOVERING and self._disks.outbids(self._names[peer], beat.disks):
             return
         self._election.hear(peer, self._vetted(beat), now_s)
@@ -483,6 +516,8 @@ class ReplicaNode:
                     stalled=True,
                     revision=was.revision if write.records else self._intake.revision,
                     late=was.late,
+                    recounts=self._recounts,
+                    given_up=self._given_up,
                 )
             return False
         self._synced, self._stuck, self._wrote_s = head, None, now_s
@@ -610,7 +645,7 @@ class ReplicaNode:
             notes=self._intake.notes,
             fit=election.fit,
             sound=self._transfer.fault is None,
-            sighting=self.sighted[0] if self.sighted else None,
+            sighting=next(iter(self._sightings), None),
             poll=self._polls.number,
             poll_echo=(theirs.report.start, theirs.poll) if theirs else None,
             frontier_ms=self._intake.pending_ms,
@@ -668,5 +703,7 @@ class ReplicaNode:
             absent=bool(election.absent),
             holding_back=election.patience.long,
             late=self._late,
+            recounts=self._recounts,
+            given_up=self._given_up,
             damage=(fault := self._transfer.fault) and f"its log has a fault: {fault}",
         )

@@ -1,14 +1,15 @@
 """Getting back records that were given up, once a restored backup has brought them to another station.
 
 In a run of placeholders only the last has its record's true digest. So a run is checked against that, and
-is replaced whole or not at all.
+is replaced whole or not at all. A backup that ends within a run cannot be checked, so it takes the
+placeholders.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 
 from oddspan.log.messages import Beat, Mend
-from oddspan.log.record import Gap, LogRecord, chain_of, is_placeholder
+from oddspan.log.record import Gap, LogRecord, Tip, chain_of, is_placeholder
 from oddspan.log.store import Span
 from oddspan.log.transfer import RETRY_S, Transfer
 
@@ -35,17 +36,62 @@ class Originals:
         """Returns a whole run, once it has one."""
         if (gap := self._gap) is None:
             return []
-        for record in records:
-            due = (chain_of(record), record.number) == (gap.chain, gap.first + len(self._got))
-            if due and record.number < gap.stop and record.intact and not is_placeholder(record):
-                self._got.append(record)
-                self._asked_s = float("-inf")
+        for record in _next(
+            gap, self._got, (each for each in records if each.intact and not is_placeholder(each))
+        ):
+            self._got.append(record)
+            self._asked_s = float("-inf")
         if gap.first + len(self._got) < gap.stop:
             return []
         run, self._got = self._got, []
         ends = [last.digest for last in self._transfer.check(Span(gap.chain, gap.stop - 1, 1))]
-        linked = all(one.digest == other.previous for one, other in pairwise(run))
-        return run if linked and ends == [run[-1].digest] else []
+        return run if _linked(run) and ends == [run[-1].digest] else []
+
+
+class Placeholders:
+    """For a backup that ends within a run: those that stand for its last records in a peer's log."""
+
+    def __init__(self, transfer: Transfer) -> None:
+        self._transfer = transfer
+        self._part: Gap | None = None
+        self._got: list[LogRecord] = []
+
+    def request(self, tip: Tip, own: Sequence[Gap], theirs: Iterable[Gap]) -> Mend | None:
+        """None unless this log ends within one of the peer's runs, and is the same up to that."""
+        within = (gap for gap in theirs if gap.first < tip.length(gap.chain) < gap.stop)
+        parts = (gap._replace(stop=tip.length(gap.chain)) for gap in within)
+        if (part := next((each for each in parts if each not in own), None)) != self._part:
+            self._part, self._got = part, []
+        if part is None or (self._got and not self._joins(self._got[0])):
+            return None
+        return Mend(part.chain, part.first + len(self._got))
+
+    def take(self, tip: Tip, records: Iterable[LogRecord]) -> list[LogRecord]:
+        """Returns them all, once it has them."""
+        if (part := self._part) is None or part.stop != tip.length(part.chain):
+            return []
+        self._got += _next(part, self._got, filter(is_placeholder, records))
+        if part.first + len(self._got) < part.stop or not self._joins(self._got[0]):
+            return []
+        run, self._part, self._got = self._got, None, []
+        return run if _linked(run) else []
+
+    def _joins(self, first: LogRecord) -> bool:
+        own = self._transfer.check(Span(chain_of(first), first.number, 1))
+        return [each.previous for each in own] == [first.previous]
+
+
+def _next(gap: Gap, got: Sequence[LogRecord], records: Iterable[LogRecord]) -> Iterator[LogRecord]:
+    """Those that go on from what has been got of the run."""
+    number = gap.first + len(got)
+    for record in records:
+        if (chain_of(record), record.number) == (gap.chain, number) and number < gap.stop:
+            number += 1
+            yield record
+
+
+def _linked(run: Sequence[LogRecord]) -> bool:
+    return all(one.digest == other.previous for one, other in pairwise(run))
 
 
 def _holds(beat: Beat, gap: Gap) -> bool:

@@ -37,6 +37,10 @@ class Status(Struct, frozen=True):
     """It leads, but keeps a backlog for an absent station to better."""
     late: int = 0
     """How many of its decisions have come too late to be saved, since its start."""
+    recounts: int = 0
+    """How often the log has given the numbers of its pending rounds to later readings, and kept none."""
+    given_up: int = 0
+    """The last pending round, when that last happened."""
 
     @property
     def last_saved(self) -> int | None:

@@ -108,7 +108,7 @@ class Write:
     disks: Disks | None = None
     """If they have changed."""
     originals: Sequence[LogRecord] = ()
-    """The records that one whole `Gap` stands for."""
+    """The records that one whole `Gap` stands for. Or placeholders, and then the records are kept apart."""
 
 
 class Span(NamedTuple):
@@ -395,6 +395,8 @@ class Store(Reader):
             db.execute("DELETE FROM pending WHERE number < ?", (write.state.saved.rounds,))
             changed = [record for record in write.mended if _mend(db, record, stored)]
             for record in write.originals:
+                if is_placeholder(record):
+                    _keep_apart(db, record)
                 _replace(db, record)
             if changed := [*changed, *write.originals, *filter(is_placeholder, write.records)]:
                 _note_gaps(db, changed)
@@ -638,12 +640,18 @@ def _mend(db: sqlite3.Connection, record: LogRecord, saved: Tip) -> bool:
     if record.number >= saved.length(chain):
         return False
     row = db.execute(f"SELECT * FROM {table} WHERE number = ?", (record.number,)).fetchone()
-    if row is not None:
-        if make(*row).intact:
-            return False
-        db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", (chain, *row[:4]))
+    if row is not None and make(*row).intact:
+        return False
+    _keep_apart(db, record)
     _replace(db, record)
     return True
+
+
+def _keep_apart(db: sqlite3.Connection, record: LogRecord) -> None:
+    """The row that this is about to replace, if there is one."""
+    chain = chain_of(record)
+    rows = f"SELECT ?, number, previous, digest, body FROM {_TABLES[chain][0]} WHERE number = ?"
+    db.execute(f"INSERT INTO damaged {rows}", (chain, record.number))
 
 
 def _replace(db: sqlite3.Connection, record: LogRecord) -> None:

@@ -27,6 +27,7 @@ from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.station.conductor import KEPT_ROUNDS
 from oddspan.station.setup import peer_of, settings_for
 from oddspan.station.succession import Succession
 
@@ -67,7 +68,7 @@ class Desk(ABC, Generic[Report, Reply]):
         self.saving = False
         """Whether the log has a pair, by all that this station knows."""
         self.rewinds = 0
-        """How often its clock has gone back."""
+        """How often it has forgotten its clock."""
         self.borrowed: dict[bytes, History] = {}
         """By seal, the revisions under which it has withheld verdicts. Any thread may read it."""
         self.first_new = ENDLESS_ROUNDS
@@ -128,6 +129,10 @@ class Desk(ABC, Generic[Report, Reply]):
     @abstractmethod
     def follow_log(self, saved: int, horizon: int, unsure: bool) -> None:
         """Rounds before `horizon` are decided. If `unsure`, an absent station may hold more."""
+
+    @abstractmethod
+    def give_up(self, round: int) -> None:
+        """The log has set aside this station's rounds up to this one, and will give their numbers anew."""
 
     def receive(self, peer: int, report: Report, now_s: float) -> bool:
         """Returns whether its clock counts. Raises DecodeError for a report that it cannot have made."""
@@ -197,6 +202,9 @@ class ClockDesk(Desk[Report, Reply]):
 
     With no gateway left, peers that have none keep the clock, so that rounds are still refused on time. But
     no round is refused while a gateway is out of reach and so is a station, which may be judging it.
+
+    Across a partition two clocks can give one number to different moments. A desk holds what it has heard
+    under one clock only, and forgets all of that when its peers or its log turn out to go by another.
     """
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
@@ -217,6 +225,8 @@ class ClockDesk(Desk[Report, Reply]):
         self._next_round = 0
         self._clock = 0
         self._ticked = False
+        self._rewound = False
+        """Since it last decided a round."""
         self._latest = 0
         """As `_clock`, but the log counts too, and so does any peer while no gateway is up."""
         self._start: int | None = None
@@ -297,6 +307,35 @@ class ClockDesk(Desk[Report, Reply]):
             self._start = None
         self._conductor.lead(self._term, saved)
 
+    def give_up(self, round: int) -> None:
+        self._next_round, self._latest = 0, self._clock
+        present = self._clock // self._round_slots
+        if present >= round and not (self._rewound and present <= self.era.saved):
+            self._drop_clock()
+
+    def _drop_clock(self) -> None:
+        """With the peers that are on it."""
+        self._rewind(0)
+        self._running, self._gathering = {}, None
+        for peer in list(self._gateways_of):
+            self._review(peer)
+
+    def _rewind(self, slot: int) -> None:
+        self.rewinds += 1
+        self._clock, self._start, self._rewound = slot, None, True
+        self._latest = max(slot, (self._next_round - 1) * self._round_slots)
+        self._conductor.rewind()
+        if self._gathering:
+            self._gathering.round, self._gathering.answers = slot // self._round_slots, []
+
+    @abstractmethod
+    def _recounts(self, peer: int, report: Report, now_s: float) -> bool:
+        """Whether this running peer is on another clock, and none is left on the desk's."""
+
+    def _of_the_moment(self, report: Report, now_s: float) -> list[Answer]:
+        """Its Answers that may be judged with those in hand."""
+        return report.told
+
     def _believes(self, peer: int, report: Report, now_s: float) -> bool:
         # If the leap was no slip, the peer says the same when it has connected again.
         if (before := self._running.get(peer)) and (
@@ -341,6 +380,10 @@ class ClockDesk(Desk[Report, Reply]):
                 self._ready_s = now_s
             self._ready[peer] = report.slot
             return
+        started_here = self._start is not None and report.slot >= self._start
+        if not started_here and self._recounts(peer, report, now_s):
+            self._rewind(report.slot)
+        told = self._of_the_moment(report, now_s)
         if not self._running and self._start is None:
             self._gathering = _Gathering(set(self._peer_of), now_s + self._gather_s)
         self._ready.pop(peer, None)
@@ -348,12 +391,12 @@ class ClockDesk(Desk[Report, Reply]):
         self._running[peer] = report
         self._review(peer)
         if gathering := self._gathering:
-            gathering.answers += report.told
+            gathering.answers += told
             if peer in gathering.absent:
                 gathering.absent.remove(peer)
                 gathering.round = max(gathering.round, report.slot // self._round_slots)
         else:
-            self._hear(report.told)
+            self._hear(told)
         gateways = self._used.intersection(self._gateways_of[peer])
         if gateways.difference(report.dark) or not self._any_running_gateway():
             self._latest = max(self._latest, report.slot)
@@ -418,7 +461,7 @@ class ClockDesk(Desk[Report, Reply]):
             self._follow_loan()
         words, decisions = self._conductor.drain() if self._gathered(now_s) else ([], [])
         if decisions := [*map(self._vouched, decisions)]:
-            self._next_round = max(self._next_round, decisions[-1].round + 1)
+            self._next_round, self._rewound = max(self._next_round, decisions[-1].round + 1), False
             if self.first_new == ENDLESS_ROUNDS:
                 self.first_new = max(self._missed, decisions[0].round)
         return self._replies(words, self._reply(bool(decisions), now_s)), decisions
@@ -455,8 +498,10 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
     """For real gateways, whose clocks wait for nobody.
 
     One that was cut off during a standstill comes back ahead of the others. It is started afresh, or they
-    would skip as many rounds as the standstill was long. A station that was cut off with it goes back too,
-    once no gateway that it hears is on the old clock and another station conducts.
+    would skip as many rounds as the standstill was long. So is one on a clock that the log has given up.
+
+    Their readings are those of the moment. So Answers are judged together only if their clocks began the
+    round within a round of each other, by this station's own.
     """
 
     report_type = GatewayToStation
@@ -468,6 +513,35 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
         self._margin_slots = max(self._round_slots, self._silence_s * SLOTS_PER_SECOND)
         self._clock_s = -math.inf
         """When a report last moved the clock."""
+        self._leads: dict[int, float] = {}
+        """By round, the lead of the clock under which its first Answer came."""
+        self._given_up: float | None = None
+        """The lead of a clock that the log has given up."""
+
+    @staticmethod
+    def _lead_of(slot: int, at_s: float) -> float:
+        """In slots, over this station's monotonic time. It stays the same for as long as a clock runs."""
+        return slot - at_s * SLOTS_PER_SECOND
+
+    def _drop_clock(self) -> None:
+        self._given_up = self._lead_of(self._clock, self._clock_s)
+        super()._drop_clock()
+
+    def _rewind(self, slot: int) -> None:
+        super()._rewind(slot)
+        self._leads.clear()
+
+    def _recounts(self, peer: int, report: GatewayToStation, now_s: float) -> bool:
+        lag = self._lead_of(self._clock, self._clock_s) - self._lead_of(report.slot, now_s)
+        others = (other for other in self._running if other != peer and other not in self._ready)
+        return self._margin_slots < lag < math.inf and not any(map(self._timely, others))
+
+    def _of_the_moment(self, report: GatewayToStation, now_s: float) -> list[Answer]:
+        lead, leads = self._lead_of(report.slot, now_s), self._leads
+        told = [a for a in report.told if abs(lead - leads.setdefault(a.round, lead)) <= self._margin_slots]
+        while len(leads) > 2 * KEPT_ROUNDS:
+            del leads[min(leads)]
+        return told
 
     def _believes(self, peer: int, report: GatewayToStation, now_s: float) -> bool:
         super()._believes(peer, report, now_s)
@@ -475,24 +549,21 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
             report.slot = 0
         slot = self._furthest(report)
         joins = peer not in self._running and any(map(self._timely, self._running))
-        if self._possible(slot, 1) and not (
-            joins and slot > self._latest + (now_s - self._ran_s) * SLOTS_PER_SECOND + self._margin_slots
-        ):
+        ahead = joins and slot > self._latest + (now_s - self._ran_s) * SLOTS_PER_SECOND + self._margin_slots
+        if self._given_up is not None and report.running and not ahead:
+            same = abs(self._lead_of(report.slot, now_s) - self._given_up) <= self._margin_slots
+            ahead = same and slot // self._round_slots > max(self.era.saved, self._next_round)
+            if same and not ahead:  # It skips no number, as when the log has gone on by it after all.
+                self._given_up = None
+        if self._possible(slot, 1) and not ahead:
             return True
         self._ahead.add(peer)
         self._due.add(peer)
         return False
 
     def _receive(self, peer: int, report: GatewayToStation, now_s: float) -> None:
-        others = self._running.keys() - {peer}
-        behind = report.running and report.slot // self._round_slots < self._clock // self._round_slots - 1
-        if behind and self._term is None and not any(map(self._timely, others)):
-            self._clock = self._latest = report.slot
-            self.rewinds += 1
-            self._conductor.rewind()
-        before = self._clock
         super()._receive(peer, report, now_s)
-        if self._clock > before:
+        if report.running and report.slot == self._clock:
             self._clock_s = now_s
 
     def drain(self, now_s: float) -> tuple[list[tuple[int, StationToGateway]], list[Decision]]:

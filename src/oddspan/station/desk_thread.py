@@ -45,6 +45,7 @@ class DeskThread(Worker):
         self._epoch_s = 0.0
         """The wall clock's lead over the monotonic one, at the last sighting."""
         self._term: int | None = None
+        self._recounts = 0
         self._reports: deque[tuple[int, GatewayToStation | None, float, float]] = deque()
         """Each with its peer and its arrival by both clocks. None stands for a lost connection."""
         pair.subscribers.append(self.wake)
@@ -98,14 +99,19 @@ class DeskThread(Worker):
             return None
         desk, replica_node = self.desk, self._pair.replica_node
         status = replica_node.status
-        duty = status.duty
+        if identity := status.identity:
+            desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s)
+        if status.recounts > self._recounts:
+            self._recounts, self._term = status.recounts, None
+            desk.lead(None, 0)
+            desk.give_up(status.given_up)
+            self._stage, replica_node.sighted = (0, -1, False), None
+        replica_node.heeded, duty = self._recounts, status.duty
         if (term := duty.term if duty else None) != self._term:
             self._term = term
             desk.lead(term, duty.next_round if duty else 0)
         if duty:
             desk.follow_log(status.rounds, duty.next_round, status.absent)
-        if identity := status.identity:
-            desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s)
         current = self._pair.busy_s < FRESH_S and not self._pair.revisions.behind
         desk.saving, faults = bool(status.pair) and current, []
         for _ in range(len(self._reports)):

@@ -63,6 +63,9 @@ class LockstepDesk(_GrantingDesk):
     def follow_log(self, saved: int, horizon: int, unsure: bool) -> None:
         pass
 
+    def give_up(self, round: int) -> None:
+        pass
+
     def _receive(self, peer: int, report: HostToStation, now_s: float) -> None:
         self._turns.put(*report.told, *report.outages)
         self._turns.reach(self._gateways_of[peer], report.slot)
@@ -104,6 +107,15 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         super()._receive(peer, report, now_s)
         if report.running and (report.pace > self._pace_at(now_s) or now_s - self._pace[1] > 2 * REPORT_S):
             self._pace = (report.pace, now_s)
+
+    def _recounts(self, peer: int, report: HostToStation, now_s: float) -> bool:
+        """A host may lag the wall clock, and plays the same readings whenever it comes to a round."""
+        behind = report.slot // self._round_slots < self._clock // self._round_slots - 1
+        return behind and not self._running and (self._term is None or self._stands_in)
+
+    def _rewind(self, slot: int) -> None:
+        super()._rewind(slot)
+        self._pace, self._grant, self._heard = (0, 0.0), (0, 0.0), 0
 
     def _hear(self, answers: Sequence[Answer]) -> None:
         super()._hear(answers)
