@@ -4,14 +4,16 @@ from types import SimpleNamespace
 
 import pytest
 
+from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.log.election import Duty
 from oddspan.log.status import Status
-from oddspan.net.config import Cluster, Station
-from oddspan.net.hostlink import HostToStation
+from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import GatewayToStation
+from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.station import desk_thread
@@ -200,3 +202,15 @@ def test_a_desk_that_is_on_the_log_s_clock_already_keeps_the_answers_of_the_pres
     wired.era = Era("log", 2, DAY_S)
     wired.give_up(2)
     assert wired._conductor._kept() == [new]
+
+
+@known_issue("a host follows the clock of any station")
+def test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys(site, tmp_path):
+    stations = Station("a", "a:1"), Station("b", "b:1")
+    host = PacedHost(Cluster("", stations, Hosts(("h:1",)), data=str(tmp_path)), site, 0, tmp_path)
+    paces = []
+    host._running, host._pace = True, SimpleNamespace(hear=paces.append)
+    host._medium = SimpleNamespace(now=5 * ROUND)
+    host._hear_station("b", StationToHost(7, clock=5 * ROUND, pace=5 * ROUND))
+    host._hear_station("a", StationToHost(0, clock=22 * ROUND, pace=22 * ROUND))
+    assert (host._clock(), paces) == (5 * ROUND, [5 * ROUND])
