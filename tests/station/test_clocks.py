@@ -4,7 +4,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
@@ -204,7 +203,6 @@ def test_a_desk_that_is_on_the_log_s_clock_already_keeps_the_answers_of_the_pres
     assert wired._conductor._kept() == [new]
 
 
-@known_issue("a host follows the clock of any station")
 def test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys(site, tmp_path):
     stations = Station("a", "a:1"), Station("b", "b:1")
     host = PacedHost(Cluster("", stations, Hosts(("h:1",)), data=str(tmp_path)), site, 0, tmp_path)

@@ -238,7 +238,13 @@ class PacedHost(Host):
             self._endpoint.dial(host_name(host))
 
     def _clock(self) -> int:
-        return max((reply.clock or 0 for reply in self._replies.values()), default=0)
+        return max(
+            (reply.clock or 0 for name, reply in self._replies.items() if self._follows(name)), default=0
+        )
+
+    def _follows(self, station: str) -> bool:
+        """One that it does not obey may have come back from a partition with other round numbers."""
+        return not self._running or self._voice() in (None, station)
 
     async def _play(self) -> None:
         slot = await self._learn_clock()
@@ -423,7 +429,8 @@ class PacedHost(Host):
         if self._running:
             if revisions := lent(self._history, reply):
                 self._repeat(station, revisions)
-            self._pace.hear(reply.pace)
+            if self._follows(station):
+                self._pace.hear(reply.pace)
             self._heed(voice := self._voice())
             for gateway, slot, word in reply.words:
                 if station == voice:
