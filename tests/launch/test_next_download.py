@@ -123,6 +123,19 @@ def test_a_mended_start_time_plays_no_record_again(site, up_to):
     assert judged(site, rounds) == records[:4] + records[5:]
 
 
+def test_the_log_knows_where_a_download_began_without_the_cluster_file(site, up_to, tmp_path, processes):
+    """As after a rebuild from a backup. With its `start_time` deleted too, nothing else could say."""
+    toml, later = (site.folder / "site.toml").read_text(), times(NEXT_DAY, 8)
+    for records in times(DAY, 4), later[:4]:
+        elapsed(site, records, records[0])
+        up_to(records[-1])
+    (tmp_path / "data" / "cluster.toml").unlink()
+    elapsed(site, later, NEXT_DAY)
+    (site.folder / "site.toml").write_text(toml)
+    rounds = play(processes, site, tmp_path / "data", lambda last: last["round"] >= 12)
+    assert judged(site, rounds) == times(DAY, 4) + later[:4] + later[5:]
+
+
 def test_numbered_rounds_go_on_by_number_though_the_log_has_other_times(site, up_to, tmp_path):
     """So has a log of 0.2.0, which went by the clock in spite of a `start_time`."""
     records, data = times(DAY, 4), tmp_path / "data"

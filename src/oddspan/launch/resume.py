@@ -9,19 +9,22 @@ from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Cluster, host_name
 from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.site.history import History
-from oddspan.station.placing import Placement, last_placement, last_rounds, place
+from oddspan.station.placing import Likeness, Placement, compare, last_placement, last_rounds, place
 
 
 def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable[[str], None]) -> int:
     """As `place`. `history` ends with the folder's edits, and `earlier` is what last ran in `folder`."""
-    rounds, placements = [(0, b"")], [(0, Placement(earlier.first_round, earlier.first_record))]
+    rounds, placements = [(0, b"")], [Placement(0, 0, earlier.first_round)]
+    readers: dict[int, Reader] = {}
     for station in STATIONS:
         reader = Reader(folder / station)
         with suppress(StoreError):  # The others have copies.
             rounds.extend(last_rounds(reader))
-            placements.append(last_placement(reader, earlier))
-    _, placement = max(placements, key=lambda each: each[0])
-    return place(history, max(rounds), placement, _unbegun_rounds(history, folder, earlier), tell)
+            placements.append(last_placement(reader, earlier.first_round))
+            readers[reader.head()[1].saved.rounds] = reader
+    kept = max(placements).kept
+    likeness = compare(history, readers[max(readers)], kept) if readers else Likeness()
+    return place(history, max(rounds), kept, likeness, _unbegun_rounds(history, folder, earlier), tell)
 
 
 def _unbegun_rounds(history: History, folder: Path, cluster: Cluster) -> Iterator[int]:

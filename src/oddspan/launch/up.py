@@ -22,7 +22,6 @@ from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
 from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
-from oddspan.station.placing import first_record
 
 USUAL_PORT: Final = 8400
 PATIENCE_S: Final = 10.0
@@ -59,7 +58,6 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
         if history:
             first = first_round(history, folder, earlier or cluster, tell)
             cluster = structs.replace(cluster, first_round=first)
-        cluster = structs.replace(cluster, first_record=first_record(history.site if history else site))
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

@@ -157,8 +157,6 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """Set by `up`: the stations save their site folder as this revision, unless the log has it already."""
     first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, lt=MAX_ROUNDS)] = 0
     """The round that plays the readings file's first record. `up` works it out from the log."""
-    first_record: str | None = None
-    """Set by `up`: a digest of the values in that record."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:

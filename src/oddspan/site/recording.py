@@ -4,7 +4,6 @@ A revision says which sensors are read, and by which `[readings]`. The rounds ar
 sensors, so that a round's number stands for one record for as long as the log lasts.
 """
 
-import hashlib
 import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
@@ -134,11 +133,6 @@ class Recording:
                     self._unread.add(first.manner)
             self._contents[first.manner] = contents
         return self._contents[first.manner]
-
-    def first_record(self, stated: ReadingsSettings) -> str:
-        """A digest of revision 0's sensors in it. That stays the same as the file grows or is saved again."""
-        first = self._first.read_by(stated)
-        return hashlib.sha256(self.values(first, first.names)(0).tobytes()).hexdigest()
 
     def has_read(self, stated: ReadingsSettings) -> bool:
         """Whether `contents` does go by these settings."""

@@ -9,37 +9,35 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from typing import Final
+from functools import partial
+from typing import Final, NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
-from oddspan.log.decision import revision_of, time_of
+from oddspan.log.decision import Decision, revision_of, time_of
 from oddspan.log.node import ReplicaNode
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Cluster
 from oddspan.net.port import GatewayToStation
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
-from oddspan.site.model import Site
+from oddspan.site.model import to_steps
 from oddspan.station.desk import GATHER_S
 
 log = logging.getLogger(__name__)
 
 _ROUNDING: Final = timedelta(milliseconds=0.5)
 """A log's times are whole milliseconds."""
-
-
-class Placement(Struct, frozen=True, array_like=True):
-    """As the cluster file's keys of these names."""
-
-    first_round: int
-    first_record: str | None
+_COMPARED: Final = 16
+"""So many of the last rounds are compared with the file, and as many spread over those before."""
+_OTHER: Final = "the readings file may not be the one that the log has played"
 
 
 class _Note(Struct, frozen=True, array_like=True, tag="placement"):
-    placement: Placement
-    stated: Placement
+    first_round: int
+    stated: int
     """By the cluster file at the time. One that states another is newer than this note."""
 
 
@@ -47,17 +45,20 @@ def _note_id(number: int) -> str:
     return f"placement-{number}"
 
 
-def _stated(cluster: Cluster) -> Placement:
-    return Placement(cluster.first_round, cluster.first_record)
+class Placement(NamedTuple):
+    notes: int
+    saved: int
+    """The round of the file's first record, by the last note."""
+    kept: int
+    """The same, unless the cluster file's is newer."""
 
 
-def last_placement(reader: Reader, cluster: Cluster) -> tuple[int, Placement]:
-    """How many the log has, and the latest, unless the cluster file's is newer. Raises StoreError."""
-    count, placement = 0, _stated(cluster)
+def last_placement(reader: Reader, stated: int) -> Placement:
+    """`stated` is the cluster file's `first_round`, where 0 says nothing. Raises StoreError."""
+    count, note = 0, _Note(0, 0)
     while saved := reader.note(_note_id(count)):
         note, count = msgspec.msgpack.decode(saved.body, type=_Note), count + 1
-        placement = note.placement if note.stated == _stated(cluster) else _stated(cluster)
-    return count, placement
+    return Placement(count, note.first_round, note.first_round if stated in (0, note.stated) else stated)
 
 
 def last_rounds(reader: Reader) -> Iterator[tuple[int, bytes]]:
@@ -68,56 +69,96 @@ def last_rounds(reader: Reader) -> Iterator[tuple[int, bytes]]:
         yield entry.round, entry.body
 
 
-def first_record(site: Site) -> str | None:
-    """What tells a new download from the same file with a mended `start_time`. None if it cannot be read."""
-    with suppress(NoScratchError):
-        return site.recording.first_record(site.reads_by) if site.recording else None
-    return None
+class Likeness(NamedTuple):
+    """Of the exact readings that the log holds, and the file's if it stays where it was placed."""
+
+    same: bool = False
+    """The file bears out most rounds, contradicts none, and would not do so if it were moved by a record."""
+    differs: bool = False
+    ends_otherwise: bool = False
+    """The last round that can be compared differs."""
+
+
+def compare(history: History, reader: Reader, kept: int) -> Likeness:
+    """A reading that the file lacks says nothing, as it may have been listed as `missing` since."""
+    site, low, stop = history.site, max(kept, 0), reader.head()[1].saved.rounds
+    spread = range(low, stop, max((stop - low) // _COMPARED, 1))
+    differences, compared, telling = list[bool](), 0, False
+    for number in sorted({*spread, *range(low, stop)[-_COMPARED:]}):
+        with suppress(StoreError, NoScratchError):
+            (entry,) = reader.rounds(number, 1)
+            if not (entry.body and site.recording) or revision_of(entry.body) > site.revision:
+                continue
+            decision = Decision.decode(entry.body, explained=False)
+            if not (top := [each for channel in decision.channels for each in channel.top]):
+                continue
+            sensors, then = [each.sensor for each in top], history.sites[decision.revision]
+            values, due = site.values(sensors), number - kept + site.first_round
+            scale = then.zeros(sensors), then.resolutions(sensors)
+            here, *beside = (
+                np.abs(to_steps(values(due + step), *scale) - [each.value for each in top])
+                for step in (0, -1, 1)
+            )
+            compared += 1
+            if due >= site.rounds or not np.isnan(here).all():
+                differences.append(due >= site.rounds or bool((here > 0).any()))
+                telling |= bool((np.array(beside)[:, here == 0] > 0).any())
+    same = telling and differences.count(False) > compared / 2 and not any(differences)
+    return Likeness(same, any(differences), any(differences[-1:]))
 
 
 def place(
     history: History,
     last_round: tuple[int, bytes],
-    earlier: Placement,
+    kept: int,
+    likeness: Likeness,
     unbegun: Iterable[int],
     tell: Callable[[str], None],
 ) -> int:
     """The round of the file's first record, such that the log goes on with the first that it has not had.
 
+    A file whose readings the log holds stays at `kept`. Any other goes by its dates, or by rounds' numbers.
     `unbegun` is each host's first round. It cannot begin again the one in which it was stopped.
     """
-    site, kept, (number, body) = history.site, earlier.first_round, last_round
-    if not (body and site.recording) or (last_ms := time_of(body)) is None:
+    site, (number, body) = history.site, last_round
+    if not (body and site.recording):
         return kept
-    if not site.start:
-        return 0
-    same_file = earlier.first_record in (None, first_record(site))
-    if same_file and site.numbered:
-        return kept
+    now, then = site.reads_by, history.sites[min(revision_of(body), site.revision)].settings.readings
+    last_ms = time_of(body)
+    # 0.2.0 dated numbered rounds by the clock, in spite of a start_time.
+    if (
+        not site.start
+        or last_ms is None
+        or (site.numbered and not kept and now.start_time == then.start_time)
+    ):
+        first = kept if likeness.same else 0 if likeness.differs else max(kept, 0)
+        if likeness.differs or (kept and not likeness.same):
+            unplayed = max(number + 1 - first, 0)
+            tell(f"Note: {_OTHER}. By the rounds' numbers, its first {unplayed:,} records are passed over")
+        return first
+
     last, interval = datetime.fromtimestamp(last_ms / 1000, UTC), timedelta(seconds=site.interval_s)
-    had = (last + _ROUNDING - site.start) // interval + 1
-    # Other [readings] may date the same records anew. But a new start_time with a new file is a download.
-    manners = [site.reads_by, *(each.settings.readings for each in history.sites[revision_of(body) :])]
-    for stated in manners:
-        if same_file or stated.start_time == site.reads_by.start_time:
-            read = site.recording.contents(stated)
-            step_s = read.interval_s or site.round_seconds
-            if read.timeline and step_s != site.interval_s:
-                continue
-            played = timedelta(seconds=(number - kept) * step_s)
-            if number >= kept and (read.start is None or abs(last - read.start - played) <= _ROUNDING):
-                return kept
+    had, records = (last + _ROUNDING - site.start) // interval + 1, site.rounds - site.first_round
+    later_by_itself = had <= 0 and now == then and not now.start_time
+    if likeness.same and not later_by_itself:
+        if now != then and had != number + 1 - kept:
+            tell("Note: the log holds this file's readings under other times, so it goes on where it stopped")
+        return kept
+    if now != then and now.interval_seconds == then.interval_seconds and not likeness.ends_otherwise:
+        had = min(had, number + 1 - kept)  # It may be the same file, dated anew.
 
     until = f"{last:%F %T} UTC"
-    if had > site.rounds:
+    if had > records:
         tell(f"Note: the readings end before the log, at {until}. To play them, name a new data folder")
-    elif had > 0:
-        tell(f"Note: the log has the rounds up to {until}, so the readings are played from there on")
-    else:
+        return min(kept, number + 1 - records)
+    if had <= 0:
         tell(f"Note: the log ends at {until}, so the readings are played from their first record")
+    elif had != number + 1 - kept or now != then:
+        tell(f"Note: the log has the rounds up to {until}, so the first {had:,} records are passed over")
+    elif likeness.differs:
+        tell(f"Note: {_OTHER}. By their times, the first {had:,} records are passed over. Check `start_time`")
     # A restart reboots every sensor. If there is time between the downloads, they get a round to rejoin in.
-    rejoined = max([number + 1, *unbegun]) + 1
-    return min(number + 1 - min(had, site.rounds), rejoined)
+    return min(number + 1 - had, max([number + 1, *unbegun]) + 1)
 
 
 class Placing:
@@ -142,7 +183,7 @@ class Placing:
 
     def first_round(self, history: History) -> int | None:
         """None while the file is a new one, and the log has yet to say where it joins."""
-        if not (history.site.recording and (self._final or history.site.start)):
+        if not history.site.recording:
             self._final, self._found = True, history.site.first_round
         gathered = len(self._ready) == len(self._cluster.peer_names) or (
             bool(self._ready) and time.monotonic() - self._ready_s > GATHER_S
@@ -154,30 +195,25 @@ class Placing:
 
     def _find(self, history: History, gathered: bool) -> int | None:
         status, site = self._node.status, history.site
-        count, earlier = last_placement(self._node.reader, self._cluster)
+        reader, stated = self._node.reader, self._cluster.first_round
+        count, saved, kept = last_placement(reader, stated)
         if self._seen is None:
-            self._found = earlier.first_round  # Its last round may be damaged.
-        last = max(last_rounds(self._node.reader), default=(-1, b""))
-        record = first_record(site) or earlier.first_record
-        first, remarks = earlier.first_round, list[str]()
-        same_file = earlier.first_record in (None, record)
-        if not (same_file and first > last[0]):
-            unbegun = [-(-slot // site.round_slots) for slot in self._ready.values()]
-            first = place(history, last, earlier, unbegun, remarks.append)
-        # Stations without the readings date rounds by their clocks, which says nothing of the file.
-        if same_file and first + site.rounds - site.first_round <= last[0] + 1:
-            first = earlier.first_round
-        if (placement := Placement(first, record)) == earlier:
-            self._final = status.serving
-            return first
-        moved = first != earlier.first_round
+            self._found = kept  # Its last round may be damaged.
+        last, remarks = max(last_rounds(reader), default=(-1, b"")), list[str]()
+        find = partial(place, history, last, kept, compare(history, reader, kept))
+        # Rounds that were once left for the hosts to rejoin in stay so.
+        first = find([kept - 1], remarks.append)
+        if moved := first != kept:
+            remarks.clear()
+            first = find([-(-slot // site.round_slots) for slot in self._ready.values()], remarks.append)
         whole = status.saving and status.duty and status.duty.next_round <= status.rounds
-        if whole and (gathered or not moved) and self._proposed < count:
-            note = msgspec.msgpack.encode(_Note(placement, _stated(self._cluster)))
-            self._node.submit(_note_id(count), note)
+        self._final = status.serving and first == kept == saved
+        due = whole and (gathered or not moved) and self._proposed < count
+        if proposes := due and (moved or first != saved):
+            self._node.submit(_note_id(count), msgspec.msgpack.encode(_Note(first, stated)))
             self._proposed = count
-            for remark in remarks if moved else ():
-                log.info("%s", remark)
+        for remark in remarks if self._final or (proposes and moved) else ():
+            log.info("%s", remark)
         if moved and not self._told:
             log.info("the readings file is new, so it judges once a leader and the hosts have started on it")
             self._told = True

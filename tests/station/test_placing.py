@@ -1,0 +1,147 @@
+"""Where a readings file joins the log, over seeded lives of a site. Each round is judged centrally."""
+
+import random
+from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
+
+import pytest
+
+from harness.sites import random_site
+from oddspan.log.decision import ChannelVerdict, Decision, Outlier
+from oddspan.site.history import History
+from oddspan.site.load import load_site
+from oddspan.station.placing import compare, place
+
+DAY = datetime(2026, 3, 1, tzinfo=UTC)
+SENSORS = 10
+
+
+class Life:
+    """A site's folder and its log. A record is (download, row), and a download's first is all zeros."""
+
+    def __init__(self, folder, kind, stuck=False):
+        self.folder, self.kind, self.stuck = folder, kind, stuck
+        self.names = list(random_site(folder, "star", SENSORS).names[:SENSORS])
+        self.toml = (folder / "site.toml").read_text()
+        self.download, self.count, self.start, self.missing = 0, 6, DAY, False
+        self.blank = False
+        self.bodies, self.played, self.revisions, self.kept = [], [], [], 0
+
+    def head(self):
+        return None, SimpleNamespace(saved=SimpleNamespace(rounds=len(self.bodies)))
+
+    def rounds(self, first, limit):
+        return [SimpleNamespace(body=body) for body in self.bodies[first : first + limit]]
+
+    def write(self):
+        lines = [",".join([self.kind, *self.names])]
+        for row in range(self.count):
+            rng = random.Random(1000 * self.download + row)
+            first, rest = 0 if self.stuck else rng.randrange(1, 5000), [rng.randrange(50)] * (SENSORS - 2)
+            values = [first, 9999 if row == 1 else 0, *rest] if row else [0] * SENSORS
+            values[:2] = ["", ""] if self.blank and row > 1 else values[:2]
+            lines.append(",".join(map(str, [row if self.kind == "round" else 30 * row, *values])))
+        (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
+        stated = [f'start_time = "{self.start}"'] * bool(self.start) + ["missing = [9999]"] * self.missing
+        (self.folder / "site.toml").write_text("\n".join([self.toml, "[readings]", *stated]))
+
+    def history(self):
+        local = load_site(self.folder, first_round=self.kept)
+        history = History.begin(local, *self.revisions[:1])
+        for revision in self.revisions[1:]:
+            history = history.then(revision)
+        if not history.has_folder(history.site.revision):
+            history = history.then(history.draft(local.files))
+        self.revisions = list(history.revisions)
+        return history
+
+    def up(self, most=1000, by_clock=False):
+        """Plays up to `most` rounds, and returns the notes."""
+        self.write()
+        history, notes = self.history(), []
+        last = len(self.bodies) - 1, self.bodies[-1] if self.bodies else b""
+        self.kept = place(history, last, self.kept, compare(history, self, self.kept), [], notes.append)
+        likeness = compare(history := self.history(), self, self.kept)
+        assert place(history, last, self.kept, likeness, [self.kept - 1], str) == self.kept, "a station's"
+        site = history.site
+        readings = site.readings([0, 1])
+        for number in range(len(self.bodies), site.rounds)[:most]:
+            time = site.start and not by_clock and site.time_of(number)
+            time_ms = round(1000 * (time or DAY.replace(year=2030, second=7)).timestamp())
+            top = [Outlier(n, int(value), 1, True) for n, value in enumerate(readings(number)) if value >= 0]
+            channels = [ChannelVerdict(False, [], top[:1] if self.stuck else top)]
+            more = {"time_ms": time_ms, "revision": site.revision}
+            self.bodies.append(Decision(number, "complete", None, 1, 2, [], [], channels, **more).encode())
+            self.played.append((self.download, number - self.kept))
+        return notes
+
+    def next_download(self, count):
+        self.download, self.count = self.download + 1, count
+
+    def judged(self):
+        return [row for download, row in self.played if download == self.download and row >= 0]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_every_record_is_played_once_and_in_order(tmp_path, seed):
+    rng = random.Random(seed)
+    life = Life(tmp_path, rng.choice(["round", "time (s)"]))
+    life.up(by_clock=life.kind == "round" and rng.random() < 0.3)  # As 0.2.0 did.
+    backup = None
+    for _ in range(8):
+        step = rng.choice(["download", "forgot", "mend", "undate", "missing", "restart", "backup", "restore"])
+        if step in ("download", "forgot"):
+            life.count += 2
+            life.up()
+            assert life.judged() == list(range(life.count))
+            count = life.count
+            life.next_download(rng.randrange(4, 12))
+            if step == "forgot" and life.count <= count:
+                assert life.up()
+            life.start, backup = DAY.replace(year=2040 + life.download), None
+            life.up(4)
+            continue
+        if step == "mend":
+            life.start = (life.start or DAY) + timedelta(seconds=rng.choice([-3600, -60, 45, 3600]))
+        elif step == "undate":
+            life.start = None
+        elif step == "missing":
+            life.missing = True
+        elif step == "backup":
+            backup = len(life.bodies), life.revisions
+        elif step == "restore" and backup:
+            del life.bodies[backup[0] :], life.played[backup[0] :]
+            life.revisions = backup[1]
+        life.count += rng.randrange(4)
+        life.up(rng.randrange(5))
+    life.up()
+    assert life.judged() == list(range(life.count))
+
+
+@pytest.mark.parametrize("kind", ["round", "time (s)"])
+def test_a_download_that_was_begun_under_the_old_start_time_is_noted_and_then_played_whole(tmp_path, kind):
+    life = Life(tmp_path, kind)
+    life.up()
+    life.next_download(60)
+    assert "first 6 records are passed over" in life.up()[0]
+    life.start += timedelta(days=1)
+    life.up()
+    assert life.judged() == [*range(6, 60), *range(60)]
+
+
+@pytest.mark.parametrize("hours", [-1, 1])
+def test_where_the_log_cannot_tell_two_files_apart_no_record_is_lost(tmp_path, hours):
+    """All that it holds is a stuck gauge's reading."""
+    life = Life(tmp_path, "time (s)", stuck=True)
+    life.up()
+    life.count, life.start = 200, DAY + timedelta(hours=hours)
+    assert life.up()
+    assert set(life.judged()) == set(range(200))
+
+
+def test_a_download_that_lacks_the_gauges_that_stood_out_is_not_the_same_for_its_zeros(tmp_path):
+    life = Life(tmp_path, "time (s)")
+    life.up()
+    life.count, life.start, life.blank = 9, DAY + timedelta(days=1), True
+    assert life.up()
+    assert life.judged() == [*range(6), *range(9)]
