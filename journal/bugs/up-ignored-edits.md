@@ -21,10 +21,8 @@ first record from the log's last time, and hands that to every process as `first
 downloads leave time between them, one refused round is spent on the sensors' reboot. A file that ends before the log is
 noted and not played. A new `time_zone` still dates the same records anew.
 
-A new `start_time` means a new download only if the file's first record has other values, of which `up` keeps a digest.
-A file without dates goes by the rounds' numbers again, so a dated one that was put there by mistake leaves no trace.
-
-Processes that are started by hand do not work it out, as hosts would have to learn it from the stations.
+[The readings in the log](download-taken-for-mended-file.md) tell a new download from a mended `start_time`, and
+[the stations](next-download-skipped-without-up.md) work the place out where `up` does not start them.
 
 ## Test
 

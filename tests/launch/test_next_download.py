@@ -123,6 +123,14 @@ def test_a_mended_start_time_plays_no_record_again(site, up_to):
     assert judged(site, rounds) == records[:4] + records[5:]
 
 
+def test_a_download_that_begins_as_the_last_did_is_played_whole(site, up_to):
+    for start, records in (DAY, times(DAY, 4)), (NEXT_DAY, [DAY, *times(DAY + timedelta(hours=1), 5)]):
+        elapsed(site, records, start)
+        download(site, records, lambda time, records=records: 30 * records.index(time), "time (s)")
+        rounds = up_to(times(start, len(records))[-1])
+    assert judged(site, rounds) == times(DAY, 4) + records
+
+
 def test_the_log_knows_where_a_download_began_without_the_cluster_file(site, up_to, tmp_path, processes):
     """As after a rebuild from a backup. With its `start_time` deleted too, nothing else could say."""
     toml, later = (site.folder / "site.toml").read_text(), times(NEXT_DAY, 8)

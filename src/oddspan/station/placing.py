@@ -16,14 +16,15 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from oddspan.log.decision import Decision, revision_of, time_of
+from oddspan.errors import DecodeError
+from oddspan.log.decision import Decision, Outlier, revision_of, time_of
 from oddspan.log.node import ReplicaNode
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Cluster
 from oddspan.net.port import GatewayToStation
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
-from oddspan.site.model import to_steps
+from oddspan.site.model import Site, to_steps
 from oddspan.station.desk import GATHER_S
 
 log = logging.getLogger(__name__)
@@ -79,31 +80,35 @@ class Likeness(NamedTuple):
     """The last round that can be compared differs."""
 
 
+def _tops(history: History, reader: Reader, first: int) -> Iterator[tuple[int, Site, list[Outlier]]]:
+    """Of some rounds from `first` on, each with the site under which it was judged."""
+    rounds = range(max(first, 0), reader.head()[1].saved.rounds)
+    for number in sorted({*rounds[:: len(rounds) // _COMPARED + 1], *rounds[-_COMPARED:]}):
+        with suppress(StoreError, DecodeError):
+            for entry in reader.rounds(number, 1):
+                decision = Decision.decode(entry.body, explained=False)
+                top = [each for channel in decision.channels for each in channel.top]
+                if top and decision.revision <= history.site.revision:
+                    yield number, history.sites[decision.revision], top
+
+
 def compare(history: History, reader: Reader, kept: int) -> Likeness:
     """A reading that the file lacks says nothing, as it may have been listed as `missing` since."""
-    site, low, stop = history.site, max(kept, 0), reader.head()[1].saved.rounds
-    spread = range(low, stop, max((stop - low) // _COMPARED, 1))
-    differences, compared, telling = list[bool](), 0, False
-    for number in sorted({*spread, *range(low, stop)[-_COMPARED:]}):
-        with suppress(StoreError, NoScratchError):
-            (entry,) = reader.rounds(number, 1)
-            if not (entry.body and site.recording) or revision_of(entry.body) > site.revision:
-                continue
-            decision = Decision.decode(entry.body, explained=False)
-            if not (top := [each for channel in decision.channels for each in channel.top]):
-                continue
-            sensors, then = [each.sensor for each in top], history.sites[decision.revision]
-            values, due = site.values(sensors), number - kept + site.first_round
-            scale = then.zeros(sensors), then.resolutions(sensors)
-            here, *beside = (
-                np.abs(to_steps(values(due + step), *scale) - [each.value for each in top])
-                for step in (0, -1, 1)
-            )
-            compared += 1
-            if due >= site.rounds or not np.isnan(here).all():
-                differences.append(due >= site.rounds or bool((here > 0).any()))
-                telling |= bool((np.array(beside)[:, here == 0] > 0).any())
-    same = telling and differences.count(False) > compared / 2 and not any(differences)
+    site, differences, telling = history.site, list[bool](), False
+    if not (site.recording and (tops := list(_tops(history, reader, kept)))):
+        return Likeness()
+    wanted = np.unique([each.sensor for _, _, top in tops for each in top])
+    with suppress(NoScratchError):
+        values = site.values(wanted)
+        for number, then, top in tops:
+            sensors, due = [each.sensor for each in top], number - kept + site.first_round
+            records = np.array([values(due + step)[wanted.searchsorted(sensors)] for step in (0, -1, 1)])
+            steps = to_steps(records, then.zeros(sensors), then.resolutions(sensors))
+            errors = np.abs(steps - [each.value for each in top])
+            if due >= site.rounds or not np.isnan(errors[0]).all():
+                differences.append(due >= site.rounds or bool((errors[0] > 0).any()))
+                telling |= bool((errors[1:, errors[0] == 0] > 0).any())
+    same = telling and len(differences) > len(tops) / 2 and not any(differences)
     return Likeness(same, any(differences), any(differences[-1:]))
 
 
