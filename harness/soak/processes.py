@@ -129,6 +129,7 @@ class SimulatedDesk(desk_thread.DeskThread):
     def __init__(self, cluster, site, replica_node, decide, network):
         self.replica_node = replica_node
         self._front = SimpleNamespace(status=replica_node.status, gateways=0, decide=decide)
+        self._front.reader, self._front.submit = replica_node.reader, replica_node.submit
         self.revisions = Revisions(replica_node, site)
         pair = SimpleNamespace(
             replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None, busy_s=0

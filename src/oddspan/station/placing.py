@@ -66,7 +66,7 @@ def last_rounds(reader: Reader) -> Iterator[tuple[int, bytes]]:
     """The last pending one and the last saved one. Raises StoreError."""
     for draft in reader.drafts(reader.pending_end() - 1, 1):
         yield draft.round, draft.body
-    for entry in reader.rounds(reader.head()[1].saved.rounds - 1, 1):
+    for entry in reader.rounds(max(reader.head()[1].saved.rounds - 1, 0), 1):
         yield entry.round, entry.body
 
 
