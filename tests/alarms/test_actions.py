@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
 from oddspan.alarms.index import AlarmIndex
@@ -292,3 +293,41 @@ def test_a_shelf_of_ten_minutes_ends_though_the_logs_times_go_back(cluster):
     for number in range(40):
         save_at(cluster, START.timestamp() - 86_400 + 30 * number)
     assert [each["state"] for each in answered(f"{cluster.urls[0]}/api/alarms")["alarms"]] == ["new"]
+
+
+def released_on_elapsed_hours(tmp_path, pin):
+    """Version 0.2.0 saved a shelf and works of ten hours in round 19, and no round has a time."""
+    folder, first_ms = hourly_site(tmp_path).folder, int(1000 * START.timestamp())
+    names = ",".join(f"S{sensor}" for sensor in range(40))
+    rows = (f"{3600 * hour}" + ",0" * 40 for hour in range(60))
+    (folder / "readings.csv").write_text("\n".join([f"time (s),{names}", *rows, ""]))
+    with served(load_site(folder), tmp_path) as cluster:
+        url, stamp = cluster.urls[0], Stamp(first_ms, None)
+        cluster.save(outliers=[4], times=20)
+        for action in (
+            Act(b"1", (ALARM,), "", "", lasts_ms=36_000_000, stamp=stamp),
+            Works(b"2", [(5, 6)], None, None, None, 36_000_000, first_ms, "", "", stamp),
+        ):
+            cluster.save_note(encode_note(action))
+        cluster.save(outliers=[4], unreached=[(5, 6)], times=4)
+        events = answered(f"{url}/api/events")
+        if pin:
+            http.post(f"{url}/api/sensor/pin", json={"name": "S9"}).raise_for_status()
+        assert [each["state"] for each in answered(f"{url}/api/works")] == ["active"]
+        assert answered(f"{url}/api/events") == events
+        cluster.save(outliers=[4], unreached=[(5, 6)], times=30)
+        assert [each["state"] for each in answered(f"{url}/api/works")] == ["over"]
+        return cluster, [(each["round"], each["change"]) for each in answered(f"{url}/api/events")[3:]]
+
+
+@pytest.mark.parametrize("pin", [False, True])
+def test_a_later_action_leaves_the_last_releases_shelves_and_works_their_rounds(tmp_path, pin):
+    assert released_on_elapsed_hours(tmp_path, pin)[1] == [(29, "unshelved"), (39, "raised")]
+
+
+@known_issue("version 0.2.0 saved the interval of readings without dates nowhere")
+def test_the_last_releases_actions_on_elapsed_times_are_the_same_without_the_readings(tmp_path):
+    cluster, _ = released_on_elapsed_hours(tmp_path, pin=False)
+    events = events_of(cluster, cluster.history)
+    (cluster.site.folder / "readings.csv").unlink()
+    assert events_of(cluster, History.begin(load_site(cluster.site.folder, need_readings=False))) == events

@@ -57,7 +57,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 16
+_VERSION: Final = 17
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -148,11 +148,8 @@ class AlarmIndex(Episodes):
         if revised := decision.revision != tracker.revision:
             self._drop_charges_beyond(site.roster)
         step = tracker.take(decision, site, lambda: Decision.decode(body).explanation)
-        for works_id, booking in (
-            tracker.schedule.bookings.items() if revised or tracker.schedule.leap else ()
-        ):
-            self._db.execute("UPDATE works SET placed = ? WHERE id = ?", (_encoded(booking), works_id))
-            self._file_members(works_name(works_id), booking.sensors)
+        if revised or tracker.schedule.leap:
+            self._file_bookings()
         for alarm in step.cleared:
             ending, remarks = step.endings.get(str(alarm)), step.remarks.get(alarm)
             self._db.execute(
@@ -186,6 +183,11 @@ class AlarmIndex(Episodes):
                 for block in blocks_tiling(run.start, run.stop)
             ),
         )
+
+    def _file_bookings(self) -> None:
+        for works_id, booking in self.progress.tracker.schedule.bookings.items():
+            self._db.execute("UPDATE works SET placed = ? WHERE id = ?", (_encoded(booking), works_id))
+            self._file_members(works_name(works_id), booking.sensors)
 
     def _file_values(self, decision: Decision) -> None:
         block, place = divmod(decision.round, VALUE_BLOCK)
@@ -257,6 +259,10 @@ class AlarmIndex(Episodes):
 
     def _take_act(self, note: Note, act: Action) -> None:
         """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
+        if act.stamp and (moved := self.progress.tracker.schedule.change_clock(act.stamp, self.site)):
+            self._file_bookings()
+            for tag, shelf in self.progress.shelves.items():
+                self.progress.shelves[tag] = shelf._replace(until_ms=shelf.until_ms and moved(shelf.until_ms))
         deed, refusal = self._as_deed(note, act), self._refusal(act)
         row = note.number, act.nonce, note.body, None if refusal else _encoded(deed), refusal
         self._db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?)", row)

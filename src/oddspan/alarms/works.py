@@ -4,6 +4,8 @@ Works go by the times of the rounds, not by their numbers, since a standstill mo
 Like every action they count from their place in the log, so they never reach back into a saved round.
 """
 
+import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -51,6 +53,27 @@ class Schedule(Struct, omit_defaults=True):
     """The true time of the last action, if no round has come since."""
     leap: Leap | None = None
     """The one that the last round made."""
+    timed: bool = False
+    """The last round has a time of its own."""
+
+    def change_clock(self, stamp: Stamp, site: Site) -> Callable[[int], int] | None:
+        """Earlier versions counted untimed rounds by the readings' interval, which is not how they are shown.
+
+        The first action with a step ends that, and open works keep their rounds. Returns how times move.
+        """
+        new_ms, old_ms = stamp.step_ms, self.step(site)
+        if not (self.dated and new_ms) or self.timed or self.step_ms or new_ms == old_ms:
+            return None
+        origin_ms = self.dated[1]
+
+        def moved(time_ms: int) -> int:
+            return origin_ms + math.ceil((time_ms - origin_ms) * new_ms / old_ms)
+
+        self.bookings = {
+            works_id: each._replace(start_ms=moved(each.start_ms), end_ms=moved(each.end_ms))
+            for works_id, each in self.bookings.items()
+        }
+        return moved
 
     def date(self, first_round_ms: int, stamp: Stamp | None, site: Site) -> None:
         """Makes `time_ms` known, even if no round has a time of its own.
@@ -79,6 +102,7 @@ class Schedule(Struct, omit_defaults=True):
     def take(self, decision: Decision, site: Site) -> Ranges:
         """Returns the sensors that are out of service in this round."""
         self.leap, self.clock_ms = self._leap(decision, site), None
+        self.timed = decision.time_ms is not None
         if self.leap:
             self.bookings = {works_id: each.after(self.leap) for works_id, each in self.bookings.items()}
         if decision.time_ms is not None:
