@@ -152,18 +152,38 @@ def test_a_station_that_lacks_a_revision_does_not_tell_that_the_site_is_unreache
         assert [each["kind"] for each in told] == kinds
 
 
+def history_to_lend(cluster, tmp_path):
+    site = cluster.site
+    edited = edit_site(site.folder, tmp_path / "edited", toml={"[alarms]": "[alarms]\noff_rounds = 9"})
+    files = site.files.replacing({"site.toml": edited / "site.toml"})
+    return cluster.history.then(cluster.history.draft(files))
+
+
+def withheld(site, number, outliers):
+    held = Withheld(b"seal", structs.replace(decide(site, number, outliers), revision=1).encode())
+    return structs.replace(refused(number, LACKS_REVISION, 40, 2), withheld=held)
+
+
 def test_withheld_verdicts_raise_alarms_and_so_do_those_after_their_revision_is_taken_back(tmp_path):
     with served(site := small_site(tmp_path), tmp_path) as cluster:
-        edited = edit_site(site.folder, tmp_path / "edited", toml={"[alarms]": "[alarms]\noff_rounds = 9"})
-        files = site.files.replacing({"site.toml": edited / "site.toml"})
-        cluster.backends[0].lent[b"seal"] = cluster.history.then(cluster.history.draft(files))
-        for number in range(4):
-            held = Withheld(b"seal", structs.replace(decide(site, number, [4]), revision=1).encode())
-            cluster.pending.append(structs.replace(refused(number, LACKS_REVISION, 40, 2), withheld=held))
+        cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)
+        cluster.pending += [withheld(site, number, [4]) for number in range(4)]
         cluster.pending += [decide(site, number, [6]) for number in range(4, 8)]
         cluster.saving = False
         told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
         assert [each["alarm"] for each in told] == ["outlier-4-2", "outlier-6-6"]
+
+
+def test_alarms_keep_their_ids_though_they_are_asked_for_before_a_revision_is_lent_again(tmp_path):
+    with served(site := small_site(tmp_path), tmp_path) as cluster:
+        url = f"{cluster.urls[0]}/api/pending/alarms"
+        cluster.pending += [decide(site, number, [2]) for number in range(3)]
+        cluster.pending += [withheld(site, number, [4, 6]) for number in range(3, 7)]
+        cluster.saving = False
+        assert [each["alarm"] for each in eventually(lambda: get(url))] == ["outlier-2-2"]
+        cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)
+        cluster.pending += [withheld(site, number, [4]) for number in range(7, 11)]
+        assert [each["alarm"] for each in get(url)] == ["outlier-2-2", "outlier-4-5", "outlier-6-5"]
 
 
 def test_of_rounds_that_may_be_saved_none_is_listed_and_only_verdicts_raise_alarms(tmp_path):

@@ -46,6 +46,8 @@ class UnsavedAlarms:
         self._raised: list[Change] = []
         self._loan: tuple[int, bytes, Tracker] | None = None
         """The borrowed revision that the tracker is under, its digest, and the tracker from before any."""
+        self._unlent: set[bytes] = set()
+        """The seals of the verdicts that were passed over, as a start forgets what was borrowed."""
 
     async def raised(self) -> list[Change]:
         """In order. Empty while rounds are being saved."""
@@ -56,13 +58,18 @@ class UnsavedAlarms:
                 return []
             # Until the work is whole, an error or a cancellation must make the next call begin again.
             built_on, self._saved, saved = self._saved, None, (self._watch.rounds, status.notes)
-            if built_on != saved:
-                (self._tracker, self._shelves), self._raised = await self._indexer.ask(_state), []
-                self._loan = None
-            while decisions := await self._backend.pending(_BATCH, self._tracker.rounds):
-                self._raised += await asyncio.to_thread(self._take, decisions)
+            await self._go_on(afresh=built_on != saved)
+            if any(map(self._backend.borrowed, self._unlent)):
+                await self._go_on(afresh=True)
             self._saved = saved
             return list(self._raised)
+
+    async def _go_on(self, afresh: bool) -> None:
+        if afresh:
+            (self._tracker, self._shelves), self._raised = await self._indexer.ask(_state), []
+            self._loan, self._unlent = None, set()
+        while decisions := await self._backend.pending(_BATCH, self._tracker.rounds):
+            self._raised += await asyncio.to_thread(self._take, decisions)
 
     def _take(self, decisions: Sequence[Decision]) -> list[Change]:
         """A withheld verdict counts, as it is true under the revision that the gateways go by."""
@@ -72,6 +79,8 @@ class UnsavedAlarms:
             if (held := decision.withheld) and (borrowed := self._backend.borrowed(held.seal)):
                 history, views = borrowed, views.by(borrowed)
                 decision = Decision.decode(dated(held.body, decision.time_ms))
+            elif held:
+                self._unlent.add(held.seal)
             if decision.reason != LACKS_REVISION:
                 self._follow_loan(history, decision.revision, history is not logged)
             changes += _rises(history, first, views, self._tracker, self._shelves, [decision])
