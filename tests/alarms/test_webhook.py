@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 from msgspec import structs
 
+from harness.known import known_issue
 from harness.sites import edit_site, with_cells
 from harness.web.fake import Cluster, decide, served
 from harness.web.helpers import eventually, get, http, small_site, with_sensor
@@ -184,6 +185,36 @@ def test_alarms_keep_their_ids_though_they_are_asked_for_before_a_revision_is_le
         cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)
         cluster.pending += [withheld(site, number, [4]) for number in range(7, 11)]
         assert [each["alarm"] for each in get(url)] == ["outlier-2-2", "outlier-4-5", "outlier-6-5"]
+
+
+@pytest.mark.parametrize(("doubted", "absences"), [(16, []), (0, ["unreached-13"])])
+def test_refusals_after_a_restart_take_back_no_borrowed_revision(tmp_path, doubted, absences):
+    with served(site := small_site(tmp_path), tmp_path) as cluster:
+        cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)
+        cluster.backends[0].doubted = doubted
+        cluster.pending += [withheld(site, number, [4]) for number in range(4)]
+        cluster.pending += [refused(number, "no gateway", 40, 2) for number in range(4, 16)]
+        cluster.pending += [withheld(site, number, [4]) for number in range(16, 20)]
+        cluster.saving = False
+        told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
+        assert [each["alarm"] for each in told] == ["outlier-4-2", *absences]
+
+
+@known_issue("it cannot know what rose in the rounds that it missed, and no delivery takes an alarm back")
+def test_a_station_that_missed_an_alarm_s_rise_tells_of_it_under_no_id_that_is_never_raised(tmp_path):
+    with served(site := small_site(tmp_path), tmp_path) as cluster:
+        url, backend = cluster.urls[0], cluster.backends[0]
+        backend.frozen = cluster.tip
+        cluster.save(outliers=[4], times=5)
+        cluster.pending += [decide(site, number, [4]) for number in range(5, 9)]
+        cluster.saving = False
+        told = eventually(lambda: get(f"{url}/api/pending/alarms"))
+        pending, cluster.pending = cluster.pending, []
+        backend.frozen, cluster.saving = None, True
+        for decision in pending:
+            cluster.save(decision)
+        events = eventually(lambda: get(f"{url}/api/events"))
+        assert [each["alarm"] for each in told] == [each["alarm"] for each in events]
 
 
 def test_of_rounds_that_may_be_saved_none_is_listed_and_only_verdicts_raise_alarms(tmp_path):

@@ -8,7 +8,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import replace
-from typing import Final
+from typing import Final, NamedTuple
+
+from msgspec import structs
 
 from oddspan.alarms.episodes import Happening, Shelf, follow_shelves
 from oddspan.alarms.index import AlarmIndex
@@ -20,12 +22,23 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import DecodeError
-from oddspan.log.decision import LACKS_REVISION, Decision, dated
+from oddspan.log.decision import LACKS_REVISION, Decision, dated, refused
 from oddspan.site.history import History
 
 _BATCH: Final = 256
 RECENT_ROUNDS: Final = 1000
 """The most that are told of in a rebuild, and how many before them show what was in alarm already."""
+
+
+class _Loan(NamedTuple):
+    """The borrowed revision that a tracker is under, and the tracker from before any."""
+
+    history: History
+    revision: int
+    before: Tracker
+
+    def holds_in(self, history: History, revision: int) -> bool:
+        return revision >= self.revision and history.has(self.revision, self.history.digests[self.revision])
 
 
 class UnsavedAlarms:
@@ -44,8 +57,7 @@ class UnsavedAlarms:
         self._tracker = Tracker()
         self._shelves: dict[str, Shelf] = {}
         self._raised: list[Change] = []
-        self._loan: tuple[int, bytes, Tracker] | None = None
-        """The borrowed revision that the tracker is under, its digest, and the tracker from before any."""
+        self._loan: _Loan | None = None
         self._unlent: set[bytes] = set()
         """The seals of the verdicts that were passed over, as a start forgets what was borrowed."""
 
@@ -81,18 +93,25 @@ class UnsavedAlarms:
                 decision = Decision.decode(dated(held.body, decision.time_ms))
             elif held:
                 self._unlent.add(held.seal)
-            if decision.reason != LACKS_REVISION:
+            loan = self._loan
+            if loan and decision.status == "refused" and not loan.holds_in(history, decision.revision):
+                # A start refuses rounds before it has borrowed again, so only a verdict ends a loan.
+                history, views = loan.history, self._views.by(loan.history)
+                bare = refused(decision.round, decision.reason or "")
+                decision = structs.replace(bare, revision=loan.revision, time_ms=decision.time_ms)
+            elif decision.reason != LACKS_REVISION:
                 self._follow_loan(history, decision.revision, history is not logged)
             changes += _rises(history, first, views, self._tracker, self._shelves, [decision])
         return changes
 
     def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:
         """A tracker cannot go back, but borrowed revisions can be taken back."""
-        if self._loan and not (revision >= self._loan[0] and history.has(*self._loan[:2])):
-            self._tracker, self._loan = self._loan[2], None
+        if self._loan and not self._loan.holds_in(history, revision):
+            self._tracker, self._loan = self._loan.before, None
         if borrowed:
-            before = self._loan[2] if self._loan else deepcopy(self._tracker)
-            self._loan = revision, history.digests[revision], before
+            self._loan = _Loan(
+                history, revision, self._loan.before if self._loan else deepcopy(self._tracker)
+            )
 
 
 class RecentAlarms:
