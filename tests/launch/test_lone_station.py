@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import time
 
+from harness.known import known_issue
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
@@ -72,7 +73,8 @@ def test_it_raises_the_alarms_of_a_revision_that_it_has_missed(tmp_path, process
     assert [(each["kind"], each["settings"]["k"]) for each in until(raised)] == [("outlier", 3)] * 2
 
 
-def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
+def alone_on_an_old_disk(tmp_path, processes):
+    """Leaves every station dead. Returns the cluster, and how many rounds c had served."""
     site = random_site(tmp_path / "site", "star", 10, rounds=3000)
     _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
     url, disk = cluster["c"]["url"], cluster["c"]["data"]
@@ -87,7 +89,13 @@ def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
     restarted.wait()
     shutil.rmtree(disk)
     (tmp_path / "old").rename(disk)
+    return cluster, served
+
+
+def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
+    cluster, served = alone_on_an_old_disk(tmp_path, processes)
     processes.spawn(cluster["c"]["argv"])
+    url = cluster["c"]["url"]
     until(lambda: processes.status(url).get("pending"))
     answer = processes.http.get(f"{url}/api/pending")
     assert answer.status_code == 503 or all(each["round"] >= served for each in answer.json())
@@ -98,6 +106,22 @@ def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
         return [each for each in rounds if each["status"] == "complete"]
 
     until(verdicts)
+
+
+@known_issue("nothing that is running knows which numbers are taken")
+def test_on_an_old_disk_it_calls_no_saved_round_pending_though_the_host_has_lost_its_clock(
+    tmp_path, processes
+):
+    """Without a checkpoint it goes back furthest, as a real gateway does at any restart."""
+    cluster, served = alone_on_an_old_disk(tmp_path, processes)
+    kill(cluster["host-0"])
+    (tmp_path / "data" / "host-0" / "checkpoint").unlink(missing_ok=True)
+    for name in "host-0", "c":
+        processes.spawn(cluster[name]["argv"])
+    url = cluster["c"]["url"]
+    until(lambda: processes.status(url).get("pending"))
+    rounds = until(lambda: processes.http.get(f"{url}/api/pending").raise_for_status().json())
+    assert rounds[0]["round"] >= served
 
 
 def test_a_wired_gateway_lends_a_revision_that_it_has_from_another_station(tmp_path, processes):

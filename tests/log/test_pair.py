@@ -1,11 +1,13 @@
 """Named faults, on whole stations with fake disks and a fake network."""
 
 import random
+from dataclasses import replace
 from itertools import permutations
 
 import msgspec
 import pytest
 
+from harness.known import known_issue
 from harness.log.disk import Image
 from harness.log.stations import Stations
 from harness.log.workload import SENSORS, Rounds, exact
@@ -393,6 +395,18 @@ def test_two_empty_stations_wait_and_say_why():
     assert not saves_again(stations, rounds, 5)
     assert "b and c have lost data" in stations.status("b").reason
     assert stations.status("a").awaiting == ("b", "c")
+
+
+@known_issue("a backup counts as an empty disk, which decides nothing until it has heard a peer")
+def test_a_station_that_starts_alone_on_a_backup_decides_rounds():
+    stations, rounds = saving()
+    image = stations.machines["c"].disk.synced
+    for name in "ab":
+        stations.kill(name)
+    stations.restore("c", replace(image, state=msgspec.structs.replace(image.state, lost=True)))
+    stations.run(1)  # No beat is still on its way.
+    stations.start("c")
+    assert stations.run_until(lambda: stations.duty("c"), 30, rounds) is not None
 
 
 def test_empty_stations_never_make_a_log_of_their_own():
