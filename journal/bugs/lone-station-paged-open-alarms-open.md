@@ -1,0 +1,14 @@
+# A lone station pages open alarms again, under ids that never end
+
+**Found by** a model testing the stations.
+
+**How it shows.** A station is down while the others raise `outlier-25-17`. They die, and it starts. It sends `unsaved_raised` for
+`outlier-25-38`, which is never `raised` or `cleared`. fa658dd does the same. Since 53c25b6 it also happens under a borrowed revision.
+
+**Cause.** An id holds the round in which its alarm rose. The station goes on from its own log, which ends before that round.
+
+**Open.** Its disk and the gateways' reports are the same whether the missed rounds were saved or never judged. Holding back the
+alarms that show from its first round on would silence a crack that opened while all stations were down. A later delivery could take
+such an id back. That needs a new kind of change, and a record on disk of what went ahead. Neither was built.
+
+**Test.** `test_a_station_that_missed_an_alarm_s_rise_tells_of_it_under_no_id_that_is_never_raised`, a known issue.
