@@ -568,7 +568,7 @@ def play(options, scenarios):
         stack.callback(launcher.terminate)
         while not (options.out / "data/cluster.json").exists():
             if launcher.poll() is not None:
-                sys.exit(f"`oddspan up` ended; see {log.name}")
+                sys.exit(f"`oddspan up` ended:\n{Path(log.name).read_text()}")
             time.sleep(0.2)
         driver = stack.enter_context(closing(Driver(options, log, webhook)))
         with_wires = set(WIRED) & set(scenarios)
