@@ -16,14 +16,14 @@ absent digest counted as a match. The digest and the file's place were kept in t
 - If `[readings]` changed and the last round does not contradict the file, the reading of it that skips fewer records wins.
 - A file whose own dates begin after the log is always played.
 
-The place is always saved as a note in the log, so backups hold it.
+The leader saves each new place as a note in the log, so backups hold it. Only `up` reads that.
 
-**Cost.** A start reads up to 32 rounds and 96 records. The note's form changed, and the cluster file lost `first_record`. Neither was released.
+**Cost.** A start reads up to 32 rounds and 96 records. The log has a new kind of note. The cluster file lost `first_record`, which was never released.
 
 **What no rule can know.** The log holds only the top readings. Two files that agree in all that is compared are one file to it. Where those
 readings never vary, a mended file cannot be told from a new one, and is played again with a note.
 
-**Test.** `tests/station/test_placing.py` crosses downloads, mended settings, restarts, restores and logs that were dated by the clock.
+**Test.** `tests/launch/test_placing.py` crosses downloads, mended settings, restarts, restores and logs that were dated by the clock.
 `tests/launch/test_next_download.py` has the equal first records and the lost cluster file.
 
 **Attempts that failed.** [Earlier guesses](up-ignored-edits.md) went by times or digests. Taking any file that the log does not

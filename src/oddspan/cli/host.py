@@ -21,7 +21,7 @@ def host(
     from oddspan.net.files import exclusive
     from oddspan.net.process import run_process
     from oddspan.sim.host.host import LockstepHost
-    from oddspan.sim.host.paced import NewLogError, NewPlaceError, PacedHost
+    from oddspan.sim.host.paced import NewLogError, PacedHost
     from oddspan.site.load import load_site
 
     config = load_cluster(cluster_file, site=site, keys=keys)
@@ -41,8 +41,6 @@ def host(
                 return await PacedHost(config, played, index, folder, log).serve(address)
             except NewLogError as error:
                 log = error.log
-            except NewPlaceError as error:
-                played = load_site(config.site, lenient=True, first_round=error.first_round)
 
     with exclusive(folder):
         run_process(host_name(index), main)

@@ -5,24 +5,25 @@ from contextlib import suppress
 from pathlib import Path
 
 from oddspan.launch.cluster import STATIONS
+from oddspan.launch.placing import Likeness, compare, last_rounds, place
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Cluster, host_name
 from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.site.history import History
-from oddspan.station.placing import Likeness, Placement, compare, last_placement, last_rounds, place
+from oddspan.station.placement import Placement, last_placement
 
 
 def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable[[str], None]) -> int:
     """As `place`. `history` ends with the folder's edits, and `earlier` is what last ran in `folder`."""
-    rounds, placements = [(0, b"")], [Placement(0, 0, earlier.first_round)]
+    rounds, placements = [(0, b"")], [Placement()]
     readers: dict[int, Reader] = {}
     for station in STATIONS:
         reader = Reader(folder / station)
         with suppress(StoreError):  # The others have copies.
             rounds.extend(last_rounds(reader))
-            placements.append(last_placement(reader, earlier.first_round))
+            placements.append(last_placement(reader))
             readers[reader.head()[1].saved.rounds] = reader
-    kept = max(placements).kept
+    kept = earlier.first_round or max(placements).first_round
     likeness = compare(history, readers[max(readers)], kept) if readers else Likeness()
     return place(history, max(rounds), kept, likeness, _unbegun_rounds(history, folder, earlier), tell)
 

@@ -28,8 +28,6 @@ class HostToStation(GatewayToStation):
     """The slot that its wall clock says it should have reached."""
     dated: str = ""
     """How its readings date the rounds under that revision, if they do."""
-    first_round: int = 0
-    """The one in which it plays their first record."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)
@@ -40,9 +38,6 @@ class StationToHost(StationToGateway):
     pace: Slot = 0
     call: Slot = 0
     """A host should report as soon as it reaches this slot, as the station then stops waiting."""
-    dated: str = ""
-    first_round: int = 0
-    """A host whose readings are so `dated` must play their first record in this round."""
 
 
 class Heard(Struct, array_like=True, tag="heard"):

@@ -270,7 +270,8 @@ class Site(ABC):
     @property
     def dating(self) -> str:
         """Empty if the readings have no dates."""
-        return f"from {self.start.isoformat()}, every {self.interval_s} s" if self.start else ""
+        later = f" in round {self.first_round}" if self.first_round else ""
+        return f"from {self.start.isoformat()}{later}, every {self.interval_s} s" if self.start else ""
 
     def time_of(self, number: int) -> datetime | None:
         """When a round's readings were taken, if they say. Stamp rounds with this, not by `round_seconds`."""

@@ -16,7 +16,7 @@ from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
-from oddspan.station.placing import Placing
+from oddspan.station.placement import PlacementSaver
 from oddspan.station.replica_thread import ReplicaThread
 from oddspan.station.revisions import SCRIPT_LEAD_ROUNDS
 from oddspan.station.setup import settings_for
@@ -38,7 +38,7 @@ class DeskThread(Worker):
         self._pair, self._names, self._cluster = pair, cluster.peer_names, cluster
         self._site = site
         """The revision 0 that the desk was made for."""
-        self._placing = Placing(pair.replica_node, cluster)
+        self._placement = PlacementSaver(pair.replica_node, cluster.first_round)
         self._followed = 0, 0
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (0, -1, False)
@@ -78,13 +78,8 @@ class DeskThread(Worker):
         history = self._pair.revisions.tend(horizon, cluster.site_revision)
         if history is None or (cluster.lockstep and any(True for _ in history.unplayed())):
             return False
-        if (first_round := self._placing.first_round(history)) is None:
-            self._pair.replica_node.gateways = 0
-            return False
-        if first_round != history.site.first_round or history.sites[0] is not self._site:
-            self._pair.revisions.place(first_round)
+        if history.sites[0] is not self._site:
             self._site, self.desk = history.sites[0], gateway_desk(cluster, history.sites[0])
-            self._followed, self._term = (0, 0), None
         if self._followed != (len(history.revisions), status.revision):
             self._followed = len(history.revisions), status.revision
             self.desk.follow(history, status.revision)
@@ -92,11 +87,10 @@ class DeskThread(Worker):
 
     def _step(self) -> Callable[[Endpoint], None] | None:
         if not self._follow_revisions():
-            while self._reports and not self._cluster.lockstep:  # There, no report is ever repeated.
-                peer, report, _, _ = self._reports.popleft()
-                if report:
-                    self._placing.hear(peer, report)
+            if not self._cluster.lockstep:  # There, no report is ever repeated.
+                self._reports.clear()
             return None
+        self._placement.tend()
         desk, replica_node = self.desk, self._pair.replica_node
         status = replica_node.status
         if identity := status.identity:

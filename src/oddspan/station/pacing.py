@@ -95,9 +95,6 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
                 raise DecodeError(
                     f"its readings run {report.dated}, and this station's {own}; restart both on one file"
                 )
-            if own and report.first_round != self._history.site.first_round:
-                self._due.add(peer)
-                return False
         speed = self._cluster.speed if report.running else MAX_SPEED
         if not self._possible(max(self._furthest(report), report.pace), speed):
             raise DecodeError("a clock that is further on than the log is old")
@@ -133,7 +130,6 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
             floor = self._next_round * self._round_slots
             self._grant = (max(*slots, floor, self._heard) + EXCHANGE_SLOTS, now_s)
         reply = StationToHost(**structs.asdict(self._port_reply(now_s)))
-        reply.dated, reply.first_round = self._history.site.dating, self._history.site.first_round
         if self._running:
             reply.grant = 0 if self._term is None else self._grant[0]
             reply.pace = max(self._latest, self._pace_at(now_s))

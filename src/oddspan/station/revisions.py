@@ -56,12 +56,6 @@ class Revisions:
                 self._notes = notes
             return self.known
 
-    def place(self, first_round: int) -> None:
-        """The readings file's first record is played in this round, under every revision."""
-        with self._lock:
-            for site in self.known.local, *self.known.sites:
-                site.first_round = first_round
-
     def propose(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Future[Revision]:
         """Save these files as the revision after `base`. One whose future is cancelled may still be saved.
 

@@ -72,13 +72,6 @@ class NewLogError(Exception):
         self.log = log
 
 
-class NewPlaceError(Exception):
-    """The stations play the readings from another round than the host. It must be made anew, for that."""
-
-    def __init__(self, first_round: int) -> None:
-        self.first_round = first_round
-
-
 class PacedHost(Host):
     _pace: Pace
     _started_s: float
@@ -256,7 +249,6 @@ class PacedHost(Host):
             await self._start(slot)
             while True:
                 await self._change(self._step())
-                self._require_place()
                 if await self._follow_revisions():
                     await self._start(self._clock())
                 elif self._pace.left_behind(self._clock()) or self._booted < self._lived:
@@ -286,7 +278,6 @@ class PacedHost(Host):
     def _stamped(self, report: HostToStation) -> HostToStation:
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
         report.log, report.dated = self._log, self._history.site.dating
-        report.first_round = self._history.site.first_round
         return report
 
     async def _change(self, within_s: float) -> None:
@@ -298,22 +289,10 @@ class PacedHost(Host):
             log.warning("the stations keep a new log; starting from the survey, with full batteries")
             raise NewLogError(self._new_log)
 
-    def _require_place(self) -> None:
-        """Only a leader can interrupt it, as a station without a pair may have an old disk."""
-        site, stations = self._history.site, len(self._stations)
-        replies = [each for each in self._replies.values() if each.dated and each.dated == site.dating]
-        said = [each.first_round for each in replies if each.leads(stations)]
-        if not (said or self._running):
-            said = [each.first_round for each in replies]
-        if said and site.first_round not in said:
-            log.info("the stations play the readings' first record in round %d", said[0])
-            raise NewPlaceError(said[0])
-
     async def _learn_clock(self) -> int:
         meet_until_s = time.monotonic() + MEET_S
         while True:
             await self._follow_revisions(starting=True)
-            self._require_place()
             now_s, prepared = time.monotonic(), self._follower.history is self._history
             if (
                 prepared

@@ -7,10 +7,10 @@ from types import SimpleNamespace
 import pytest
 
 from harness.sites import random_site
+from oddspan.launch.placing import compare, place
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.station.placing import compare, place
 
 DAY = datetime(2026, 3, 1, tzinfo=UTC)
 SENSORS = 10

@@ -1,65 +1,24 @@
-"""Where a readings file joins a log that has begun, as when it is a logger's next download.
+"""Where a readings file joins a log that has begun, as when it is a logger's next download."""
 
-Stations that worked that out alone could disagree, by a round that only one of them holds. So the leader
-saves it as the note `placement-N`, of which the log keeps one. Hosts learn it from the stations.
-"""
-
-import logging
-import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from functools import partial
 from typing import Final, NamedTuple
 
-import msgspec
 import numpy as np
-from msgspec import Struct
 
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Outlier, revision_of, time_of
-from oddspan.log.node import ReplicaNode
 from oddspan.log.store import Reader, StoreError
-from oddspan.net.config import Cluster
-from oddspan.net.port import GatewayToStation
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
 from oddspan.site.model import Site, to_steps
-from oddspan.station.desk import GATHER_S
-
-log = logging.getLogger(__name__)
 
 _ROUNDING: Final = timedelta(milliseconds=0.5)
 """A log's times are whole milliseconds."""
 _COMPARED: Final = 16
 """So many of the last rounds are compared with the file, and as many spread over those before."""
 _OTHER: Final = "the readings file may not be the one that the log has played"
-
-
-class _Note(Struct, frozen=True, array_like=True, tag="placement"):
-    first_round: int
-    stated: int
-    """By the cluster file at the time. One that states another is newer than this note."""
-
-
-def _note_id(number: int) -> str:
-    return f"placement-{number}"
-
-
-class Placement(NamedTuple):
-    notes: int
-    saved: int
-    """The round of the file's first record, by the last note."""
-    kept: int
-    """The same, unless the cluster file's is newer."""
-
-
-def last_placement(reader: Reader, stated: int) -> Placement:
-    """`stated` is the cluster file's `first_round`, where 0 says nothing. Raises StoreError."""
-    count, note = 0, _Note(0, 0)
-    while saved := reader.note(_note_id(count)):
-        note, count = msgspec.msgpack.decode(saved.body, type=_Note), count + 1
-    return Placement(count, note.first_round, note.first_round if stated in (0, note.stated) else stated)
 
 
 def last_rounds(reader: Reader) -> Iterator[tuple[int, bytes]]:
@@ -164,62 +123,3 @@ def place(
         tell(f"Note: {_OTHER}. By their times, the first {had:,} records are passed over. Check `start_time`")
     # A restart reboots every sensor. If there is time between the downloads, they get a round to rejoin in.
     return min(number + 1 - had, max([number + 1, *unbegun]) + 1)
-
-
-class Placing:
-    """A station's part, for simulated hosts. Once it has caught up and found the place, that stands."""
-
-    def __init__(self, node: ReplicaNode, cluster: Cluster) -> None:
-        self._node, self._cluster = node, cluster
-        self._final = cluster.lockstep or bool(cluster.gateways)
-        self._found: int | None = cluster.first_round
-        self._seen: object = None
-        self._ready: dict[int, int] = {}
-        """How far each host that waits to start had come."""
-        self._ready_s = 0.0
-        self._proposed = -1
-        self._told = False
-
-    def hear(self, peer: int, report: GatewayToStation) -> None:
-        identity = self._node.status.identity
-        if not report.running and identity and report.log in ("", identity.log):
-            self._ready_s = self._ready_s if peer in self._ready else time.monotonic()
-            self._ready[peer] = report.slot
-
-    def first_round(self, history: History) -> int | None:
-        """None while the file is a new one, and the log has yet to say where it joins."""
-        if not history.site.recording:
-            self._final, self._found = True, history.site.first_round
-        gathered = len(self._ready) == len(self._cluster.peer_names) or (
-            bool(self._ready) and time.monotonic() - self._ready_s > GATHER_S
-        )
-        if not self._final and (seen := (self._node.status, gathered)) != self._seen:
-            with suppress(StoreError):  # A store that cannot be read must not stop the judging.
-                self._found, self._seen = self._find(history, gathered), seen
-        return self._found
-
-    def _find(self, history: History, gathered: bool) -> int | None:
-        status, site = self._node.status, history.site
-        reader, stated = self._node.reader, self._cluster.first_round
-        count, saved, kept = last_placement(reader, stated)
-        if self._seen is None:
-            self._found = kept  # Its last round may be damaged.
-        last, remarks = max(last_rounds(reader), default=(-1, b"")), list[str]()
-        find = partial(place, history, last, kept, compare(history, reader, kept))
-        # Rounds that were once left for the hosts to rejoin in stay so.
-        first = find([kept - 1], remarks.append)
-        if moved := first != kept:
-            remarks.clear()
-            first = find([-(-slot // site.round_slots) for slot in self._ready.values()], remarks.append)
-        whole = status.saving and status.duty and status.duty.next_round <= status.rounds
-        self._final = status.serving and first == kept == saved
-        due = whole and (gathered or not moved) and self._proposed < count
-        if proposes := due and (moved or first != saved):
-            self._node.submit(_note_id(count), msgspec.msgpack.encode(_Note(first, stated)))
-            self._proposed = count
-        for remark in remarks if self._final or (proposes and moved) else ():
-            log.info("%s", remark)
-        if moved and not self._told:
-            log.info("the readings file is new, so it judges once a leader and the hosts have started on it")
-            self._told = True
-        return None if moved else first
