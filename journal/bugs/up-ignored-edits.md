@@ -21,8 +21,8 @@ first record from the log's last time, and hands that to every process as `first
 downloads leave time between them, one refused round is spent on the sensors' reboot. A file that ends before the log is
 noted and not played. A new `time_zone` still dates the same records anew.
 
-[The readings in the log](download-taken-for-mended-file.md) tell a new download from a mended `start_time`, and
-[the stations](next-download-skipped-without-up.md) work the place out where `up` does not start them.
+[The readings in the log](download-taken-for-mended-file.md) tell a new download from a mended `start_time`.
+Without `up`, [the bug is open](next-download-skipped-without-up-open.md).
 
 ## Test
 

@@ -38,7 +38,7 @@ class DeskThread(Worker):
         self._pair, self._names, self._cluster = pair, cluster.peer_names, cluster
         self._site = site
         """The revision 0 that the desk was made for."""
-        self._placement = PlacementSaver(pair.replica_node, cluster.first_round)
+        self._placement = PlacementSaver(pair.replica_node, cluster)
         self._followed = 0, 0
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (0, -1, False)

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from oddspan.log.node import ReplicaNode
 from oddspan.log.store import Reader, StoreError
+from oddspan.net.config import Cluster
 
 
 class _Note(Struct, frozen=True, array_like=True, tag="placement"):
@@ -35,9 +36,9 @@ def last_placement(reader: Reader) -> Placement:
 
 
 class PlacementSaver:
-    def __init__(self, node: ReplicaNode, first_round: int) -> None:
-        self._node, self._first_round = node, first_round
-        self._saved = False
+    def __init__(self, node: ReplicaNode, cluster: Cluster) -> None:
+        self._node, self._first_round = node, cluster.first_round
+        self._saved = bool(cluster.gateways)  # Real ones play no file.
         self._proposed: tuple[int, int] | None = None
 
     def tend(self) -> None:
