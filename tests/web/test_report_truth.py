@@ -122,6 +122,23 @@ def test_alarms_from_before_the_logs_time_went_back_count_by_their_rounds(cluste
     assert "S20" not in text
 
 
+def test_an_alarm_that_came_and_went_between_two_stretches_of_the_period_is_not_in_it(cluster):
+    save_from(cluster, 0, 10, outliers=[10])
+    save_from(cluster, 5, 4, outliers=[10, 20])
+    save_from(cluster, 7, 12, outliers=[10])
+    save_from(cluster, 2, 4, outliers=[10])
+    text = words(cluster, end="2027-03-02T08:34")
+    assert "The gravest is S10" in text and "S20" not in text and "S20" in words(cluster)
+
+
+@known_issue("the report takes their dates from their events, which a step back does not move")
+def test_works_that_a_step_back_has_moved_are_in_no_period_after_their_end(cluster):
+    save_from(cluster, 600, 3)
+    http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S5"], "seconds": 120}).raise_for_status()
+    save_from(cluster, 0, 20)
+    assert "Works 1" not in words(cluster, "2027-03-02T08:36", "2027-03-02T08:39")
+
+
 def test_a_period_inside_an_outage_was_not_monitored(cluster):
     save_from(cluster, 0, 10, outliers=[3])
     save_from(cluster, 120, 10)

@@ -1,7 +1,8 @@
 """A period's alarms as an owner reads them: a case for each outlying sensor, and for each other alarm."""
 
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from math import inf
@@ -93,8 +94,11 @@ class Case:
         return list({each.action: each for each in self.events if each.action}.values())
 
 
-def cases(events: Iterable[Event], rounds: range, start_s: float) -> list[Case]:
-    """The gravest first, the uncertain last. `events` must run from the log's start to the period's end."""
+def cases(events: Iterable[Event], rounds: range, selected: Sequence[int], start_s: float) -> list[Case]:
+    """The gravest first, the uncertain last. `events` must run from the log's start to the period's end.
+
+    `selected` are the period's own among `rounds`. The others lie outside it, where the log's times go back.
+    """
     by_alarm: dict[str, list[Event]] = defaultdict(list)
     for each in events:
         if each.kind != "works":
@@ -103,7 +107,10 @@ def cases(events: Iterable[Event], rounds: range, start_s: float) -> list[Case]:
     for alarm, own in by_alarm.items():
         if own[0].change != "raised":  # Only an action on it is left.
             continue
-        if _lies_in(own[-1], rounds, start_s) or not any(each.change == "cleared" for each in own):
+        following = bisect_left(selected, own[0].round)
+        passed = 0 < following < len(selected) and own[-1].round < selected[following]
+        stands = not any(each.change == "cleared" for each in own)
+        if stands or (_lies_in(own[-1], rounds, start_s) and not passed):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
     found = [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]
     return sorted(found, key=_gravity)

@@ -91,7 +91,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         raise UserError(_NO_ROUND)
     earlier = results.events(range(rounds.stop))
     events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
-    found = cases(events, rounds, service.start_s)
+    found = cases(events, rounds, selected, service.start_s)
     if shared := [case for case in found if not (case.cleared or case.worst.reading)]:
         now = results.alarms() if rounds.stop == whole.stop else ()
         listed, roster = {each.id: each for each in now if not each.cleared}, losses.roster(last.revision)
