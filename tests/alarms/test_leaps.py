@@ -5,6 +5,7 @@ from datetime import datetime
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, http, small_site
 from oddspan.web import service
@@ -100,6 +101,14 @@ def test_a_standstill_counts_on_either_side_of_a_step_back(cluster, stretches):
     silence(cluster)
     for stretch in stretches:
         play(cluster, *stretch)
+    assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
+
+
+@known_issue("a standstill that is as long as the step back passes for a clock that is set right")
+def test_a_long_standstill_after_a_step_back_counts_too(cluster):
+    silence(cluster)
+    play(cluster, -30, 2)
+    play(cluster, 330, 30)
     assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
 
 

@@ -685,6 +685,13 @@ def test_a_hanger_that_leaves_unseen_damage_and_falls_back_into_it_keeps_its_ala
     assert (played.cleared, played.active) == ({}, {SLACK: why})
 
 
+@known_issue("damage from before the upgrade passes for a crowd that was always there")
+def test_so_does_one_whose_damage_came_before_the_upgrade(tmp_path):
+    rows = with_unseen_damage()
+    rows[30:50, SLACK] -= 600
+    assert [*Played(tmp_path, rows, old=20, pins=[SLACK]).active] == [SLACK]
+
+
 def test_a_gauge_that_is_back_in_a_channel_with_unseen_damage_clears_once_that_is_mended(tmp_path):
     rows = with_unseen_damage()
     rows[20:30, 25] += 600
