@@ -39,6 +39,14 @@ Another model repeated the check after most of the fixes, running each row once:
 | `runbook hosts --speed 6` | 204843e | 104 | Passed |
 | `outages --speed 6`, with the change in (4) | 16c8d1e | 68 | Passed |
 
+It was run once more after the fixes for old disks and heals:
+
+| scenarios and options | commit | rounds | result |
+|---|---|---|---|
+| `disks sectors outages --speed 6` | 5feac19 | 144 | Passed |
+| `partitions long_partitions --speed 6` | 5feac19 | 65 | Passed |
+| `restore --speed 6` | 5feac19 | 58 at the end | Passed |
+
 The runs with `revisions` or `restore` had no steady round, so their share of raw was not judged.
 
 1. The whole machine stood still for 19.4 s, which all four recorders that were running show at the same moment. With that listed as a
@@ -61,11 +69,12 @@ clients revise the site, pin sensors, plan works and acknowledge alarms, and it 
 | command | commit | rounds | faults | revisions | result |
 |---|---|---|---|---|---|
 | `chaos.py --seed 1 --secs 300` | 77f129d | 308 | 60 | 30 | One complaint, about works that were refused for a retired sensor. Its counts showed the bug with pins |
+| `chaos.py --seed 1801 --secs 240` | 5feac19 | 233 | 55 | 21 | Passed |
 
 Seeds 1701 and 1702, for 300 s each at 2f29d3b, failed no client's check. In the second, the last `verify` still found damage that the
 script had done 37 s before. Whether the scrub would have mended it was not confirmed.
 
-The 86 scripts with which testers showed the bugs of 0.2.0 all pass at 9a6cec3.
+The 86 scripts with which testers showed the bugs of 0.2.0 all pass at 5feac19.
 
 ## Not covered
 
