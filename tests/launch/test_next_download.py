@@ -111,6 +111,15 @@ def test_a_download_of_elapsed_times_may_overlap_the_log(site, up_to):
     assert judged(site, rounds) == records[:4] + records[5:]
 
 
+@known_issue("a folder that equals an earlier revision keeps the later one's `start_time`")
+def test_a_download_that_begins_where_the_first_did_plays_no_record_again(site, up_to):
+    records = times(DAY, 16)
+    for part in records[:4], records[6:10], records:
+        elapsed(site, part, part[0])
+        rounds = up_to(part[-1])
+    assert judged(site, rounds) == sorted({*judged(site, rounds)})
+
+
 def test_a_mended_start_time_plays_no_record_again(site, up_to):
     for records, start in (times(DAY, 4), DAY), (times(DAY, 8), NEXT_DAY):
         elapsed(site, records, start)
