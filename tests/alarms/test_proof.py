@@ -692,6 +692,22 @@ def test_so_does_one_whose_damage_came_before_the_upgrade(tmp_path):
     assert [*Played(tmp_path, rows, old=20, pins=[SLACK]).active] == [SLACK]
 
 
+@known_issue("a repair that no round lists looks like a cable that has left its crowd")
+def test_a_hanger_that_began_slack_among_the_cables_and_was_mended_has_no_home_there(tmp_path):
+    rows = bridge(90)
+    rows[:, HANGERS:] += 2800
+    rows[:20, SLACK], rows[40:60, SLACK], rows[60:, SLACK] = 4340, 5150, 4340
+    assert [*Played(tmp_path, rows, pins=[SLACK]).active] == [SLACK]
+
+
+@known_issue("a repair just before the next failure looks like a passing load")
+def test_nor_has_one_that_fails_again_just_after_its_repair(tmp_path):
+    rows = np.tile(np.linspace(5500, 6500, HANGERS), (90, 1))
+    rows[:, SLACK] = 5600
+    rows[28:30, SLACK], rows[30:60, SLACK] = 6300, 2000
+    assert [*Played(tmp_path, rows, pins=[SLACK]).active] == [SLACK]
+
+
 def test_a_gauge_that_is_back_in_a_channel_with_unseen_damage_clears_once_that_is_mended(tmp_path):
     rows = with_unseen_damage()
     rows[20:30, 25] += 600
