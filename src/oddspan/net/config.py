@@ -214,7 +214,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         `site` is what no revision changes: the slots of a round.
         """
         shared = (site, self.station_names, len(self.host_addresses), self.hosts.cut_across)
-        played = (self.seed, self.protocol, self.lockstep, float(self.speed))
+        played = (self.seed, self.protocol, self.lockstep, float(self.speed), self.first_round)
         return hashlib.sha256(msgspec.msgpack.encode((shared, played))).digest()
 
 
