@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.scenes import played
 from harness.sites import random_readings, random_site, write_site
 from oddspan.cli.sites import check
@@ -40,15 +39,22 @@ def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_pat
     assert not list(trial.warnings())
 
 
-@pytest.mark.parametrize(
-    "sensors", [pytest.param(400, marks=known_issue("a small mesh costs as much whatever is asked")), 1000]
-)
-def test_a_query_that_lists_every_reading_is_named_as_the_cause_of_a_short_life(tmp_path, sensors):
+def usual_and_listing_all(folder, sensors):
     options, channels = {"rounds": 3, "degree": 14, "capacity_mah": 250}, {"c": {"k": 3, "top": sensors}}
-    usual = trial_of(random_site(tmp_path / "usual", "strip", sensors, **options))
-    dear = trial_of(random_site(tmp_path / "dear", "strip", sensors, channels=channels, **options))
+    usual = trial_of(random_site(folder / "usual", "strip", sensors, **options))
+    return usual, trial_of(random_site(folder / "dear", "strip", sensors, channels=channels, **options))
+
+
+def test_a_query_that_lists_every_reading_is_named_as_the_cause_of_a_short_life(tmp_path):
+    usual, dear = usual_and_listing_all(tmp_path, 1000)
     assert dear.worst_uc > 1.15 * usual.worst_uc
-    assert f"will not last 3 years; a verdict lists {sensors:,} readings" in next(dear.warnings())
+    assert "will not last 3 years; a verdict lists 1,000 readings" in next(dear.warnings())
+
+
+def test_but_not_in_a_mesh_so_small_that_the_list_costs_little(tmp_path):
+    usual, dear = usual_and_listing_all(tmp_path, 400)
+    assert dear.worst_uc < 1.15 * usual.worst_uc
+    assert "will not last 3 years; add a gateway" in next(dear.warnings())
 
 
 def test_check_warns_of_a_shallow_mesh_and_of_dear_sampling_before_there_are_readings(tmp_path, capsys):

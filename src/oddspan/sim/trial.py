@@ -5,7 +5,7 @@ planner's choices, and it would go stale with each change of the protocol.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final
 
 import numpy as np
@@ -28,7 +28,9 @@ _SETTLING_PART: Final = 3
 _MOST_READINGS: Final = 600_000
 """Sensors times rounds, in all trials: four meshes of 6,000, or twenty of 300. The most loaded go first."""
 _LONG_LIST: Final = 200
-"""Naming so many readings costs the relays more than all else that they carry."""
+"""Naming so many readings can cost the relays more than all else that they carry."""
+_DEARER: Final = 1.15
+"""A list is blamed for a cost that it raises by this factor, which is beyond a trial's noise."""
 
 
 @dataclass(frozen=True)
@@ -45,23 +47,30 @@ class Trial:
     """The part of the sensors that exact verdicts account for."""
     listed: float
     """Readings in a verdict."""
+    brief: "Trial | None" = None
+    """The same mesh with the shortest of lists, if a long one may be the cause of a warning."""
 
     def warnings(self) -> Iterator[str]:
-        shorter = f"a verdict lists {self.listed:,.0f} readings: raise the thresholds, or lower k or top"
-        shorter = shorter if self.listed >= _LONG_LIST else ""
+        brief = self.brief or self
+
+        def cure(cost: float, brief_cost: float, other: str) -> str:
+            shorter = f"a verdict lists {self.listed:,.0f} readings: raise the thresholds, or lower k or top"
+            return shorter if cost > _DEARER * brief_cost else other
+
         if years_of(self.worst_uc, self.mesh) < LEAST_YEARS:
-            cure = shorter or "add a gateway, or links to this one, or make the rounds longer"
-            if years_of(self.rest_uc or 1e-9, self.mesh) < 2 * LEAST_YEARS and not shorter:
-                cure = f"sampling and sleep alone empty one in {life_words(self.rest_uc, self.mesh)}"
-            yield f"the worst battery will not last {LEAST_YEARS} years; {cure}"
+            other = "add a gateway, or links to this one, or make the rounds longer"
+            if years_of(self.rest_uc or 1e-9, self.mesh) < 2 * LEAST_YEARS:
+                other = f"sampling and sleep alone empty one in {life_words(self.rest_uc, self.mesh)}"
+            said = cure(self.worst_uc, brief.worst_uc, other)
+            yield f"the worst battery will not last {LEAST_YEARS} years; {said}"
         if self.share > MOST_SHARE:
-            cause = (
-                shorter or "each sensor must be heard in every round, which is most of raw in a shallow mesh"
-            )
-            yield f"the radios will send over {MOST_SHARE:.0%} of raw collection's bytes; {cause}"
+            other = "each sensor must be heard in every round, which is most of raw in a shallow mesh"
+            said = cure(self.share, brief.share, other)
+            yield f"the radios will send over {MOST_SHARE:.0%} of raw collection's bytes; {said}"
         if self.coverage < LEAST_COVERAGE:
-            cure = shorter or "add a gateway, improve the links, or make the rounds longer"
-            yield f"exact verdicts covered only {self.coverage:.1%} of the sensors, with no fault; {cure}"
+            other = "add a gateway, improve the links, or make the rounds longer"
+            said = cure(1 - self.coverage, 1 - brief.coverage, other)
+            yield f"exact verdicts covered only {self.coverage:.1%} of the sensors, with no fault; {said}"
 
 
 def trials_of(site: Site) -> list[Trial]:
@@ -72,7 +81,10 @@ def trials_of(site: Site) -> list[Trial]:
         rounds = int(np.clip(_ROUNDS_BY_ROOT / sensors**0.5, _FEWEST_ROUNDS, _MOST_ROUNDS))
         if trials and readings + sensors * rounds > _MOST_READINGS:
             break
-        trials.append(_trial(Excerpt(site, row, rounds)))
+        trial = _trial(Excerpt(site, row, rounds))
+        if trial.listed >= _LONG_LIST and any(trial.warnings()):
+            trial = replace(trial, brief=_trial(Excerpt(site, row, rounds, brief=True)))
+        trials.append(trial)
         readings += sensors * rounds
     return sorted(trials, key=lambda trial: -trial.worst_uc)
 

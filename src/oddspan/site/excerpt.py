@@ -1,5 +1,6 @@
 """One gateway's mesh as a site of its own, without events, for a trial of any length."""
 
+from dataclasses import replace
 from functools import cached_property
 from typing import Final
 
@@ -22,8 +23,13 @@ _NOISE_PART: Final = 30
 class Excerpt(Site):
     """It plays the site's first readings to and fro. Without any, each channel reads a bell curve."""
 
-    def __init__(self, whole: Site, gateway_row: int, rounds: int) -> None:
-        super().__init__(whole.folder, whole.settings, {})
+    def __init__(self, whole: Site, gateway_row: int, rounds: int, brief: bool = False) -> None:
+        """If `brief`, each channel lists only its oddest reading."""
+        settings = whole.settings
+        if brief:
+            channels = [replace(each, threshold_steps=None, top=1) for each in settings.channels]
+            settings = replace(settings, channels=channels)
+        super().__init__(whole.folder, settings, {})
         self.whole, self._rounds = whole, rounds
         self._nodes = np.append(whole.members(gateway_row), whole.sensors + gateway_row)
         self.sensors, self.gateways = len(self._nodes) - 1, 1
@@ -77,7 +83,7 @@ class Excerpt(Site):
         counts = np.bincount(self.channel_of, minlength=len(self.channels))
         spreads = [
             _SPREAD_STEPS if each.threshold_steps is None else each.threshold_steps * count / _CROWD / each.k
-            for each, count in zip(self.channels, counts.tolist(), strict=True)
+            for each, count in zip(self.whole.channels, counts.tolist(), strict=True)
         ]
         level, noise = (np.random.default_rng(seed).normal(size=self.sensors) for seed in (0, number + 1))
         spread = np.clip(spreads, 0, _MOST_SPREAD_STEPS)[self.channel_of]

@@ -1,0 +1,13 @@
+# `check` blamed a short life on a list that cost little
+
+**Found by** a model that restored the eased tests.
+
+**How it showed.** On 400 sensors with `top = 400`, `check` advised a shorter list. That would have added 3% to the life.
+
+**Cause.** Any list of 200 readings or more was taken for the cause of every warning.
+
+**Fix and cost.** Such a mesh is played again with `top = 1`, and the list is blamed only for a figure that it raises by over 15%. `check` takes up to
+twice as long where it warns and the list is long.
+
+**Test.** `test_but_not_in_a_mesh_so_small_that_the_list_costs_little`. It succeeds an expected failure which asked that the list cost 15% on that
+mesh. No promise says that a query must be dear, so that test could pass only if the mesh got worse. No attempt failed.
