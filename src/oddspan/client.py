@@ -26,6 +26,7 @@ from oddspan.api.models import (
     SensorValue,
     SiteInfo,
     Status,
+    Works,
 )
 from oddspan.errors import UserError
 from oddspan.net.outbound import UNUSABLE, route_to
@@ -233,7 +234,10 @@ class StationSource:
             self._page(client, "alarms", AlarmList, limit=1)
             if (batteries := self._page(client, "health", MeshHealth).batteries) is None:
                 raise httpx.HTTPError("its alarms are behind its log")
-            return msgspec.json.encode(Overview.of(self._page(client, "site", SiteInfo), batteries))
+            works: list[Works] = []
+            while page := self._page(client, "works", list[Works], offset=len(works)):
+                works += page
+            return msgspec.json.encode(Overview.of(self._page(client, "site", SiteInfo), batteries, works))
 
     def layout(self, revision: int) -> bytes:
         with self._reading() as client:

@@ -5,10 +5,11 @@ from datetime import datetime
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, http, small_site
+from oddspan.site.load import load_site
 from oddspan.web import service
+from tests.alarms.test_actions import hourly_site
 from tests.alarms.test_index import post
 
 DAY = 86_400
@@ -72,10 +73,8 @@ ON_TIME = [(22, "unshelved"), (28, "raised")]
         [(-300 * DAY, 40)],
         [(90, 10), (150, 30)],
         [(-DAY, 5), (-2 * DAY, 35)],
-        [(-DAY, 5), (241, 35)],
-        [(90, 2), (400, 2), (210, 36)],
     ],
-    ids=["even", "far back", "a little back", "back twice", "back and set right", "ahead and set right"],
+    ids=["even", "far back", "a little back", "back twice"],
 )
 def test_shelves_and_works_last_as_long_as_was_asked(cluster, stretches):
     silence(cluster)
@@ -104,12 +103,53 @@ def test_a_standstill_counts_on_either_side_of_a_step_back(cluster, stretches):
     assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
 
 
-@known_issue("a standstill that is as long as the step back passes for a clock that is set right")
 def test_a_long_standstill_after_a_step_back_counts_too(cluster):
     silence(cluster)
     play(cluster, -30, 2)
     play(cluster, 330, 30)
     assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
+
+
+@pytest.mark.parametrize(
+    "stretches",
+    [[(-210, 2), (150, 30)], [(90, 2), (450, 2), (210, 30)], [(90, 2), (450, 2), (390, 30)]],
+    ids=["back, then as far ahead", "ahead, then as far back", "ahead, then less far back"],
+)
+def test_a_leap_that_may_be_a_standstill_counts_though_another_undoes_it(cluster, stretches):
+    """A clock that was wrong for a while gives the same times. Ending early silences nothing."""
+    silence(cluster)
+    for stretch in stretches:
+        play(cluster, *stretch)
+    assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
+
+
+def test_works_that_began_in_a_standstill_move_with_a_step_back_beyond_it(cluster):
+    plan(cluster, start="2027-03-03T08:30Z", seconds=600)
+    play(cluster, DAY + 60, 2)
+    play(cluster, -DAY, 1)
+    assert works(cluster) == ("active", 480 - DAY)
+
+
+def test_a_step_back_gives_no_time_back_where_the_records_have_become_slower(cluster):
+    plan(cluster, seconds=3000)
+    for time_s in 90, 690, 1290, -DAY:
+        play(cluster, time_s, 1)
+    assert works(cluster) == ("active", 1200 - DAY)
+
+
+def test_an_action_before_the_first_round_with_a_date_moves_no_shelf(tmp_path):
+    folder = hourly_site(tmp_path).folder
+    names = ",".join(f"S{sensor}" for sensor in range(40))
+    rows = (f"{3600 * hour}" + ",0" * 40 for hour in range(60))
+    (folder / "readings.csv").write_text("\n".join([f"time (s),{names}", *rows, ""]))
+    with served(load_site(folder), tmp_path) as cluster:
+        cluster.save(outliers=[4], times=3)
+        silence(cluster)
+        cluster.edit(toml={"[alarms]": "[readings]\nstart_time = 2027-03-01T08:30:00Z\n[alarms]"})
+        http.post(f"{cluster.urls[0]}/api/sensor/pin", json={"name": "S9"}).raise_for_status()
+        play(cluster, 3 * 3600 - DAY, 1, revision=1)
+        assert works(cluster) == ("active", 3 * 3600 + 570 - DAY)
+        assert changes(cluster) == []
 
 
 def test_a_leap_past_their_ends_ends_them_for_good(cluster):

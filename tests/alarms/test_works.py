@@ -97,7 +97,8 @@ def test_pending_rounds_raise_no_alarm_for_sensors_out_of_service(cluster):
 def test_a_request_that_is_sent_again_later_and_elsewhere_is_saved_once(cluster):
     first = plan(cluster, key="once", sensors=["S5"], seconds=60)
     cluster.save(times=5)
-    assert plan(cluster, station=1, key="once", sensors=["S5"], seconds=60) == first | {"state": "over"}
+    over = first | {"state": "over", "over_round": 4}
+    assert plan(cluster, station=1, key="once", sensors=["S5"], seconds=60) == over
     assert post(cluster, key="once", sensors=["S6"], seconds=60).status_code == 422
     assert states(cluster) == [(1, "over")]
 

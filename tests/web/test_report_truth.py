@@ -131,12 +131,22 @@ def test_an_alarm_that_came_and_went_between_two_stretches_of_the_period_is_not_
     assert "The gravest is S10" in text and "S20" not in text and "S20" in words(cluster)
 
 
-@known_issue("the report takes their dates from their events, which a step back does not move")
 def test_works_that_a_step_back_has_moved_are_in_no_period_after_their_end(cluster):
     save_from(cluster, 600, 3)
     http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S5"], "seconds": 120}).raise_for_status()
     save_from(cluster, 0, 20)
     assert "Works 1" not in words(cluster, "2027-03-02T08:36", "2027-03-02T08:39")
+    text = words(cluster, "2027-03-02T08:31", "2027-03-02T08:39")
+    assert "08:30:00 2027-03-02 08:32:00" in text and "first planned from 2027-03-02 18:31:30" in text
+
+
+def test_nor_are_works_that_ran_out_before_the_step_back(cluster):
+    save_from(cluster, 600, 3)
+    http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S5"], "seconds": 120}).raise_for_status()
+    save_from(cluster, 601.5, 8)
+    save_from(cluster, 0, 20)
+    assert "Works 1" not in words(cluster, "2027-03-02T08:36", "2027-03-02T08:39")
+    assert "Works 1" in words(cluster, "2027-03-02T18:33")
 
 
 def test_a_period_inside_an_outage_was_not_monitored(cluster):

@@ -227,6 +227,7 @@ class AlarmViews(Views):
                 region=each.booking.region,
                 planned=self._signature(each.planned),
                 ended=self._signature(each.ended) if each.ended else None,
+                over_round=each.ended.round + 1 if each.ended else schedule.over.get(each.id),
             )
             for each in listed
         ]

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from oddspan.alarms.former import keeps_stated_ends
-from oddspan.alarms.leaps import Leap, Shift
+from oddspan.alarms.leaps import Leap
 from oddspan.alarms.notes import Stamp, Works
 from oddspan.api.models import Region
 from oddspan.log.decision import Decision, Ranges, ranges
@@ -27,13 +27,18 @@ class Booking(NamedTuple):
     region: Region | None
     sensors: Ranges
     """Those listed, and those in the region."""
-    shift: Shift = Shift()
+    skipped_ms: int | None = None
+    """Where the leap forward began that passed over their start."""
 
     def after(self, leap: Leap) -> "Booking":
-        """Works that are still to come keep their dates."""
-        shift = self.shift.after(leap, begun=self.start_ms <= leap.from_ms)
-        by_ms = self.shift.back_ms - shift.back_ms
-        return self._replace(start_ms=self.start_ms + by_ms, end_ms=self.end_ms + by_ms, shift=shift)
+        """Works that are still to come keep their dates. So do those that only a wrong clock had reached."""
+        if leap.from_ms < self.start_ms:
+            return self._replace(skipped_ms=leap.from_ms if self.start_ms <= leap.to_ms else None)
+        if self.skipped_ms is not None and self.skipped_ms <= leap.to_ms < self.start_ms:
+            return self._replace(skipped_ms=None)
+        if not (back_ms := leap.back_ms):
+            return self
+        return self._replace(start_ms=self.start_ms - back_ms, end_ms=self.end_ms - back_ms, skipped_ms=None)
 
     def placed(self, site: Site) -> "Booking":
         inside = sensors_in(self.region, site) if self.region else []
@@ -43,6 +48,8 @@ class Booking(NamedTuple):
 class Schedule(Struct, omit_defaults=True):
     bookings: dict[int, Booking] = field(default_factory=dict)
     """By id, the works that are not over."""
+    over: dict[int, int] = field(default_factory=dict)
+    """By id, the first round after those that have run out."""
     dated: tuple[int, int] | None = None
     """The last round whose time is known, and that time."""
     step_ms: float | None = None
@@ -112,18 +119,20 @@ class Schedule(Struct, omit_defaults=True):
         if not self.bookings:
             return []
         now_ms = self.time_ms(decision.round, site)
-        self.bookings = {works_id: each for works_id, each in self.bookings.items() if now_ms < each.end_ms}
+        for works_id in [works_id for works_id, each in self.bookings.items() if each.end_ms <= now_ms]:
+            del self.bookings[works_id]
+            self.over[works_id] = decision.round
         return self.out_of_service(decision.round, site)
 
     def _leap(self, decision: Decision, site: Site) -> Leap | None:
         if decision.time_ms is None or not self.dated or keeps_stated_ends(decision):
             return None
         due_ms = self.earliest_ms(decision.round, site, self.clock_ms)
-        slack_ms = self.step(site)
-        # Slower readings make one leap, and not one in each round.
-        ahead = decision.time_ms > due_ms + max([slack_ms, *self.gaps_ms[-1:]])
-        back = decision.time_ms < self.time_ms(decision.round - 1, site)
-        return Leap(due_ms, decision.time_ms, slack_ms) if ahead or back else None
+        if decision.time_ms >= self.time_ms(decision.round - 1, site):
+            return Leap(due_ms, decision.time_ms) if decision.time_ms > due_ms else None
+        # The records may have become slower since the last action.
+        paced_ms = self.dated[1] + min(self.gaps_ms) if len(self.gaps_ms) > 1 else due_ms
+        return Leap(max(due_ms, paced_ms), decision.time_ms)
 
     def out_of_service(self, round: int, site: Site) -> Ranges:
         in_force = (each for each in self.bookings.values() if each.start_ms <= self.time_ms(round, site))

@@ -592,7 +592,8 @@ class Region:
 class Works:
     """`sensors` are out of service in the rounds from `start` up to `end`, unless someone `ended` that early.
 
-    They are those that were named, and those in the `region`.
+    They are those that were named, and those in the `region`. `over_round` is the first round after them,
+    once they have been ended or a round has passed their end.
     """
 
     id: int
@@ -603,6 +604,7 @@ class Works:
     region: Region | None
     planned: Signature
     ended: Signature | None
+    over_round: int | None = None
 
 
 @dataclass(frozen=True)
@@ -675,9 +677,9 @@ class Overview:
     channels: list[ChannelInfo]
     batteries: Batteries
     interval_seconds: float | None = None
+    works: list[Works] = field(default_factory=list)
 
     @classmethod
-    def of(cls, site: SiteInfo, batteries: Batteries) -> "Overview":
-        return cls(
-            site.name, site.round_seconds, site.sensors, site.channels, batteries, site.interval_seconds
-        )
+    def of(cls, site: SiteInfo, batteries: Batteries, works: list[Works]) -> "Overview":
+        head = site.name, site.round_seconds, site.sensors, site.channels
+        return cls(*head, batteries, site.interval_seconds, works)

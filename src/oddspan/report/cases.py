@@ -8,7 +8,7 @@ from functools import cached_property
 from math import inf
 from typing import NamedTuple
 
-from oddspan.api.models import Alarm, Event, Place, Round
+from oddspan.api.models import Alarm, Event, Period, Place, Round, Works
 from oddspan.report.losses import Roster
 from oddspan.report.service import seconds
 
@@ -150,14 +150,34 @@ def wanting(rise: Event, listed: Alarm | None, last_heard: Round | None, roster:
     return Group(size, [place.name for place in places], places)
 
 
-def works_in(events: Iterable[Event], rounds: range, start_s: float) -> list[list[Event]]:
-    """The events of each of the works that changed in the period, or lasted beyond its start."""
-    by_works: dict[str, list[Event]] = defaultdict(list)
+class Booked(NamedTuple):
+    """Works, with their events up to the period's end."""
+
+    events: list[Event]
+    dates: Period
+    planned: Period | None
+    """Their first dates, if the log's times have gone back and moved them."""
+
+
+def works_in(events: Iterable[Event], listed: Iterable[Works], rounds: range, start_s: float) -> list[Booked]:
+    """Those that changed in the period, or lasted beyond its start. An earlier version's run lists none."""
+    by_works: dict[int, list[Event]] = defaultdict(list)
     for each in events:
-        if each.kind == "works":
-            by_works[each.alarm].append(each)
-    return [
-        own
-        for own in by_works.values()
-        if _lies_in(own[-1], rounds, start_s) or (own[-1].works and seconds(own[-1].works.end) > start_s)
-    ]
+        if each.works:
+            by_works[each.works.id].append(each)
+    present, found = {each.id: each for each in listed}, []
+    for works_id, own in by_works.items():
+        planned, dates, now = own[0].works, own[-1].works, present.get(works_id)
+        assert planned and dates
+        if now and own[-1].change == "works_planned":
+            dates = Period(works_id, now.start, now.end)
+        # Rounds decide, as times may have gone back. Only in a standstill before the period do times.
+        if now is None or now.over_round == rounds.start:
+            lasted = seconds(dates.end) > start_s
+        elif now.over_round is None:
+            lasted = now.state != "over" or seconds(dates.end) > start_s
+        else:
+            lasted = now.over_round > rounds.start
+        if lasted or _lies_in(own[-1], rounds, start_s):
+            found.append(Booked(own, dates, planned if planned.start != dates.start else None))
+    return found

@@ -120,7 +120,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         others=_listed([case for case in found if not case.worst.reading]),
         revisions=revisions,
         subjects={each.alarm: each for each in events if each.change == "raised"},
-        works=works_in(events, rounds, service.start_s),
+        works=works_in(events, overview.works, rounds, service.start_s),
         outage=present.reason if present else None,
     )
 

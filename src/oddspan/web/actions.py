@@ -54,9 +54,7 @@ async def save_once(
     if not (saved := await station.ask(lambda index: index.act(note.nonce))):
         if check:
             await check()
-        site, first_round_ms = station.backend.site, await asyncio.to_thread(station.views.time_ms, 0)
-        step_s = site.round_seconds if site.start is None else site.interval_s
-        stamp = Stamp(first_round_ms, station.now_ms(), 1000 * step_s, last_round)
+        stamp = await asyncio.to_thread(_stamp, station, last_round)
         saved = await _save(station, structs.replace(note, stamp=stamp))
     body, refusal = saved
     first = decode_note(body)
@@ -64,6 +62,14 @@ async def save_once(
         raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
     if refusal:
         raise HTTPException(422 if isinstance(note, Pin) else 409, f"nothing was changed, because {refusal}")
+
+
+def _stamp(station: Service, last_round: int | None) -> Stamp:
+    """Rounds without a time are `round_seconds` apart, even once a revision has dated those to come."""
+    site = station.backend.site
+    dated = site.start and (last_round is None or station.backend.time_ms(last_round) is not None)
+    step_s = site.interval_s if dated else site.round_seconds
+    return Stamp(station.views.time_ms(0), station.now_ms(), 1000 * step_s, last_round)
 
 
 def require_saving(station: Service) -> None:
