@@ -306,3 +306,28 @@ class NearSite(DamagedSite):
 
     def _is_beyond_the_method(self, offsets):
         return np.zeros(SENSORS, bool)
+
+
+class StraySite(HarshSite):
+    """Pinned hangers wander between crowds, by leaps and by steps. Some begin slack, and are mended unlisted.
+
+    Each is saved at its sound level for longer than a load lasts, before any round lists it.
+    """
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.pins, self.edits = self.strays, {}
+        self.gone[:20] = [[]] * 20
+
+    def _damage(self):
+        dice, gap = self.dice, self.gap
+        self.strays = [self._take() for _ in range(dice.randint(1, 3))]
+        hidden = [0, gap, gap + 100] if self.deck else [0]
+        for sensor in self.strays:
+            levels = dice.choices([*hidden, *hidden, gap / 2, gap - 1000, 1000], k=6)
+            stops = [(dice.choice([1, 1, 5, 25]), each, dice.choice([0, 1, 8, 20])) for each in levels]
+            self._path(sensor, dice.randrange(20, 60), *stops)
+            self.offsets[:8, sensor] = dice.choice(hidden)
+
+    def _is_beyond_the_method(self, offsets):
+        return np.zeros(SENSORS, bool)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from harness.damaged_sites import DamagedSite, HarshSite, NearSite, UnseenSite, WideSite
+from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
 from harness.known import known_issue
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide, decide_exactly, served
@@ -94,6 +94,11 @@ def test_a_sound_gauge_that_an_outage_lists_while_it_cools_fast_clears(tmp_path)
 @pytest.mark.parametrize("seed", [*range(12), 53, 110, 159, 306])
 def test_a_saved_leap_that_no_round_lists_does_not_move_home(tmp_path, seed):
     assert list(NearSite(tmp_path, seed).play()) == []
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_alarm_clears_at_damage_that_its_hanger_has_wandered_from_or_to_unlisted(tmp_path, seed):
+    assert list(StraySite(tmp_path, seed).play()) == []
 
 
 def bridge(rounds, deck=DECK):
@@ -674,7 +679,7 @@ def with_unseen_damage():
 
 
 @pytest.mark.parametrize("way", [1, 12], ids=["leaps", "creeps"])
-@pytest.mark.parametrize(("unheard", "why"), [(True, "unsure"), (False, "moved")], ids=["unsaved", "saved"])
+@pytest.mark.parametrize(("unheard", "why"), [(True, "unsure"), (False, "torn")], ids=["unsaved", "saved"])
 def test_a_hanger_that_leaves_unseen_damage_and_falls_back_into_it_keeps_its_alarm(
     tmp_path, way, unheard, why
 ):
@@ -692,7 +697,6 @@ def test_so_does_one_whose_damage_came_before_the_upgrade(tmp_path):
     assert [*Played(tmp_path, rows, old=20, pins=[SLACK]).active] == [SLACK]
 
 
-@known_issue("a repair that no round lists looks like a cable that has left its crowd")
 def test_a_hanger_that_began_slack_among_the_cables_and_was_mended_has_no_home_there(tmp_path):
     rows = bridge(90)
     rows[:, HANGERS:] += 2800
@@ -700,7 +704,6 @@ def test_a_hanger_that_began_slack_among_the_cables_and_was_mended_has_no_home_t
     assert [*Played(tmp_path, rows, pins=[SLACK]).active] == [SLACK]
 
 
-@known_issue("a repair just before the next failure looks like a passing load")
 def test_nor_has_one_that_fails_again_just_after_its_repair(tmp_path):
     rows = np.tile(np.linspace(5500, 6500, HANGERS), (90, 1))
     rows[:, SLACK] = 5600
@@ -735,19 +738,61 @@ def test_a_gauge_that_never_moved_clears_when_those_that_read_like_it_are_back(t
     assert played.active == {}
 
 
-def mended_in_a_wide_crowd(folder, before, then=0):
-    """`before` is added to its readings in the ten rounds before it fails."""
-    rows = wide_crowd(70)
-    rows[10:20, SLACK] += before
+def mended_in_a_wide_crowd(folder, before, then=0, beside=0):
+    """`before` is added to its readings in the ten rounds before it fails, and to so many on each side."""
+    rows, moved = wide_crowd(70), range(SLACK - beside, SLACK + beside + 1)
+    rows[10:20, moved] += np.reshape(before, (-1, 1))
     rows[20:40, SLACK] -= 2000
     rows[40:, SLACK] += then
-    return Played(folder, rows, named=[SLACK])
+    return Played(folder, rows, named=moved)
 
 
-@pytest.mark.parametrize("load", [350, 450])
-def test_a_hanger_that_fails_under_a_lorry_clears_when_it_is_mended(tmp_path, load):
-    played = mended_in_a_wide_crowd(tmp_path, [0] * 9 + [load])
+@pytest.mark.parametrize(("load", "beside"), [(350, 0), (350, 2), (450, 2), (700, 2)])
+def test_a_hanger_that_fails_under_a_lorry_clears_when_it_is_mended(tmp_path, load, beside):
+    played = mended_in_a_wide_crowd(tmp_path, [0] * 9 + [load], beside=beside)
     assert (played.rises, played.active) == ([(22, SLACK)], {})
+
+
+def test_a_leap_that_no_neighbour_is_known_to_have_shared_is_not_taken_for_a_lorry(tmp_path):
+    played = mended_in_a_wide_crowd(tmp_path, [0] * 9 + [450])
+    assert (played.rises, played.active) == ([(22, SLACK)], {SLACK: "aside"})
+
+
+@pytest.mark.parametrize("rounds", [1, 2, 10])
+def test_a_hanger_that_read_low_before_it_failed_does_not_clear_there(tmp_path, rounds):
+    rows = wide_crowd(70)
+    rows[20 - rounds :, 55], rows[20:40, 55] = 5600, 3000
+    assert Played(tmp_path, rows, named=[55]).active == {55: "aside"}
+
+
+def test_an_overshoot_past_home_is_no_repair(tmp_path):
+    assert mended_in_a_wide_crowd(tmp_path, 0, then=750).active == {SLACK: "aside"}
+
+
+@pytest.mark.parametrize("way", [1, 4, 200], ids=["at once", "in four rounds", "slowly"])
+def test_a_loss_that_temperature_makes_up_for_does_not_move_home(tmp_path, way):
+    rows = bridge(70 + way)
+    rows[:, HANGERS:] += 3800
+    rows += np.interp(range(70 + way), (20, 20 + way), (0, 700))[:, None]
+    rows[21:, SLACK] = rows[21:, HANGERS + 10]
+    rows[30 + way : 45 + way, SLACK] -= 800
+    played = Played(tmp_path, rows, named=[SLACK])
+    assert (played.cleared, played.active) == ({}, {SLACK: "torn"})
+
+
+def test_a_hanger_that_was_mended_for_a_while_has_no_home_at_its_damage_before_and_after(tmp_path):
+    rows = bridge(90)
+    rows[:, SLACK] = 1550
+    rows[10:20, SLACK], rows[40:60, SLACK] = 6050, 500
+    assert Played(tmp_path, rows, pins=[SLACK]).active == {SLACK: "torn"}
+
+
+def test_a_value_from_hours_before_shows_that_a_hanger_which_an_outage_lists_is_no_deck_gauge(tmp_path):
+    rows = bridge(300)
+    rows[5:250, SLACK], rows[250:, SLACK] = np.nan, 1550
+    rows[250:260, HANGERS:] = np.nan
+    played = Played(tmp_path, rows, named=[SLACK])
+    assert (played.rises, played.active) == ([(252, SLACK)], {SLACK: "torn"})
 
 
 def test_a_load_that_had_passed_adds_nothing_to_home(tmp_path):
@@ -803,10 +848,9 @@ def test_one_unlisted_round_after_a_leap_does_not_make_the_deck_a_hangers_home(t
     rows[:, HANGERS:] += 2900
     rows[20:, SLACK], rows[20, SLACK], rows[35:, SLACK] = 4800, 4800 if alone else 4600, 4450
     gone = during(20, 20 + alone, (0, SLACK), (SLACK + 1, HANGERS + DECK))
-    assert Played(tmp_path, rows, named=[SLACK], gone=gone).active == {SLACK: "moved"}
+    assert Played(tmp_path, rows, named=[SLACK], gone=gone).active == {SLACK: "torn"}
 
 
-@known_issue("unlisted steps of under 2 d pass for traffic or temperature, and replace its earlier value")
 def test_a_hanger_that_steps_unlisted_to_beside_a_near_crowd_does_not_clear_in_it(tmp_path):
     rows = bridge(60)
     rows[:, HANGERS:] += 3800

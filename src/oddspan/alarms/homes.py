@@ -33,7 +33,7 @@ DEPTH: Final = 5
 """So many thresholds into its crowd a home reaches. The last value before a listing is often at the edge."""
 MOST_HIDERS: Final = 20
 
-Hiding = Literal["moved", "joined", "hides", "unknown", "unsure", "aside", "unwatched"]
+Hiding = Literal["moved", "joined", "hides", "unknown", "unsure", "aside", "torn", "unwatched"]
 WORDS: Final[dict[Hiding, str]] = {
     "moved": "no longer an outlier, because it now reads like {}; its own value has not come back",
     "joined": "no longer an outlier, because {} now read like it; its own value has not come back",
@@ -44,7 +44,9 @@ WORDS: Final[dict[Hiding, str]] = {
     " missing, or its channel has a new crowd, so nothing shows that it is back; reset the alarm if its"
     " value is right",
     "aside": "no longer an outlier, because it now reads like {}; it is back among its channel's readings,"
-    " but not at its earlier value, which a load may have moved; reset the alarm if its value is right",
+    " but not at an earlier value, which a load may have moved; reset the alarm if its value is right",
+    "torn": "no longer an outlier, because it now reads like {}; it had moved by itself before it was listed,"
+    " so nothing shows where it belongs; reset the alarm if its value is right",
     "unwatched": "no longer an outlier, but the watch list has had no room to fetch its value; end a pin, or"
     " raise watched_sensors",
 }

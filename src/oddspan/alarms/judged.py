@@ -96,6 +96,9 @@ class Judged:
     def threshold(self, sensor: int) -> int:
         return self.site.channels[self.channel(sensor)].threshold_steps or 1
 
+    def k(self, sensor: int) -> int:
+        return self.site.channels[self.channel(sensor)].k
+
     def bands(self, channel: int) -> Sequence[Band]:
         return self.explanation.histograms[channel] if self.explanation.histograms else []
 

@@ -5,13 +5,14 @@ from typing import Final
 
 from msgspec import Struct, field
 
+from oddspan.alarms.anchors import LOAD_ROUNDS, Anchor
 from oddspan.alarms.census import Census, count_crowds
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among, without
 from oddspan.alarms.outline import FEW, Outline
 from oddspan.alarms.revised import Terms
 from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, Ranges
-from oddspan.log.values import Value
+from oddspan.site.nearest import nearest
 
 MEMORY_ROUNDS: Final = 120
 """For so long a saved value shows where its sensor belongs. In more, temperature could mislead."""
@@ -19,11 +20,9 @@ WIDEST: Final = 10
 """In thresholds. To lie somewhere in a wider crowd does not show that a sensor is back."""
 _DEAD_ROUNDS: Final = 60
 """A few sensors that have been missing for so long are taken for dead gauges, and not for a crowd."""
-_ANCHOR_ROUNDS: Final = 60
-"""A crowd's move is measured over up to so many. From round to round, the bands hide a slow one."""
+_ANCHOR_ROUNDS: Final = 2880
+"""An anchor is kept for so long after its last use. In a large site, all of them would fill the memory."""
 _RECOUNT_ROUNDS: Final = 8
-_LOAD_ROUNDS: Final = 3
-"""A value that has lasted no longer may be a passing load's."""
 _FRESH_ROUNDS: Final = 8
 """An older value cannot show that a sensor has not moved, as temperature may have made up for the move."""
 
@@ -33,10 +32,7 @@ class Origins(Struct, omit_defaults=True):
     """By sensor, the last round that saved its value while it was not suspect, and that value in steps."""
     leapt_from: dict[int, tuple[int, float]] = field(default_factory=dict)
     """The same from before its last leap, which may have been a passing load's doing."""
-    deserted: dict[int, tuple[int, float]] = field(default_factory=dict)
-    """The same for those that have left their crowd unlisted. Their `recent` is this, moved with it."""
-    disputed: set[int] = field(default_factory=set)
-    """Those saved far from their `recent` since. Either they or the crowds have moved."""
+    anchors: dict[int, Anchor] = field(default_factory=dict)
     plain: dict[str, bool] = field(default_factory=dict)
     """By channel, whether it has only one crowd. None is judged while a crowd could be missing."""
     counts: dict[str, list[tuple[Span, int]]] = field(default_factory=dict)
@@ -57,13 +53,18 @@ class Origins(Struct, omit_defaults=True):
     def remember(self, round: Judged, suspect: Container[int], outline: Callable[[int], Outline]) -> None:
         number = round.decision.round
         if not number % MEMORY_ROUNDS:
-            self.recent, self.leapt_from, self.deserted = (
+            self.recent, self.leapt_from = (
                 {s: known for s, known in each.items() if known[0] >= number - MEMORY_ROUNDS}
-                for each in (self.recent, self.leapt_from, self.deserted)
+                for each in (self.recent, self.leapt_from)
             )
+            self.anchors = {
+                sensor: each
+                for sensor, each in self.anchors.items()
+                if each.told >= number - _ANCHOR_ROUNDS or each.torn or each.left or sensor in suspect
+            }
         for sensor, known in round.values.items():
             if sensor not in suspect:
-                self._note(known, round, outline)
+                self._note(sensor, known.value, number, outline(round.channel(sensor)), round)
         if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
@@ -78,43 +79,60 @@ class Origins(Struct, omit_defaults=True):
                 if not drawn or drawn[-1][1] != now:
                     self.outlines[channel.name] = [*drawn[-MEMORY_ROUNDS:], (number, now)]
 
-    def _note(self, known: Value, round: Judged, outline: Callable[[int], Outline]) -> None:
-        """A saved value replaces the earlier one, unless the sensor may have left its crowd behind."""
-        sensor, number, threshold = known.sensor, round.decision.round, round.threshold(known.sensor)
-        before = self.before(sensor, round)
-        if before is not None and abs(known.value - before) >= LEAP * threshold:
-            seen, place = self.deserted.get(sensor, self.recent[sensor])
-            index, then = round.channel(sensor), self._outline_at(seen, sensor, round)
-            k, now = round.site.channels[index].k, outline(index)
-            move = None if not now.crowds else then.move(place, now, k, threshold) if then else 0
-            if move is None:
-                unseen = not now.crowds or (then is not None and now.missing > then.missing + k)
-                if unseen or sensor in self.deserted or _has_deserted(known, before, round):
-                    self.disputed.add(sensor)
-                    return  # A later round may tell whether it was the crowds that moved.
-            elif _has_deserted(known, moved := place + move * (abs(move) > threshold), round):
-                self.deserted[sensor] = (seen, place) if number - seen < _ANCHOR_ROUNDS else (number, moved)
-                self.recent[sensor] = number, moved
-                self.disputed.discard(sensor)
-                return
-        if before is not None and abs(known.value - before) > threshold:
-            self._note_leap(known, round)
-        self.recent[sensor] = number, known.value
-        self.disputed.discard(sensor)
-        self.deserted.pop(sensor, None)
-
-    def _note_leap(self, known: Value, round: Judged) -> None:
-        """If it has only leapt back, the value in between was a load's."""
-        (seen, value), number = self.leapt_from.get(known.sensor, (0, None)), round.decision.round
-        back = value is not None and abs(known.value - value) <= round.threshold(known.sensor)
-        passing = back and number - seen <= _LOAD_ROUNDS + 1
-        self.leapt_from[known.sensor] = (number, known.value) if passing else self.recent[known.sensor]
+    def _note(self, sensor: int, value: int, seen: int, now: Outline, round: Judged) -> None:
+        """Of the round `seen`, whose crowds are `now`."""
+        before, threshold = self.before(sensor, round), round.threshold(sensor)
+        if anchor := self.anchors.get(sensor):
+            anchor.see(value, before, seen, now, round.k(sensor), threshold)
+        else:
+            self.anchors[sensor] = Anchor(value, now if now.crowds else None, seen)
+        if before is not None and abs(value - before) > threshold:
+            # If it has only leapt back, the value in between was a load's.
+            left, origin = self.leapt_from.get(sensor, (0, None))
+            back = origin is not None and abs(value - origin) <= threshold and seen - left <= LOAD_ROUNDS + 1
+            self.leapt_from[sensor] = (seen, value) if back else self.recent[sensor]
+        self.recent[sensor] = seen, value
 
     def recall(self, round: Judged, suspect: Container[int]) -> None:
+        seen = round.decision.round - 1
         for sensor, value in round.decision.earlier:
-            if sensor not in suspect and self.before(sensor, round) is None:
-                self.forget(sensor)
-                self.recent[sensor] = round.decision.round - 1, value
+            if sensor not in suspect:
+                then = self._outline_at(seen, sensor, round) or Outline([], 0, [])
+                self._note(sensor, value, seen, then, round)
+
+    def is_torn(self, sensor: int, round: Judged, now: Outline) -> bool:
+        """As it is first listed: whether it has two possible homes. A load's value is taken off record."""
+        anchor = self.anchors.get(sensor)
+        if anchor and anchor.left is not None and not anchor.torn:
+            anchor.torn = not self._was_loaded(sensor, round, now)
+            if not anchor.torn:
+                anchor.left, anchor.off = None, 0
+                self.recent[sensor] = self.leapt_from.pop(sensor)
+        return anchor is not None and anchor.torn
+
+    def _was_loaded(self, sensor: int, round: Judged, now: Outline) -> bool:
+        """Whether others shared its last leap, and are back: most neighbours, or all that read like it."""
+        if self.before(sensor, round) is None or sensor not in self.leapt_from:
+            return False
+        (seen, value), (_, origin) = self.recent[sensor], self.leapt_from[sensor]
+        leap, threshold = value - origin, round.threshold(sensor)
+        if abs(self.anchors[sensor].off - leap) >= LEAP * threshold:
+            return False
+        if (then := self._outline_at(seen, sensor, round)) and _has_passed(value, sensor, then, now, round):
+            return True
+
+        def shared(other: int) -> bool:
+            (_, loaded), (_, unloaded) = self.recent[other], self.leapt_from.get(other, self.recent[other])
+            return min((loaded - each) / leap for each in (unloaded, round.values[other].value)) > 1 / 2
+
+        heard = (each for each in nearest(round.site, sensor) if each in round.values)
+        votes = [shared(each) for each in heard if self.recent.get(each, (None,))[0] == seen]
+        return 2 * sum(votes) > len(votes)
+
+    def gainsays(self, sensor: int, round: Judged, now: Outline) -> bool:
+        """Whether the first of its saved values keeps the round's from showing that it is back."""
+        anchor, value = self.anchors.get(sensor), round.values[sensor].value
+        return anchor is not None and anchor.gainsays(value, now, round.k(sensor), round.threshold(sensor))
 
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
@@ -149,13 +167,12 @@ class Origins(Struct, omit_defaults=True):
         """
         for seen, value in filter(None, (self.recent.get(sensor), self.leapt_from.get(sensor))):
             then = self._outline_at(seen, sensor, round)
-            if then and self.recent[sensor][0] - seen <= _LOAD_ROUNDS:
+            if then and self.recent[sensor][0] - seen <= LOAD_ROUNDS:
                 yield value + then.mean_move(now)
 
     def forget(self, sensor: int) -> None:
-        for each in self.recent, self.leapt_from, self.deserted:
+        for each in self.recent, self.leapt_from, self.anchors:
             each.pop(sensor, None)
-        self.disputed.discard(sensor)
 
     def before_at_present_warmth(self, sensor: int, round: Judged, now: Outline) -> float | None:
         """`before`, moved as its crowd has moved since. Else another crowd may have taken its place."""
@@ -170,9 +187,7 @@ class Origins(Struct, omit_defaults=True):
                 return before if fresh or crowded else None
             if plain:  # Its crowd is better evidence than a value that cannot be brought up to date.
                 fresh = seen == round.decision.round - 1
-            if (move := then.move(before, now, k, threshold)) is None and (
-                not fresh or sensor in self.disputed
-            ):
+            if (move := then.move(before, now, k, threshold)) is None and not fresh:
                 return None
             moved = before + (move if move and abs(move) > threshold else 0)
             if not _has_passed(moved, sensor, then, now, round):
@@ -270,10 +285,13 @@ class Origins(Struct, omit_defaults=True):
         return None if census and census.parted is not None else _narrow(crowds[0], round, channel)
 
     def revise(self, terms: Terms) -> None:
-        self.recent, self.leapt_from, self.deserted = (
+        self.recent, self.leapt_from = (
             {s: (seen, value * terms.scale(s)) for s, (seen, value) in each.items() if s not in terms.moved}
-            for each in (self.recent, self.leapt_from, self.deserted)
+            for each in (self.recent, self.leapt_from)
         )
+        self.anchors = {sensor: each for sensor, each in self.anchors.items() if sensor not in terms.moved}
+        for sensor, anchor in self.anchors.items():
+            anchor.scale(terms.scale(sensor), terms.keeps_crowds(sensor))
         # If most sensors are displaced, it is the others that have changed places.
         self.censuses = {
             each.after.name: census.revised(each.scale, each.displaced)
@@ -291,16 +309,6 @@ class Origins(Struct, omit_defaults=True):
             if old in self.outlines
         }
         self.counts = {name: [] for name in self.counts}
-
-
-def _has_deserted(known: Value, before: float, round: Judged) -> bool:
-    """Whether it has leapt straight into another crowd, and left its own behind. No verdict shows that."""
-    threshold = round.threshold(known.sensor)
-    if abs(known.value - before) < LEAP * threshold:
-        return False
-    crowds = round.headcounts(round.channel(known.sensor), round.listed)
-    own = min(crowds, key=lambda each: each.gap(before), default=None)
-    return own is not None and own.gap(before) <= LEAP * threshold and own.gap(known.value) > threshold
 
 
 def _has_passed(before: float, sensor: int, then: Outline, now: Outline, round: Judged) -> bool:

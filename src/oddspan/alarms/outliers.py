@@ -117,6 +117,7 @@ class Outliers(Episodic, tag=4):
         def view(channel: int) -> View:
             return View(*crowds(channel), has_grown(channel))
 
+        @cache
         def outline(channel: int) -> Outline:
             return Outline.of(round, channel, crowds(channel)[0])
 
@@ -260,7 +261,8 @@ class Outliers(Episodic, tag=4):
     def _find_home(self, first: Outlier, round: Judged, view: View, proved: bool) -> Home:
         crowds, lone, grown = view
         sensor, now = first.sensor, Outline.of(round, round.channel(first.sensor), crowds)
-        before = self.origins.before_at_present_warmth(sensor, round, now)
+        torn = self.origins.is_torn(sensor, round, now)
+        before = None if torn else self.origins.before_at_present_warmth(sensor, round, now)
         saved, leap = self.origins.before(sensor, round), LEAP * round.threshold(sensor)
         if before is not None and saved is not None and not proved and abs(first.value - saved) < leap:
             # It has stayed. If its crowd seems to have left, that may be missing, and another have formed.
@@ -269,8 +271,7 @@ class Outliers(Episodic, tag=4):
             first.value, first.distance, round.missing, round.threshold(sensor)
         )
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
-        telling &= sensor not in self.origins.disputed  # It may not have belonged where it last was.
-        left = self.origins.left(round, round.channel(sensor)) if telling else None
+        left = self.origins.left(round, round.channel(sensor)) if telling and not torn else None
         home.grown = grown
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
         home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
@@ -336,13 +337,20 @@ class Outliers(Episodic, tag=4):
             come = [each for each in near if each in come or census.has_left(each, lone, threshold)]
         joined = any(each.sensor not in self.homes or self.homes[each.sensor].hider for each in come)
         excusable = not outside and home.is_excused(known, round, crowds, joined or hides)
-        if excusable and grown is False:
+        # Two homes cannot both lie in a narrow crowd that is the only one.
+        torn = lone is None or lone.high - lone.low > (1 + LEAP) * threshold
+        torn = torn and self.origins.gainsays(sensor, round, Outline.of(round, round.channel(sensor), crowds))
+        if excusable and grown is False and not torn:
             home.vouched = home.first.place
         there = home.holds(known.value, crowds, lone, threshold)
         doubted = home.warmth.doubted or (sensor in self.courses and home.is_in_question(grown))
-        home.away = not (self._is_let_off(sensor, round) or (there and not doubted))
+        home.away = not (self._is_let_off(sensor, round) or (there and not doubted and not torn))
         hiding: Hiding = "unknown" if excusable else "joined" if come else home.why_hidden(lone, threshold)
-        home.hiding = "unsure" if there and home.away else "hides" if home.hider and stayed else hiding
+        if torn and (there or not home.span) and not come:
+            hiding = "aside" if lone and not lone.gap(known.value) else "torn"
+        elif there and home.away:
+            hiding = "unsure"
+        home.hiding = "hides" if home.hider and stayed and not there else hiding
         unheard = (each for each in home.hiders if stayed and each not in round.values)
         home.hiders = [*(each.sensor for each in near), *unheard][:MOST_HIDERS]
         if sensor in self.remarks:

@@ -1,0 +1,74 @@
+"""Where a sensor lay among its channel's crowds when its value was first saved. Everything is in steps.
+
+A sensor can move by itself with no round listing it, in one leap or in small steps. That may be damage or a
+repair, and no value tells which. So it then has two possible homes, and is back at neither.
+"""
+
+from typing import Final
+
+from msgspec import Struct
+
+from oddspan.alarms.outline import Outline
+from oddspan.alarms.warmth import LEAP
+
+LOAD_ROUNDS: Final = 3
+"""A value that has lasted no longer may be a passing load's."""
+_UNTOLD_ROUNDS: Final = 60
+"""Crowds that cannot be matched with an anchor's for so long have changed for good."""
+
+
+class Anchor(Struct, array_like=True):
+    value: float
+    outline: Outline | None
+    """Of the same round. None if a revision has moved the crowds."""
+    told: int
+    """The last round in which its value was saved, and the crowds told how far it had moved by itself."""
+    off: float = 0
+    """By how much it had when last saved."""
+    left: int | None = None
+    """The round since which that has been a leap or more."""
+    torn: bool = False
+    """It was away for longer than a load takes to pass, or was listed from there."""
+
+    def place(self, now: Outline, k: int, threshold: int) -> float | None:
+        """Moved as its crowd has moved. None if that is not known."""
+        then = self.outline
+        if then is None or not now.crowds:
+            return None
+        move = 0 if then == now else then.move(self.value, now, k, threshold)
+        return None if move is None else self.value + move
+
+    def see(self, value: int, last: float | None, round: int, now: Outline, k: int, threshold: int) -> None:
+        """`last` is its saved value before this one, unless that is old."""
+        place = self.place(now, k, threshold)
+        if place is not None:
+            self.off, self.told = value - place, round
+            if abs(self.off) >= LEAP * threshold and not self._may_be_crowded(place, now, k, threshold):
+                self._move_to(value, 0, round, now)  # All that read like it have left too.
+        elif last is not None and abs(value - last) >= LEAP * threshold:
+            self.off += (value - last) * self._may_be_crowded(last, now, k, threshold)
+        if now.crowds and (self.outline is None or round - self.told > _UNTOLD_ROUNDS):
+            self._move_to(value, self.off, round, now)
+        if abs(self.off) < LEAP * threshold:
+            self.left = None
+        elif self.left is None:
+            self.left = round
+        elif self.told == round:
+            self.torn |= round - self.left >= LOAD_ROUNDS
+
+    def gainsays(self, value: int, now: Outline, k: int, threshold: int) -> bool:
+        """Whether that value may be damage, whatever the sensor's later values say."""
+        place = self.place(now, k, threshold)
+        far = place is not None and abs(value - place) >= LEAP * threshold
+        return self.torn or (far and self._may_be_crowded(place or 0, now, k, threshold))
+
+    def scale(self, scale: float, same_crowds: bool) -> None:
+        self.value, self.off = self.value * scale, self.off * scale
+        self.outline = self.outline.scaled(scale) if self.outline and same_crowds else None
+
+    def _may_be_crowded(self, place: float, now: Outline, k: int, threshold: int) -> bool:
+        unseen = not now.crowds or (self.outline is not None and now.missing > self.outline.missing + k)
+        return unseen or any(crowd.gap(place) <= threshold for crowd in now.crowds)
+
+    def _move_to(self, value: int, off: float, round: int, now: Outline) -> None:
+        self.value, self.off, self.outline, self.told = value - off, off, now, round
