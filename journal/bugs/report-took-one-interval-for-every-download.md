@@ -11,8 +11,6 @@ availability of 17%. The other way round, a standstill of 40 minutes was hidden.
 It costs a second reading of up to 100 rounds beside the period. A download of under three rounds takes the interval
 of the one before.
 
-**Still open.** If the present interval is `round_seconds` or less, or the source lacks the readings, the rounds of a
-slower download can show as standstills. Taking every repeated step of over 120 s for an interval would hide the outages
-of `test_repeated_outages_are_not_taken_for_the_interval`. A whole fix needs the interval in the log.
+That guess now serves only the rounds of 0.2.0, as [the log holds the intervals](report-guessed-intervals.md).
 
-**Test.** `tests/web/test_report_truth.py`, the two tests with `download` in their names. The open case is a `known_issue` there.
+**Test.** `tests/web/test_report_truth.py`, the two tests with `download` in their names.

@@ -19,6 +19,7 @@ import msgspec
 from oddspan.api.models import (
     Alarm,
     AlarmList,
+    Intervals,
     MeshHealth,
     Overview,
     Problem,
@@ -237,7 +238,11 @@ class StationSource:
             works: list[Works] = []
             while page := self._page(client, "works", list[Works], offset=len(works)):
                 works += page
-            return msgspec.json.encode(Overview.of(self._page(client, "site", SiteInfo), batteries, works))
+            # An earlier version has no such route.
+            lacking = client.get(f"{self._url}/api/intervals").status_code == httpx.codes.NOT_FOUND
+            intervals = None if lacking else self._page(client, "intervals", Intervals)
+            site = self._page(client, "site", SiteInfo)
+            return msgspec.json.encode(Overview.of(site, batteries, works, intervals))
 
     def layout(self, revision: int) -> bytes:
         with self._reading() as client:

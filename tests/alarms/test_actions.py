@@ -2,7 +2,7 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, EndWorks, Stamp, Works, decode_note, encode_note
+from oddspan.errors import DecodeError
 from oddspan.report.page import report
 from oddspan.results import Results
 from oddspan.site.history import History
@@ -171,9 +172,10 @@ def events_of(log, history):
 def as_released(log):
     """Rewrites its actions without what the stamps of version 0.2.0 lacked."""
     for number, note in enumerate(log.notes):
-        action = decode_note(note.body)
-        body = encode_note(replace(action, stamp=Stamp(*action.stamp[:2])))
-        log.notes[number] = replace(note, body=body)
+        with suppress(DecodeError):
+            action = decode_note(note.body)
+            body = encode_note(replace(action, stamp=Stamp(*action.stamp[:2])))
+            log.notes[number] = replace(note, body=body)
 
 
 @pytest.mark.parametrize(("rounds", "released"), [(1, False), (3, False), (3, True)])

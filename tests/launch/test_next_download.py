@@ -12,6 +12,7 @@ from oddspan.launch import placing, resume
 from oddspan.launch.cluster import earlier_cluster
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from tests.web.test_report_truth import words
 
 DAY = datetime(2027, 3, 1, tzinfo=UTC)
 NEXT_DAY = DAY + timedelta(days=1)
@@ -86,6 +87,14 @@ def test_every_record_of_three_downloads_is_played_once_at_its_time(site, up_to,
         rounds = up_to(each[-1])
     assert [*map(date_of, rounds)] == sorted([*records, NEXT_DAY - timedelta(seconds=30)])
     assert judged(site, rounds) == records[:4] + records[5:] and rounds[4]["status"] == "refused"
+
+
+def test_a_stations_folder_knows_the_interval_of_each_download(tmp_path, site, up_to):
+    for each in times(DAY, 4, 600), times(DAY + timedelta(minutes=40), 6):
+        download(site, each)
+        up_to(each[-1])
+    text = words(tmp_path / "data" / "a", end=DAY + timedelta(minutes=39))
+    assert "Availability 100%" in text and "00:00:00 to 2027-03-01 00:39:30" in text
 
 
 def test_a_download_of_elapsed_times_is_played_from_its_new_start_time(site, up_to):

@@ -38,11 +38,12 @@ def read(cluster, visit, tmp_path):
     return read
 
 
-def save_from(cluster, minute, rounds, **made_up):
-    """Rounds with times of their own, so many minutes after 08:30."""
+def save_from(cluster, minute, rounds, released=False, **made_up):
+    """Rounds with times of their own, so many minutes after 08:30. Version 0.2.0 saved `released` ones."""
     for number in range(rounds):
         time = START + timedelta(minutes=minute, seconds=30 * number)
         decision = decide(cluster.site, cluster.tip.rounds, **made_up)
+        decision = replace(decision, version=3) if released else decision
         cluster.save(replace(decision, time_ms=int(time.timestamp() * 1000)))
 
 
@@ -205,7 +206,7 @@ def test_works_and_a_revisions_author_and_ended_alarms_are_on_record(cluster, re
 
 def test_hourly_records_have_no_standstill_between_them(cluster, read):
     for hour in 0, 1, 2, 3, 5:
-        save_from(cluster, 60 * hour, 1)
+        save_from(cluster, 60 * hour, 1, released=True)
     assert [row[:3] for row in rows(read(), "#gaps")] == [
         ["2027-03-02 12:30:00", "2027-03-02 13:30:00", "60 min"]
     ]

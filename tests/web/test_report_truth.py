@@ -59,15 +59,15 @@ def test_a_small_channel_is_no_gap_while_another_lacks_a_sensor(tmp_path):
 
 def test_one_round_of_slow_records_stands_for_their_interval(cluster):
     for hours in range(0, 96, 12):
-        save_from(cluster, 60 * hours, 1)
+        save_from(cluster, 60 * hours, 1, released=True)
     for end in "2027-03-03T12:00", "2027-03-03":
         assert "Availability 100%" in words(cluster, "2027-03-03", end)
 
 
 def play(cluster, minutes, interval_minutes, *period):
-    """The report of a site whose present download has this interval."""
+    """The report on rounds of version 0.2.0, of a site whose present download has this interval."""
     for minute in minutes:
-        save_from(cluster, minute, 1)
+        save_from(cluster, minute, 1, released=True)
     now = replace(oddspan.Results(cluster.urls[0]).overview(), interval_seconds=60 * interval_minutes)
     with patch.object(oddspan.Results, "overview", return_value=now):
         return words(cluster, *period)
@@ -80,7 +80,11 @@ def test_a_download_with_a_shorter_interval_makes_no_gaps_in_the_one_before(clus
 
 @pytest.mark.parametrize(
     "interval_minutes",
-    [2, 60, pytest.param(0.5, marks=known_issue("with records every round, slower ones look like outages"))],
+    [
+        2,
+        60,
+        pytest.param(0.5, marks=known_issue("0.2.0 saved no intervals, so slow records pass for outages")),
+    ],
 )
 def test_a_download_with_another_interval_hides_no_gap_before_it(cluster, interval_minutes):
     later = [120 + number * interval_minutes for number in range(4)]
@@ -101,14 +105,14 @@ def test_one_that_begins_in_a_standstill_after_it_has(cluster):
 @pytest.mark.parametrize(("blind_minute", "gaps"), [(120, "1 gap, 60 min in all"), (302, "0 gaps")])
 def test_whether_a_loss_lasted_goes_by_its_own_downloads_interval(cluster, blind_minute, gaps):
     for minute in *range(0, 300, 60), *range(300, 305):
-        save_from(cluster, minute, 1, no_reading=[(20, 40)] * (minute == blind_minute))
+        save_from(cluster, minute, 1, released=True, no_reading=[(20, 40)] * (minute == blind_minute))
     assert gaps in play(cluster, [], 1)
 
 
 def test_a_standstill_as_long_as_the_next_downloads_interval_is_a_gap(cluster):
     """A download begins with a refused round, in which the nodes start."""
     for minute in 0, 10, 20, 80:
-        save_from(cluster, minute, 1, status="refused" if minute == 80 else None)
+        save_from(cluster, minute, 1, released=True, status="refused" if minute == 80 else None)
     assert "1 gap, 110 min in all" in play(cluster, [140, 200, 260], 60)
 
 
@@ -322,6 +326,14 @@ def test_a_station_that_no_gateway_reaches_is_no_outage_while_rounds_come(
         assert ("had not resumed" in words(cluster)) == stopped
 
 
+def test_in_an_earlier_versions_run_a_round_outside_the_period_shows_that_a_channel_is_small(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(too_few=[1], times=2)
+        cluster.save(too_few=[1], unreached=[(0, 1)], times=6)
+        with patch.object(oddspan.Results, "layout", return_value=None):
+            assert "Availability 100%" in words(cluster, "2027-03-02T08:31")
+
+
 @known_issue("an earlier version's run has no roster, from which to tell a small channel from a blind one")
 def test_a_small_channel_is_no_gap_in_an_earlier_versions_run(tmp_path):
     site = small_site(tmp_path)
@@ -332,8 +344,10 @@ def test_a_small_channel_is_no_gap_in_an_earlier_versions_run(tmp_path):
             assert "Availability 100%" in words(cluster)
 
 
-@known_issue("nothing tells them from slow records, in a source that has neither the readings nor the time")
-def test_nor_are_exactly_even_outages_without_the_true_time(cluster):
+@pytest.mark.parametrize(
+    "released", [False, pytest.param(True, marks=known_issue("0.2.0 saved slow records in the same way"))]
+)
+def test_nor_are_exactly_even_outages_without_the_true_time(cluster, released):
     for minute in 0, 2.5, 5, 7.5:
-        save_from(cluster, minute, 1)
+        save_from(cluster, minute, 1, released)
     assert "Availability 25.00%" in words(cluster)

@@ -62,6 +62,8 @@ class Schedule(Struct, omit_defaults=True):
     """The one that the last round made."""
     timed: bool = False
     """The last round has a time of its own."""
+    former_rounds: int = 0
+    """Up to the last that an earlier version saved."""
 
     def change_clock(self, stamp: Stamp, site: Site) -> Callable[[int], int] | None:
         """Earlier versions counted untimed rounds by the readings' interval, which is not how they are shown.
@@ -110,6 +112,8 @@ class Schedule(Struct, omit_defaults=True):
         """Returns the sensors that are out of service in this round."""
         self.leap, self.clock_ms = self._leap(decision, site), None
         self.timed = decision.time_ms is not None
+        if keeps_stated_ends(decision):
+            self.former_rounds = decision.round + 1
         if self.leap:
             self.bookings = {works_id: each.after(self.leap) for works_id, each in self.bookings.items()}
         if decision.time_ms is not None:

@@ -668,6 +668,26 @@ class MeshHealth:
 
 
 @dataclass(frozen=True)
+class Download:
+    """A readings file dates `first_round` at `start_ms`, in Unix milliseconds, and the others from there."""
+
+    first_round: int
+    start_ms: int
+    interval_seconds: float
+
+
+@dataclass(frozen=True)
+class Intervals:
+    """A round stands for the interval of the download that gave it its time, or else for `round_seconds`.
+
+    That is not known of the first `former_rounds`, which versions up to 0.2.0 saved.
+    """
+
+    former_rounds: int
+    downloads: list[Download]
+
+
+@dataclass(frozen=True)
 class Overview:
     """What a report tells besides rounds and alarms, as of the last round. A run keeps it in `site.json`."""
 
@@ -678,8 +698,11 @@ class Overview:
     batteries: Batteries
     interval_seconds: float | None = None
     works: list[Works] = field(default_factory=list)
+    intervals: Intervals | None = None
 
     @classmethod
-    def of(cls, site: SiteInfo, batteries: Batteries, works: list[Works]) -> "Overview":
+    def of(
+        cls, site: SiteInfo, batteries: Batteries, works: list[Works], intervals: Intervals | None
+    ) -> "Overview":
         head = site.name, site.round_seconds, site.sensors, site.channels
-        return cls(*head, batteries, site.interval_seconds, works)
+        return cls(*head, batteries, site.interval_seconds, works, intervals)

@@ -94,6 +94,10 @@ class _Lost:
         return _Blind(channels, stretches) if channels or stretches else None
 
 
+def _too_few(round: Round) -> set[str]:
+    return {name for name, verdict in round.channels.items() if verdict.too_few}
+
+
 class Losses:
     """It takes a period's rounds in order, and is then closed."""
 
@@ -126,8 +130,8 @@ class Losses:
             self._credit()
             self._revision = round.revision
         roster, missing = self.roster(round.revision), dict.fromkeys([*round.unreached, *round.no_reading])
-        too_few = {name for name, verdict in round.channels.items() if verdict.too_few}
-        self.small[round.revision] |= too_few & roster.small if missing else too_few
+        self.small[round.revision] |= roster.small & _too_few(round)
+        self.note_small(round)
         for name in self._open.keys() - missing:
             first, since_s = self._open.pop(name)
             if self._exact - first >= _LASTING_ROUNDS or not 0 <= time_s - since_s <= _BRIEF_S:
@@ -136,6 +140,10 @@ class Losses:
         self.missed.update(missing.keys())
         self._revisions[round.round] = round.revision
         self._exact += 1
+
+    def note_small(self, round: Round) -> None:
+        if round.status == "complete" and not (round.unreached or round.no_reading):
+            self.small[round.revision] |= _too_few(round)
 
     def close(self, intervals_s: NDArray[np.float64]) -> None:
         """It is given each exact round's own interval."""

@@ -7,8 +7,6 @@ from math import floor
 from typing import Final, NamedTuple
 
 import jinja2
-import numpy as np
-from numpy.typing import NDArray
 
 from oddspan.api.models import ChannelInfo, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
@@ -18,9 +16,9 @@ from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
 from oddspan.report.service import (
     Beat,
+    Pace,
     Period,
     Service,
-    followed_after_s,
     intervals_s,
     seconds,
     usual_interval_s,
@@ -73,19 +71,27 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         Beat.of(last),
     )
     near = whole[max(0, judged.start - _PACING_ROUNDS) : judged.stop + _PACING_ROUNDS]
-    usual_s = usual_interval_s(results.rounds(near[:_MOST_PACING_ROUNDS]), overview, status)
+    former = (
+        range(near.start, min(near.stop, overview.intervals.former_rounds)) if overview.intervals else near
+    )
+    usual_s = usual_interval_s(results.rounds(former[:_MOST_PACING_ROUNDS]), overview, status)
     before, after = (
         list(map(Beat.of, results.rounds(side))) if side else []
         for side in (range(near.start, judged.start), range(judged.stop, near.stop))
     )
 
-    def intervals(own: list[Beat]) -> tuple[float, NDArray[np.float64]]:
+    def intervals(own: list[Beat]) -> Pace:
         around_s, at = intervals_s([*before, *own, *after], usual_s, overview, status), len(before)
-        lead_s = followed_after_s(own[0].time_s - before[-1].time_s, around_s[at - 1]) if before else 0
-        return lead_s, around_s[at:][: len(own)]
+        lead = (before[-1].time_s, float(around_s[at - 1])) if before else None
+        return Pace(around_s[at:][: len(own)], lead, after[0].time_s if after else None)
 
     revisions = results.revisions(judged)
     losses = Losses(revisions, results.layout)
+    if selected != whole and not losses.roster(last.revision).places:
+        # An earlier version's run has no layout. Any round that misses nobody shows the small channels.
+        for each in results.rounds(whole):
+            if revisions[0].revision <= each.revision <= last.revision:
+                losses.note_small(each)
     service = Service.of(results.rounds(selected), losses, intervals, period)
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)

@@ -15,7 +15,7 @@ from typing import Final, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.api.models import Overview, Round, Status
+from oddspan.api.models import Intervals, Overview, Round, Status
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis
 from oddspan.site import limits
@@ -24,6 +24,7 @@ _STANDSTILL: Final = 1.5
 """Two rounds that lie so many usual intervals apart have a standstill between them."""
 _EVEN_SHARE: Final = 0.75
 """Of the steps between slow records. An earlier version may have dated some rounds otherwise."""
+_ROUNDING_MS: Final = 1.5
 
 Lack = Literal["standstill", "refused", "incomplete", "blind", "part"]
 
@@ -49,12 +50,23 @@ class Slice(NamedTuple):
 class Beat(NamedTuple):
     """What tells a round's interval."""
 
+    round: int
     time_s: float
     refused: bool
 
     @classmethod
     def of(cls, round: Round) -> "Beat":
-        return cls(seconds(round.time), round.status == "refused")
+        return cls(round.round, seconds(round.time), round.status == "refused")
+
+
+class Pace(NamedTuple):
+    """The intervals of a period's rounds, and the rounds beside them."""
+
+    own_s: NDArray[np.float64]
+    before: tuple[float, float] | None
+    """The time and the interval of the round before."""
+    next_s: float | None
+    """The time of the round after."""
 
 
 class Period(NamedTuple):
@@ -64,7 +76,7 @@ class Period(NamedTuple):
     until_s: float | None = None
     present: Status | None = None
     """The station's, if the last round is its newest."""
-    before: Beat = Beat(0, False)
+    before: Beat = Beat(0, 0, False)
     """The round before it, for a period that has none of its own."""
 
 
@@ -94,8 +106,9 @@ def usual_interval_s(rounds: Iterable[Round], site: Overview, status: Status | N
     A source without the readings does not know that, but such rounds are then exactly one step apart, as
     outages seldom are.
     """
-    stated_s = max(site.interval_seconds or 0, site.round_seconds)
-    if stated_s > site.round_seconds or (status and status.now):
+    if status and status.now:
+        return site.round_seconds
+    if (stated_s := max(site.interval_seconds or 0, site.round_seconds)) > site.round_seconds:
         return stated_s
     steps = Counter(np.diff([seconds(each.time) for each in rounds]).round(3).tolist())
     step_s = min(steps, key=lambda each: -steps[each], default=0)
@@ -106,7 +119,30 @@ def usual_interval_s(rounds: Iterable[Round], site: Overview, status: Status | N
 def intervals_s(
     beats: Sequence[Beat], usual_s: float, site: Overview, status: Status | None
 ) -> NDArray[np.float64]:
-    """Each round's own, as a logger's earlier downloads may have had other intervals than the site has now.
+    """Each round's own, as a logger's earlier downloads may have had other intervals."""
+    own_s = _guessed_s(beats, usual_s, site, status)
+    return own_s if site.intervals is None else _stated_s(beats, own_s, site.intervals, site.round_seconds)
+
+
+def _stated_s(
+    beats: Sequence[Beat], guessed_s: NDArray[np.float64], stated: Intervals, round_seconds: float
+) -> NDArray[np.float64]:
+    """Two downloads can give a round the same time. The last that has a record for it counts."""
+    rounds, times_s, _ = map(np.array, zip(*beats, strict=True))
+    own_s = np.where(rounds < stated.former_rounds, guessed_s, round_seconds)
+    recorded = np.zeros(len(beats), bool)
+    for each in stated.downloads:
+        records = rounds - each.first_round
+        fits = np.abs(each.start_ms + 1000 * (records * each.interval_seconds - times_s)) <= _ROUNDING_MS
+        own_s[fits & ((records >= 0) | ~recorded)] = each.interval_seconds
+        recorded |= fits & (records >= 0)
+    return own_s
+
+
+def _guessed_s(
+    beats: Sequence[Beat], usual_s: float, site: Overview, status: Status | None
+) -> NDArray[np.float64]:
+    """For the rounds of earlier versions, which saved no intervals.
 
     The rounds of one download are exactly one step apart, even in an outage. So a step that repeats is an
     interval, and holds until another does. Unless the site's records are slow, a long one may instead be
@@ -116,7 +152,7 @@ def intervals_s(
     if status and status.now:
         return np.full(len(beats), usual_s)
     slow = (site.interval_seconds or 0) > site.round_seconds
-    times_s, refused = map(np.array, zip(*beats, strict=True))
+    _, times_s, refused = map(np.array, zip(*beats, strict=True))
     steps_s = np.diff(times_s, append=times_s[-1] + usual_s).round(3)
     same = steps_s[1:] == steps_s[:-1]
     starts = same & (refused[:-1] | ~refused[1:])
@@ -124,11 +160,6 @@ def intervals_s(
     shown = repeats & (slow | (steps_s <= usual_s))
     latest = np.maximum.accumulate(np.where(shown, np.arange(len(steps_s)), -1))
     return np.where(latest < 0, usual_s, np.maximum(steps_s[latest], site.round_seconds))
-
-
-def followed_after_s(step_s: float, interval_s: float) -> float:
-    """The step from a round with this interval to the next, or 0 if a standstill lies between them."""
-    return step_s if step_s <= _STANDSTILL * interval_s else 0
 
 
 @dataclass
@@ -152,34 +183,31 @@ class Service:
         cls,
         rounds: Iterable[Round],
         losses: Losses,
-        intervals: Callable[[list[Beat]], tuple[float, NDArray[np.float64]]],
+        intervals: Callable[[list[Beat]], Pace],
         period: Period,
     ) -> "Service":
-        """`losses` is filled on the way.
-
-        `intervals` gives how long the round before them stood, and these rounds' own.
-        """
+        """`losses` is filled on the way."""
         tallies = []
         for each in rounds:
             tallies.append(_tally(each))
             losses.take(each, tallies[-1].time_s)
         times_s = [each.time_s for each in tallies]
-        beats = [Beat(each.time_s, each.status == "refused") for each in tallies]
-        lead_s, own_s = intervals(beats or [period.before])
+        beats = [Beat(each.round, each.time_s, each.status == "refused") for each in tallies]
+        own_s, before, next_s = intervals(beats or [period.before])
         losses.close(own_s[[at for at, each in enumerate(tallies) if each.exact]])
-        first_s, usual_s = max(float(own_s[0]), lead_s if tallies else 0), float(own_s[-1])
+        first_s, usual_s = max(float(own_s[0]), before[1] if before else 0), float(own_s[-1])
         axis = Axis(times_s, np.roll(own_s, 1))
         starts_s = axis.places_s
         followed = np.diff(starts_s, append=np.inf) <= _STANDSTILL * own_s
         ends_s = np.where(followed, np.roll(starts_s, -1), starts_s + own_s)
+        last_s = tallies[-1].time_s if tallies else period.before.time_s
+        stood_s, end_s = _end(period, last_s, usual_s, next_s)
         if tallies:
-            last_s = tallies[-1].time_s + usual_s
-            start_s, end_s = _reach(period, float(starts_s[0]), last_s, first_s, usual_s)
-            end_s = float(ends_s[-1]) + (end_s - last_s)
+            start_s = _start(period, float(starts_s[0]), before)
+            ends_s[-1] = starts_s[-1] + (stood_s - last_s)
+            end_s = float(ends_s[-1]) + (end_s - stood_s)
         else:
-            due_s = period.before.time_s + usual_s
-            start_s, end_s = _reach(period, due_s, due_s, first_s, usual_s)
-            start_s = max(start_s, period.since_s or start_s)
+            start_s = max(stood_s, period.since_s or stood_s)
 
         lacks = [_lack(each, losses) for each in tallies]
         shares = [
@@ -253,18 +281,25 @@ def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:
     return ("blind", blind) if blind else None
 
 
-def _reach(
-    period: Period, start_s: float, end_s: float, first_s: float, usual_s: float
-) -> tuple[float, float]:
-    """Less than a round beyond the rounds is only the way in which they fall."""
-    since_s, until_s, present, _ = period
-    if present:
-        now_s = _site_time_s(present, end_s, usual_s)
+def _start(period: Period, first_s: float, before: tuple[float, float] | None) -> float:
+    """The time for which the round before stands belongs to that round's period."""
+    if period.since_s is None or before is None or first_s - before[0] <= _STANDSTILL * before[1]:
+        return first_s
+    return max(period.since_s, sum(before))
+
+
+def _end(period: Period, last_s: float, interval_s: float, next_s: float | None) -> tuple[float, float]:
+    """Until when the last round stands, and the end of the period."""
+    due_s, until_s = last_s + interval_s, period.until_s
+    if next_s is not None:
+        if 0 <= next_s - last_s <= _STANDSTILL * interval_s:
+            return next_s, next_s
+        return due_s, max(due_s, min(next_s, until_s or due_s))
+    if period.present:
+        now_s = _site_time_s(period.present, due_s, interval_s)
         until_s = now_s if until_s is None else min(until_s, now_s)
-    return (
-        since_s if since_s is not None and start_s - since_s > first_s else start_s,
-        until_s if until_s is not None and until_s - end_s >= usual_s else end_s,
-    )
+    # The next round may still be on its way.
+    return due_s, until_s if until_s is not None and until_s - due_s >= interval_s else due_s
 
 
 def _site_time_s(status: Status, end_s: float, usual_s: float) -> float:

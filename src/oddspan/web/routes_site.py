@@ -10,7 +10,7 @@ from fastapi.responses import PlainTextResponse
 
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
-from oddspan.api.models import Absences, Layout, MeshHealth, SiteInfo
+from oddspan.api.models import Absences, Intervals, Layout, MeshHealth, SiteInfo
 from oddspan.log.store import StoreError
 from oddspan.web.absences import absences_in
 from oddspan.web.metrics import CONTENT_TYPE, exposition
@@ -27,6 +27,14 @@ async def site(station: Station, revision: Revision = None) -> Response:
     """The site's queries, gateways and stations."""
     views = await _under(station, revision)
     return answer(await asyncio.to_thread(views.site_info, station.options.stations))
+
+
+@router.get("/api/intervals", response_model=Intervals)
+async def intervals(station: Station) -> Response:
+    """How long each saved round stands for."""
+    former_rounds = await station.ask(lambda index: index.progress.tracker.schedule.former_rounds)
+    downloads = await asyncio.to_thread(station.downloads.saved, station.backend.site)
+    return answer(Intervals(former_rounds, downloads))
 
 
 @router.get("/api/layout", response_model=Layout)

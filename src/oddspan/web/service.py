@@ -19,12 +19,14 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.alarms.webhook import Webhook
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
+from oddspan.api.downloads import Downloads, download_of, note_of
 from oddspan.api.models import Problem
 from oddspan.api.periods import Periods
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.watch import StatusWatch
+from oddspan.errors import UserError
 from oddspan.log.store import StoreError
 from oddspan.net.health import HostHealth
 from oddspan.net.process import together
@@ -62,6 +64,7 @@ class Service:
         self.values = Feed(backend, self.watch, self.views.values)
         self.trends = Trends(backend, self.views)
         self.sensor_values = SensorValues(backend, self.watch, self.views, options.folder)
+        self.downloads = Downloads(backend.notes)
         self.previews = Previews()
         self.revisions = RevisionViews(self.views, backend.rounds)
         self.indexer = AlarmIndexer(backend, self.watch, options.folder)
@@ -79,7 +82,7 @@ class Service:
 
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._sample_shares()]
-        parts += [self.sensor_values.run()]
+        parts += [self.sensor_values.run(), self._save_downloads()]
         await together(*parts, self._tell_wanted(), *([self.webhook.run()] if self.webhook else []))
 
     def now_ms(self) -> int | None:
@@ -178,6 +181,19 @@ class Service:
                 await self.watch.changed.wait()
             elif known != saved:
                 await self.watch.next_round_or_tick()
+
+    async def _save_downloads(self) -> None:
+        """A revision may date the file anew."""
+        done, saved = None, None
+        while True:
+            if (site := self.backend.site) is done or not (self.watch.serving and self.watch.status.saving):
+                await self.watch.changed.wait()
+                continue
+            with suppress(UserError):  # A file that cannot be read dates no round.
+                if (download := await asyncio.to_thread(download_of, site)) and download != saved:
+                    await self.backend.submit(note_of(download))
+                    saved = download
+            done = site
 
     async def _sample_shares(self) -> None:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""

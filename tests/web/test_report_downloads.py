@@ -1,0 +1,107 @@
+"""Reports on logs whose downloads have different intervals. Times are in minutes from 08:30."""
+
+import re
+from datetime import timedelta
+
+import numpy as np
+import pytest
+
+from harness.web.fake import START, served
+from harness.web.helpers import eventually, small_site
+from oddspan.api.downloads import note_of
+from oddspan.api.models import Download
+from oddspan.api.times import unix_ms
+from oddspan.site.load import load_site
+from oddspan.web import service
+from tests.alarms.test_actions import hourly_site, save_at
+from tests.web import dashboard
+from tests.web.test_report import save_from
+from tests.web.test_report_truth import words
+
+cluster = pytest.fixture(dashboard.one_station)
+
+
+def at(minute):
+    return START + timedelta(minutes=float(minute))
+
+
+def download(cluster, minute, interval, records, refused=()):
+    cluster.save_note(note_of(Download(cluster.tip.rounds, unix_ms(at(minute)), 60.0 * interval)))
+    for record in range(records):
+        save_from(cluster, minute + record * interval, 1, status="refused" if record in refused else None)
+
+
+def availability(cluster, start=None, end=None):
+    """Of a period whose end is not included."""
+    text = words(cluster, start and at(start), end and at(end) - timedelta(milliseconds=1))
+    return float(re.search(r"Availability ([\d.]+)%", text)[1])
+
+
+def test_a_station_saves_how_its_readings_date_the_rounds(tmp_path):
+    with served(site := hourly_site(tmp_path), tmp_path) as cluster:
+        save_at(cluster, site.start.timestamp())
+        eventually(lambda: cluster.notes)
+        assert [note.body for note in cluster.notes] == [note_of(Download(0, unix_ms(site.start), 3600.0))]
+
+
+@pytest.mark.parametrize("interval", [0.5, 2, 60])
+def test_a_download_with_another_interval_hides_no_gap_before_it(cluster, interval):
+    download(cluster, 0, 10, 4)
+    download(cluster, 80, 10, 4)
+    download(cluster, 120, interval, 4)
+    assert "1 gap, 40 min in all" in words(cluster)
+
+
+def test_downloads_of_one_record_keep_their_intervals(cluster):
+    for minute, interval in (0, 60), (60, 10), (120, 30):
+        download(cluster, minute, interval, 1)
+    assert "Availability 66.66% 1 gap, 50 min in all" in words(cluster)
+
+
+@pytest.mark.parametrize("released", [False, True])
+@pytest.mark.parametrize(("following", "available"), [(190, 68.42), (300, 62.06)])
+def test_a_period_that_ends_on_a_slow_record_counts_it_for_its_own_time(
+    cluster, following, available, released
+):
+    """The next download cuts it short, or a standstill follows."""
+    if not released:
+        cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
+    for minute in 0, 60, 120, 180:
+        save_from(cluster, minute, 1, released, status=None if minute else "refused")
+    download(cluster, following, 10, 2)
+    assert availability(cluster, None, min(following, 290)) == available
+
+
+def test_in_real_time_records_without_dates_hide_no_standstill(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "wall_s", lambda: START.timestamp() + 1200)
+    folder = hourly_site(tmp_path).folder
+    heading, *rows = (folder / "readings.csv").read_text().splitlines()
+    rows = [f"{3600 * hour},{row.partition(',')[2]}" for hour, row in enumerate(rows)]
+    (folder / "readings.csv").write_text("\n".join([heading.replace("time", "time (s)"), *rows, ""]))
+    with served(load_site(folder), tmp_path, real_time=True) as cluster:
+        save_from(cluster, 0, 1, released=True)
+        save_from(cluster, 19.5, 1)
+        assert availability(cluster) == 5
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_any_period_has_the_availability_of_its_records(tmp_path, seed):
+    """The truth is kept for each half minute. A period begins and ends at a record, or in a standstill."""
+    rng, minute, truth, edges = np.random.default_rng(seed), 0, [], []
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        for _ in range(6):
+            interval, records = float(rng.choice([0.5, 2, 10, 60])), int(rng.integers(1, 5))
+            refused = np.flatnonzero(rng.random(records) < 0.3).tolist()
+            download(cluster, minute, interval, records, refused)
+            for record in range(records):
+                edges.append(len(truth))
+                truth += [record not in refused] * int(2 * interval)
+            if rng.random() < 0.5:
+                edges.append(len(truth) + int(rng.integers(0, 2 * interval)))
+                truth += [False] * int(2 * interval + rng.integers(0, 200))
+            minute = len(truth) / 2
+        download(cluster, minute, 1, 1)
+        for _ in range(12):
+            first, stop = sorted(rng.choice(edges, 2, replace=False))
+            expected = 100 * np.mean(truth[first:stop])
+            assert availability(cluster, first / 2, stop / 2) == pytest.approx(expected, abs=0.011)
