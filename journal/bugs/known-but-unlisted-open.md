@@ -11,7 +11,7 @@
 | 40 channels on a strip of 3,000 | Coverage 0.90, with no fault |
 | A disc of 24,000 sensors | A quarter are unreached in round 27, and a seventh still in round 39, with no fault |
 | The bridge with a wrong survey | 160 of 6,000 unreached in round 2, with no fault. On 2,000, dead relays cost up to 5 others a round |
-| `burst_slots` revised from 2 to 500 | Coverage 0.27, ten rounds later. With 500 from the start, five readings are lost in 24 rounds |
+| `burst_slots` revised from 2 to 500 | Coverage 0.27, ten rounds later. With 500 from the start, five readings are lost in 24 rounds. [Since fixed](revised-fades-missed-the-firmware.md) |
 | Retiring sensors, and a new survey | Untouched sensors lose the first round in 8 and 6 of 12 seeds, up to 58 of them |
 | Planned: fades of 3 s; 150 deaths; a wrong survey | Up to 413 of 1,000, 157 of 850, and 78 of 1,500 live sensors unreached in a round |
 | Planned: a deep strip in the fault simulation | Two of eight seeds are not whole within 150 rounds |
@@ -21,4 +21,4 @@ cluster's faults too.
 
 **Cause and fix.** No cause was traced and no fix was tried here. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
 
-**Test.** `tests/mesh/test_costly_sites.py` and `tests/mesh/planned/test_rough.py`, all expected to fail.
+**Test.** `tests/mesh/test_costly_sites.py` and `tests/mesh/planned/test_rough.py`, expected to fail while they are open.

@@ -6,6 +6,7 @@ from functools import cached_property, partial
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from oddspan.mesh.install import Kit
@@ -27,8 +28,13 @@ FLASH_VERSION: Final = 3
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
 
 
+def _kit(settings: Settings, site: Site) -> Kit:
+    """With the timing of that revision."""
+    return Kit(replace(settings, burst_slots=site.burst_slots or 0), site.timed.extent)
+
+
 def _lay_out(settings: Settings, site: Site, graph: Graph) -> dict[int, Flash]:
-    return Kit(settings, site.timed.extent).lay_out(graph)
+    return _kit(settings, site).lay_out(graph)
 
 
 class Installer:
@@ -41,7 +47,7 @@ class Installer:
         self, site: Site, settings: Settings, nodes: NDArray[np.int64], before: "Installer | None" = None
     ) -> None:
         self._site, first = site, site.lineage()[0]
-        self.kit = Kit(settings, site.timed.extent)
+        self._settings, self.kit = settings, _kit(settings, site)
         self.planned: bool = before.planned if before else is_planned(site, settings.protocol)
         self._surveys: Surveys = before._surveys if before else Surveys(settings.round_slots)
         self._firmware = PlannedKit(settings, site.timed.extent, self._surveys) if self.planned else self.kit
@@ -63,11 +69,15 @@ class Installer:
             if site.in_use([site.sensors + row])[0]:
                 self._edition.expected(self.survey(row).nodes[:-1].tolist())
 
+    @property
+    def timing(self) -> object:
+        """What all nodes must share. It is in no letter, so under another they are all installed afresh."""
+        return self.kit.timeline if isinstance(self._firmware, Kit) else self._firmware.timetable
+
     @cached_property
     def fingerprint(self) -> bytes:
         """A digest of all that `commission` starts from."""
-        timing = self.kit.timeline if isinstance(self._firmware, Kit) else self._firmware.timetable
-        digest = hashlib.sha256(repr((self.kit.settings, timing)).encode())
+        digest = hashlib.sha256(repr((self._settings, self.timing)).encode())
         for row in self.homes:
             for part in vars(self.survey(row)).values():
                 digest.update(np.asarray(part, "<f8").tobytes())

@@ -81,5 +81,8 @@ class Share:
     def revised(self, site: Site, number: int) -> tuple["Share", Change]:
         """Under a later revision, and what becomes of the medium when that round begins."""
         share = Share(site, self._staging, self)
-        world = share.with_flash(share.installer.commission(site.installed_after(self.site.revision)))
+        afresh = site.installed_after(self.site.revision)
+        if share.installer.timing != self.installer.timing:
+            afresh = frozenset(share.world.nodes) - share.world.retired
+        world = share.with_flash(share.installer.commission(afresh))
         return share, Change(number, world, share.around, share.installer.announce)
