@@ -11,7 +11,10 @@
 
 **Test.** `test_damage_that_many_have_from_the_start_is_not_taken_for_the_healthy_edge` in `tests/site/test_tune.py`.
 
-**Still open.** Slight damage that was there from the start reads like the far end of a healthy tail, and no rule on
-unlabelled readings can name the one without the other: `test_slight_damage_from_the_start_is_named`.
-That test's gauge stands 3.6 times as high as the eleventh, and 1.8 times as high as the second. Of 300 seeded healthy channels
-of 400 normally spread gauges, 29 have one that stands out at least as far by both measures.
+**Still open, and beyond any fix.** Slight damage that was there from the start reads like the far end of a healthy tail:
+`test_slight_damage_from_the_start_is_named`. Its gauge reads -340 in every round. A healthy gauge that rests at -340 gives the same file,
+and that is 2.8 standard deviations from the middle, which two of 400 normally spread gauges pass. So any rule that names the one names the other,
+and suggests a threshold that keeps it in alarm. Only a reading from before the damage could tell them apart.
+
+The present rule already leans that way. Of 300 seeded healthy channels of 400 gauges, it names a gauge in 3 with the test's triangular spread,
+and in 118 with a normal one. In 7 and 126 of them a gauge stands 3.5 times as high as the eleventh, as the test's does.
