@@ -10,6 +10,8 @@ from harness.processes import until
 from harness.sites import edit_site, random_site
 from oddspan.launch import placing, resume
 from oddspan.launch.cluster import earlier_cluster
+from oddspan.log.revisions import read_history
+from oddspan.log.store import Reader
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from tests.web.test_report_truth import words
@@ -120,13 +122,43 @@ def test_a_download_of_elapsed_times_may_overlap_the_log(site, up_to):
     assert judged(site, rounds) == records[:4] + records[5:]
 
 
-@known_issue("a folder that equals an earlier revision keeps the later one's `start_time`")
 def test_a_download_that_begins_where_the_first_did_plays_no_record_again(site, up_to):
     records = times(DAY, 16)
     for part in records[:4], records[6:10], records:
         elapsed(site, part, part[0])
         rounds = up_to(part[-1])
     assert judged(site, rounds) == sorted({*judged(site, rounds)})
+    assert judged(site, rounds) == records[:4] + records[6:10] + records[11:]
+    assert judged(site, rounds) == [date_of(each) for each in rounds if each["status"] == "complete"]
+
+
+def test_a_start_time_that_comes_back_undoes_no_other_revision(site, up_to):
+    records, toml = times(DAY, 16), (site.folder / "site.toml").read_text()
+    for part, k in (records[:4], 3), (records[6:10], 2), (records, 3):
+        (site.folder / "site.toml").write_text(toml.replace("k = 3", f"k = {k}"))
+        elapsed(site, part, part[0])
+        rounds = up_to(part[-1])
+    history = read_history(Reader(site.folder.parent / "data" / "a"), load_site(site.folder))
+    assert [each.channels[0].k for each in history.sites] == [3, 2, 2]
+    assert judged(site, rounds)[-1] == date_of(rounds[-1]) == records[-1]
+
+
+def test_an_older_download_leaves_no_start_time_behind(site, up_to):
+    for records in times(NEXT_DAY, 4), times(DAY, 3), times(NEXT_DAY, 8):
+        elapsed(site, records, records[0])
+        rounds = up_to(records[-1])
+    assert [*map(date_of, rounds)] == records and judged(site, rounds)[-1] == records[-1]
+
+
+def test_a_download_with_dates_may_follow_one_that_needed_a_start_time(site, up_to):
+    records, toml = times(DAY, 16), (site.folder / "site.toml").read_text()
+    download(site, records[:4])
+    up_to(records[3])
+    elapsed(site, records[6:9], records[6])
+    up_to(records[8])
+    (site.folder / "site.toml").write_text(toml)
+    download(site, records[12:])
+    assert judged(site, up_to(records[-1])) == records[:4] + records[6:9] + records[12:]
 
 
 def test_a_mended_start_time_plays_no_record_again(site, up_to):

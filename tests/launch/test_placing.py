@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from harness.sites import random_site
-from oddspan.launch.placing import compare, place
+from oddspan.launch.placing import compare, outlived, place
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -24,7 +24,7 @@ class Life:
         self.names = list(random_site(folder, "star", SENSORS).names[:SENSORS])
         self.toml = (folder / "site.toml").read_text()
         self.download, self.count, self.start, self.missing = 0, 6, DAY, False
-        self.blank = False
+        self.blank, self.skipped = False, 0
         self.bodies, self.played, self.revisions, self.kept = [], [], [], 0
 
     def head(self):
@@ -36,9 +36,9 @@ class Life:
     def write(self):
         lines = [",".join([self.kind, *self.names])]
         for row in range(self.count):
-            rng = random.Random(1000 * self.download + row)
+            rng = random.Random(1000 * self.download + (record := self.skipped + row))
             first, rest = 0 if self.stuck else rng.randrange(1, 5000), [rng.randrange(50)] * (SENSORS - 2)
-            values = [first, 9999 if row == 1 else 0, *rest] if row else [0] * SENSORS
+            values = [first, 9999 if record == 1 else 0, *rest] if record else [0] * SENSORS
             values[:2] = ["", ""] if self.blank and row > 1 else values[:2]
             lines.append(",".join(map(str, [row if self.kind == "round" else 30 * row, *values])))
         (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
@@ -145,3 +145,34 @@ def test_a_download_that_lacks_the_gauges_that_stood_out_is_not_the_same_for_its
     life.count, life.start, life.blank = 9, DAY + timedelta(days=1), True
     assert life.up()
     assert life.judged() == [*range(6), *range(9)]
+
+
+@pytest.mark.parametrize("hours", [-2, 0, 2])
+def test_a_file_that_fills_an_earlier_gap_is_known_by_the_rounds_after_that(tmp_path, hours):
+    life = Life(tmp_path, "time (s)")
+    life.up()
+    life.skipped, life.start = 20, DAY + timedelta(minutes=10)
+    life.up()
+    life.skipped, life.start, life.count = 0, DAY, 40
+    life.up(3)
+    life.start += timedelta(hours=hours)
+    assert not any("may not be" in note for note in life.up())
+    assert life.judged() == [*range(6), *range(6), *range(26, 40)]
+
+
+@pytest.mark.parametrize("file", ["appended", "shorter", "corrected", "next, under a revision for it"])
+def test_a_stale_folder_does_not_take_back_a_revised_start_time(tmp_path, file):
+    life = Life(tmp_path, "time (s)")
+    life.up()
+    life.count, life.start = 20, DAY + timedelta(hours=1)
+    life.up(0 if "next" in file else 14)
+    life.count, life.start, life.download = 4 if file == "shorter" else 25, DAY, int("next" in file)
+    life.write()
+    if file == "corrected":
+        readings = tmp_path / "readings.csv"
+        readings.write_text(readings.read_text().replace("\n570,", "\n570,1"))
+    local = load_site(tmp_path)
+    history = History.begin(local, life.revisions[0]).then(life.revisions[1])
+    likeness = compare(history, life, 0)
+    assert likeness.ends_otherwise == (file != "appended") and history.start_differs()
+    assert not outlived(history, life.bodies[-1], likeness)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from itertools import takewhile
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -13,6 +14,8 @@ from oddspan.log.store import Reader, StoreError
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
 from oddspan.site.model import Site, to_steps
+from oddspan.site.settings import ReadingsSettings
+from oddspan.station.revisions import AT_A_START
 
 _ROUNDING: Final = timedelta(milliseconds=0.5)
 """A log's times are whole milliseconds."""
@@ -37,10 +40,20 @@ class Likeness(NamedTuple):
     differs: bool = False
     ends_otherwise: bool = False
     """The last round that can be compared differs."""
+    other: bool = False
+    """So do most of those that the file reaches. It is no mended or shorter copy."""
 
 
-def _tops(history: History, reader: Reader, first: int) -> Iterator[tuple[int, Site, list[Outlier]]]:
-    """Of some rounds from `first` on, each with the site under which it was judged."""
+class _Top(NamedTuple):
+    round: int
+    time_ms: int | None
+    site: Site
+    """Under which it was judged."""
+    outliers: list[Outlier]
+
+
+def _tops(history: History, reader: Reader, first: int) -> Iterator[_Top]:
+    """Of some rounds from `first` on."""
     rounds = range(max(first, 0), reader.head()[1].saved.rounds)
     for number in sorted({*rounds[:: len(rounds) // _COMPARED + 1], *rounds[-_COMPARED:]}):
         with suppress(StoreError, DecodeError):
@@ -48,27 +61,64 @@ def _tops(history: History, reader: Reader, first: int) -> Iterator[tuple[int, S
                 decision = Decision.decode(entry.body, explained=False)
                 top = [each for channel in decision.channels for each in channel.top]
                 if top and decision.revision <= history.site.revision:
-                    yield number, history.sites[decision.revision], top
+                    yield _Top(number, decision.time_ms, history.sites[decision.revision], top)
+
+
+def _parted(earlier: _Top, later: _Top, interval_s: float) -> bool:
+    """Whether the log's times jump between them."""
+    if earlier.time_ms is None or later.time_ms is None:
+        return False
+    return abs(later.time_ms - earlier.time_ms - 1000 * interval_s * (later.round - earlier.round)) > 1
 
 
 def compare(history: History, reader: Reader, kept: int) -> Likeness:
-    """A reading that the file lacks says nothing, as it may have been listed as `missing` since."""
-    site, differences, telling = history.site, list[bool](), False
+    """A reading that the file lacks says nothing, as it may have been listed as `missing` since.
+
+    Nor do the rounds that differ before a jump in the log's times, if those after it agree: a file that
+    reaches back over a gap between two downloads has their records in other places.
+    """
+    site = history.site
     if not (site.recording and (tops := list(_tops(history, reader, kept)))):
         return Likeness()
-    wanted = np.unique([each.sensor for _, _, top in tops for each in top])
+    wanted = np.unique([each.sensor for top in tops for each in top.outliers])
+    differences, reached, telling, seen = list[bool](), list[bool](), False, 0
     with suppress(NoScratchError):
         values = site.values(wanted)
-        for number, then, top in tops:
-            sensors, due = [each.sensor for each in top], number - kept + site.first_round
+        for top in reversed(tops):
+            sensors, due = [each.sensor for each in top.outliers], top.round - kept + site.first_round
             records = np.array([values(due + step)[wanted.searchsorted(sensors)] for step in (0, -1, 1)])
-            steps = to_steps(records, then.zeros(sensors), then.resolutions(sensors))
-            errors = np.abs(steps - [each.value for each in top])
-            if due >= site.rounds or not np.isnan(errors[0]).all():
-                differences.append(due >= site.rounds or bool((errors[0] > 0).any()))
+            steps = to_steps(records, top.site.zeros(sensors), top.site.resolutions(sensors))
+            errors = np.abs(steps - [each.value for each in top.outliers])
+            differs = due >= site.rounds or bool((errors[0] > 0).any())
+            if differs and differences and not any(differences) and _parted(top, tops[-1], site.interval_s):
+                break
+            seen += 1
+            if differs or not np.isnan(errors[0]).all():
+                differences.append(differs)
+                reached += [differs] if due < site.rounds else []
                 telling |= bool((errors[1:, errors[0] == 0] > 0).any())
-    same = telling and len(differences) > len(tops) / 2 and not any(differences)
-    return Likeness(same, any(differences), any(differences[-1:]))
+    same = telling and len(differences) > seen / 2 and not any(differences)
+    ends_otherwise = any(differences[:1])
+    return Likeness(
+        same, any(differences), ends_otherwise, ends_otherwise and sum(reached) > len(reached) / 2
+    )
+
+
+def outlived(history: History, last_body: bytes, likeness: Likeness) -> bool:
+    """Whether the `[readings]` in force were for another file than the folder's, which has its own."""
+    if not history.reads_file():
+        return True
+    if not (last_body and history.start_differs()):
+        return False
+    if _under(history, last_body).start_time == (start := history.site.reads_by.start_time):
+        return likeness.other
+    # It has dated no round. If it came from this folder, then the folder is no stale copy.
+    since = takewhile(lambda site: site.settings.readings.start_time == start, reversed(history.sites))
+    return any(history.revisions[site.revision].comment == AT_A_START for site in [*since][-1:])
+
+
+def _under(history: History, body: bytes) -> ReadingsSettings:
+    return history.sites[min(revision_of(body), history.site.revision)].settings.readings
 
 
 def place(
@@ -87,7 +137,7 @@ def place(
     site, (number, body) = history.site, last_round
     if not (body and site.recording):
         return kept
-    now, then = site.reads_by, history.sites[min(revision_of(body), site.revision)].settings.readings
+    now, then = site.reads_by, _under(history, body)
     last_ms = time_of(body)
     # 0.2.0 dated numbered rounds by the clock, in spite of a start_time.
     if (

@@ -14,7 +14,7 @@ from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.ports import Ports
-from oddspan.launch.resume import first_round
+from oddspan.launch.resume import first_round, needs_own_readings
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
@@ -49,7 +49,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
     with exclusive(folder), Ports() as ports:
         earlier = earlier_cluster(folder)
         cluster, history = _plan(site, folder, earlier, options, ports), _longest_history(site, folder)
-        if history and (revision := _edits(history, folder, tell)):
+        if history and (revision := _edits(history, folder, earlier or cluster, tell)):
             history = history.then(revision)
             cluster = structs.replace(cluster, site_revision=revision.number)
             tell(f"The site has been edited. Revision {revision.number} changes:")
@@ -87,15 +87,18 @@ def _longest_history(site: Site, folder: Path) -> History | None:
     return longest
 
 
-def _edits(longest: History, folder: Path, tell: Callable[[str], None]) -> Revision | None:
-    """How the site differs from the log's latest revision, unless it matches one of them."""
+def _edits(longest: History, folder: Path, earlier: Cluster, tell: Callable[[str], None]) -> Revision | None:
+    """How the site differs from the log's latest revision, as far as that counts."""
     for name in longest.overruled():
         tell(f"Note: the edit of {name} is not in force, as a played revisions/ROUND/ replaces it; edit that")
-    if longest.has_folder():
-        if not longest.has_folder(latest := longest.site.revision):
-            cure = "to go back, use `oddspan revise`"
-            tell(f"Note: the site's folder is as an earlier revision, and {latest} stays in force; {cure}")
+    if longest.has_folder(latest := longest.site.revision):
         return None
+    if longest.has_folder():
+        own = longest.draft(longest.folder_files()) if needs_own_readings(longest, folder, earlier) else None
+        if not (own and longest.then(own).has_folder(own.number)):
+            kept, cure = f"the rest of {latest}" if own else latest, "to go back, use `oddspan revise`"
+            tell(f"Note: the site's folder is as an earlier revision, and {kept} stays in force; {cure}")
+        return own if own and own.changes else None
     revision = longest.draft(longest.folder_files())
     if longest.then(revision).site.roster[0][0] >= longest.site.sensors:
         raise UserError(

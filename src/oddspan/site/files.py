@@ -2,11 +2,14 @@
 
 import hashlib
 import io
+import tomllib
 import zlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from decimal import Decimal
 from pathlib import Path
 from typing import Final, Literal, Self, get_args
 
+import tomli_w
 from msgspec import Struct
 
 from oddspan.errors import UserError
@@ -42,6 +45,18 @@ class SiteFiles(Struct, frozen=True, array_like=True):
 
     def replacing(self, paths: Mapping[str, Path]) -> "SiteFiles":
         return SiteFiles(self.folder_name, self.packed | self.read("", paths).packed)
+
+    def reading_as(self, other: "SiteFiles", keys: Collection[str]) -> "SiteFiles":
+        """With these of the other's `[readings]`. If nothing else differs, its comments come along."""
+        own, theirs = (
+            tomllib.loads(files.content("site.toml").decode("utf-8-sig"), parse_float=Decimal)
+            for files in (self, other)
+        )
+        readings = {key: value for key, value in own.pop("readings", {}).items() if key not in keys}
+        readings |= {key: value for key, value in theirs.get("readings", {}).items() if key in keys}
+        own |= {"readings": readings} if readings else {}
+        toml = other.packed["site.toml"] if own == theirs else zlib.compress(tomli_w.dumps(own).encode(), 3)
+        return SiteFiles(self.folder_name, self.packed | {"site.toml": toml})
 
     def content(self, name: FileName) -> bytes:
         unpacker = zlib.decompressobj()

@@ -14,9 +14,10 @@ from oddspan.errors import UserError
 from oddspan.site.differences import differences, may_match
 from oddspan.site.files import SCRIPT, SiteFiles
 from oddspan.site.formats.cache import NoScratchError
-from oddspan.site.load import open_files
+from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import Site
 from oddspan.site.revised import RevisedSite
+from oddspan.site.settings import ReadingsSettings
 
 _BLOCK: Final = 2**20
 """Sensors that are counted at a time. A generated site can have 60 million."""
@@ -125,6 +126,25 @@ class History:
             raise UserError(f"{self.local.folder / revision}: {error}") from None
 
     def folder_files(self) -> SiteFiles:
+        """The folder as the next revision.
+
+        One that matches an earlier revision undoes nothing. It only says when its readings file begins, or
+        how that is read if the latest revision cannot read it.
+        """
+        if not self.has_folder():
+            return self._whole_folder()
+        keys = {"start_time"} if self.reads_file() else {*ReadingsSettings.__struct_fields__} - {"missing"}
+        return self.revisions[-1].files.reading_as(self._whole_folder(), keys)
+
+    def reads_file(self) -> bool:
+        """Whether the latest revision's `[readings]` fit the folder's readings file."""
+        return not self.site.recording or self.site.recording.has_read(self.site.reads_by)
+
+    def start_differs(self) -> bool:
+        """Whether the folder has another `start_time` than the one that dates its readings."""
+        return settings_of(self._whole_folder()).readings.start_time != self.site.reads_by.start_time
+
+    def _whole_folder(self) -> SiteFiles:
         """The folder's own, and on top those of its `revisions/` that have been played."""
         files, played = self.local.files, {each.scripted for each in self.revisions}
         for number, paths in self.local.script.items():
@@ -134,7 +154,7 @@ class History:
     def has_folder(self, since: int = 0) -> bool:
         """Whether the folder has no edit that the log's revisions from `since` on lack."""
         whole, saved = (
-            self.folder_files(),
+            self._whole_folder(),
             {data for each in self.revisions for data in each.files.packed.values()},
         )
         # A played revision lies on top of whatever was in force, so the whole may never have been.
@@ -143,7 +163,7 @@ class History:
 
     def overruled(self) -> list[str]:
         """The folder's own files that have been edited in vain, as a played revision replaces them."""
-        whole = self.folder_files().packed
+        whole = self._whole_folder().packed
         return [
             name
             for name, data in self.local.files.packed.items()

@@ -1,0 +1,26 @@
+# A download with an earlier one's `start_time` was misdated and played again
+
+**Found by** a model testing next downloads. The last two cases below were found by the model that fixed it.
+
+**How it showed.** Two downloads of elapsed times began at 00:00 and 00:20. The third was the logger's whole memory, from 00:00 again. `up` noted that
+revision 1 stays in force, and played it from 00:20. So 12 records were saved twice, and 24 rounds were dated 20 minutes late.
+Moving `start_time` by two hours then played the whole file again. An older download that was never played left its `start_time` in force.
+A download with its own dates, after one that needed a `start_time`, was not played at all.
+
+**Cause.** A folder that equals an earlier revision was taken for a stale one, while its readings file was still played. And the file was compared with
+the log at one offset. The rounds before a gap that it fills never fit there, so it was not known again.
+
+**Fix.** Such a folder still undoes nothing else, but `up` saves its `start_time` as a revision in two cases:
+
+- The one in force has dated the last round, and the file contradicts that round and most others.
+- The one in force has dated no round, and `up` saved it from this folder.
+
+If the `[readings]` in force cannot read the file, the folder's are saved, except for `missing`. The comparison goes back from the last
+round, and ends at a difference before a jump in the log's times.
+
+**Cost.** Such a revision's `site.toml` loses its comments if it differs from the folder's in anything else.
+
+**What no rule can know.** If the log's readings are too few or too even to tell two files apart, the later `start_time` stays in force, with a note.
+
+**Test.** `test_a_download_that_begins_where_the_first_did_plays_no_record_again` and the three after it, and
+`test_a_file_that_fills_an_earlier_gap_is_known_by_the_rounds_after_that`. No attempt failed.
