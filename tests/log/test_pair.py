@@ -7,7 +7,6 @@ from itertools import permutations
 import msgspec
 import pytest
 
-from harness.known import known_issue
 from harness.log.disk import Image
 from harness.log.stations import Stations
 from harness.log.workload import SENSORS, Rounds, exact
@@ -397,7 +396,6 @@ def test_two_empty_stations_wait_and_say_why():
     assert stations.status("a").awaiting == ("b", "c")
 
 
-@known_issue("a backup counts as an empty disk, which decides nothing until it has heard a peer")
 def test_a_station_that_starts_alone_on_a_backup_decides_rounds():
     stations, rounds = saving()
     image = stations.machines["c"].disk.synced

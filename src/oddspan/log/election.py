@@ -168,8 +168,8 @@ class Election:
         if replica.role >= Role.CANDIDATE:
             proposal = replica.state.proposal
             return Duty(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))
-        # An emptied station that has heard nobody would refuse every round since the first.
-        informed = bool(self._heard_s) or not replica.state.lost
+        # Any part of the log will do to judge by, as on an old disk. Only an empty one awaits a peer.
+        informed = bool(self._heard_s) or not replica.state.lost or replica.state.saved.size > 0
         settled = informed and self._now_s - self._started_s >= SILENCE_S
         present = self.present
         first = not self._near_leader and self._first_among({peer: present[peer] for peer in self.linked})
