@@ -145,13 +145,14 @@ class Calendar:
 
     def outruns(self, last: Sighting) -> bool:
         """Whether the last pending round is ahead of the log in its number, but hardly in its time."""
-        if self.saved is None:
+        return self.saved is not None and (last.time_ms < self.saved.time_ms or self.skips(last))
+
+    def skips(self, seen: Sighting) -> bool:
+        """Whether a round began just after the log's last, under a later number. Any thread may ask."""
+        if (saved := self.saved) is None or self._readings_ms(seen.round) is not None:
             return False
-        if (ahead_ms := last.time_ms - self.saved.time_ms) < 0:
-            return True
-        skips = self._after(self.saved, last.round - 1) > last.time_ms + AGREEMENT_MS
-        clocked = self._readings_ms(last.round) is None
-        return skips and clocked and ahead_ms <= LAG_ROUNDS * self.round_ms + AGREEMENT_MS
+        soon = 0 <= seen.time_ms - saved.time_ms <= LAG_ROUNDS * self.round_ms + AGREEMENT_MS
+        return soon and self._after(saved, seen.round - 1) > seen.time_ms + AGREEMENT_MS
 
     def _whole(self, ms: int) -> int:
         return ms if self.round_ms % 1000 else ms // 1000 * 1000

@@ -6,7 +6,7 @@ A *peer* is the process at the port's other end: a gateway, or a host that simul
 import math
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Final, Generic, NamedTuple, TypeVar
 
@@ -51,6 +51,8 @@ class Era(NamedTuple):
     log: str = ""
     saved: int = 0
     age_s: float = 0.0
+    skips: Callable[[GatewayToStation], bool] = lambda report: False
+    """Whether a clock is further ahead of the last saved round than the time since then explains."""
 
 
 Report = TypeVar("Report", bound=GatewayToStation)
@@ -480,7 +482,10 @@ class ClockDesk(Desk[Report, Reply]):
             # An absent station may have numbered rounds meanwhile, and peers that forgot cannot say so. The
             # wait for it costs no more readings than it could save.
             forgot = known and self._unsure and not any(self._ready.values())
-            if forgot and now_s - self._ready_s < min(self._ready_s - self._ran_s, GATHER_S):
+            # One that may be that station goes first, or its pending rounds would be late.
+            holds = self._stands_in and self._next_round > self.era.saved and not self._rewound
+            most_s = GATHER_S - REGATHER_S * holds
+            if forgot and now_s - self._ready_s < min(self._ready_s - self._ran_s, most_s):
                 return None
             if len(self._ready) == self._peers or now_s - self._ready_s > (REGATHER_S if known else GATHER_S):
                 self._start = known + -known % self._round_slots
@@ -498,7 +503,8 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
     """For real gateways, whose clocks wait for nobody.
 
     One that was cut off during a standstill comes back ahead of the others. It is started afresh, or they
-    would skip as many rounds as the standstill was long. So is one on a clock that the log has given up.
+    would skip as many rounds as the standstill was long. So is one on a clock that the log has given up,
+    or that a station which is away has just moved to its own numbers.
 
     Their readings are those of the moment. So Answers are judged together only if their clocks began the
     round within a round of each other, by this station's own.
@@ -550,6 +556,7 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
         slot = self._furthest(report)
         joins = peer not in self._running and any(map(self._timely, self._running))
         ahead = joins and slot > self._latest + (now_s - self._ran_s) * SLOTS_PER_SECOND + self._margin_slots
+        ahead |= slot > self._latest + self._round_slots and self.era.skips(report)
         if self._given_up is not None and report.running and not ahead:
             same = abs(self._lead_of(report.slot, now_s) - self._given_up) <= self._margin_slots
             ahead = same and slot // self._round_slots > max(self.era.saved, self._next_round)

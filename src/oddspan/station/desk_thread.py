@@ -71,6 +71,14 @@ class DeskThread(Worker):
             self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], peers_ms)
             self._pair.wake()
 
+    def _skips(self, report: GatewayToStation) -> bool:
+        """Both the peer's clock and this one must say so, as either may be wrong."""
+        if not report.began:
+            return False
+        number, (age_ms, peers_ms) = report.slot // self._round_slots, report.began
+        times_ms = round(1000 * wall_s()) - age_ms, peers_ms
+        return all(self._pair.calendar.skips(Sighting(number, each)) for each in times_ms)
+
     def _follow_revisions(self) -> bool:
         """Returns whether the log has said what the site is. A run waits for all of its revisions."""
         cluster, status = self._cluster, self._pair.replica_node.status
@@ -94,7 +102,7 @@ class DeskThread(Worker):
         desk, replica_node = self.desk, self._pair.replica_node
         status = replica_node.status
         if identity := status.identity:
-            desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s)
+            desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s, self._skips)
         if status.recounts > self._recounts:
             self._recounts, self._term = status.recounts, None
             desk.lead(None, 0)

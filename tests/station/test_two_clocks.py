@@ -1,0 +1,114 @@
+"""Real gateways, after a partition has given the same numbers to different moments."""
+
+import pytest
+
+from harness.known import known_issue
+from harness.log.wired import wired
+
+ROUND_S = 2
+EVERY = set("abc")
+
+
+def cut_off(cluster):
+    """Station c judges 20 rounds with every gateway."""
+    cluster.run(4 * ROUND_S)
+    cluster.stations.isolate("c")
+    cluster.reach = {row: {"c"} for row in cluster.reach}
+    cluster.run(20 * ROUND_S)
+
+
+def renumber(cluster, row):
+    """This gateway restarts beside the pair, who save a few rounds under the numbers of c's."""
+    cut_off(cluster)
+    cluster.reach[row], goal = {"a", "b"}, len(cluster.stations.rounds) + 4
+    cluster.start(row)
+    assert cluster.stations.run_until(lambda: len(cluster.stations.rounds) >= goal, 60, cluster)
+
+
+def healed(cluster):
+    """The log, once it has gone on for three rounds after all is mended."""
+    stations, goal_s = cluster.stations, cluster.stations.now_s + 3 * ROUND_S
+    stations.heal()
+    cluster.reach = dict.fromkeys(cluster.reach, EVERY)
+
+    def gone_on():
+        moments = cluster.moments(stations.decisions()[-1])
+        return len(moments) == len(cluster.reach) and min(moments.values()) >= goal_s
+
+    assert stations.run_until(gone_on, 30, cluster)
+    return stations.decisions()
+
+
+def made_up(log):
+    """The rounds that are dated too close to the one before to have taken place."""
+    pairs = zip(log, log[1:], strict=False)
+    return [each.round for last, each in pairs if not each.covered and each.time_ms - last.time_ms < 1500]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_stand_in_starts_no_restarted_gateway_at_its_old_numbers(tmp_path, seed):
+    with wired(tmp_path, 1, ROUND_S, seed) as cluster:
+        renumber(cluster, 0)
+        cluster.reach[0] = EVERY
+        cluster.run(ROUND_S)
+        cluster.start(0)
+        cluster.run(3 * ROUND_S)
+        assert all(each.status == "complete" for each in healed(cluster))
+
+
+def test_nor_does_it_move_a_gateway_there_during_a_failover(tmp_path):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        renumber(cluster, 0)
+        cluster.reach[0] = EVERY
+        cluster.run(ROUND_S)
+        leader = cluster.stations.leader()
+        cluster.stations.kill(leader)
+        cluster.run(ROUND_S)
+        assert made_up(healed(cluster)) == []
+
+
+def test_a_station_that_restarts_on_rounds_that_are_late_does_not_follow_their_clock(tmp_path):
+    with wired(tmp_path, 2, ROUND_S) as cluster:
+        renumber(cluster, 1)
+        stations, cluster.reach[0] = cluster.stations, set()
+        stations.kill("c")
+        stations.heal()
+        assert stations.run_until(lambda: stations.status("c").late, 30, cluster)
+        cluster.reach = {0: {"c"}, 1: set()}
+        cluster.run(0.5)
+        cluster.reach[1] = {"c"}
+        cluster.run(5 * ROUND_S)
+        assert made_up(healed(cluster)) == []
+
+
+def test_what_a_stand_in_goes_on_to_judge_under_its_old_numbers_is_saved(tmp_path):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        renumber(cluster, 0)
+        cluster.reach[0], before = {"c"}, len(cluster.judged)
+        cluster.run(8 * ROUND_S)
+        judged = [cluster.moments(each) for _, each in cluster.judged[before:]]
+        saved = [*map(cluster.moments, healed(cluster))]
+        assert len(judged) > 5 and all(each in saved for each in judged)
+
+
+@known_issue("a stand-in cannot know that a pair has saved other rounds under its numbers")
+def test_it_skips_no_number_for_that(tmp_path):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        renumber(cluster, 0)
+        cluster.reach[0] = {"c"}
+        cluster.run(8 * ROUND_S)
+        assert made_up(healed(cluster)) == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_after_a_long_power_cut_the_station_with_pending_rounds_starts_the_gateway(tmp_path, seed):
+    with wired(tmp_path, 1, ROUND_S, seed) as cluster:
+        cut_off(cluster)
+        cluster.stop(0)
+        cluster.run(35)
+        cluster.reach[0] = EVERY
+        cluster.start(0)
+        cluster.run(35)
+        judged = [cluster.moments(each) for _, each in cluster.judged]
+        saved = [*map(cluster.moments, healed(cluster))]
+        assert all(each in saved for each in judged)
