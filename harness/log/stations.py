@@ -111,7 +111,8 @@ class Stations:
         """A refusal that withholds a verdict may be saved as either, but never as both in one."""
         self._decided.add(msgspec.structs.replace(decision, withheld=None).encode())
         if decision.withheld:
-            self._decided.add(decision.withheld.body)
+            held = Decision.decode(decision.withheld.body)
+            self._decided.add(msgspec.structs.replace(held, time_ms=None).encode())
         self.machines[name].replica_node.decide(decision)
 
     def submit(self, name, note_id, body=b"note"):

@@ -8,9 +8,10 @@ from harness.log.outages import Gateway, simulate
 from harness.log.stations import START_TIME, BrokenPromise, Stations
 from harness.log.workload import exact
 from oddspan.cli import store as commands
-from oddspan.log.calendar import Sighting
+from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
 from oddspan.log.election import Election
+from oddspan.log.node import ReplicaNode
 from oddspan.log.patience import GRACE_S, LEAST_WAIT_S
 from tests.log.test_pair import idle, settles, statuses
 from tests.log.test_store import real_stations
@@ -211,12 +212,11 @@ def test_readings_stay_in_order_if_a_restarted_gateway_was_given_numbers_that_we
         judge(stations, "b", number, 600 + 30 * number)
     stations.heal()
     assert settles(stations)
-    times_s = [each.time_ms / 1000 - START_TIME.timestamp() for each in stations.decisions()]
     if saved_meanwhile:
-        assert (times_s, kept(stations, "a")) == ([0, 630, 660, 690], list(range(1, 9)))
+        assert (times_s(stations), kept(stations, "a")) == ([0, 630, 660, 690], list(range(1, 9)))
         assert stations.duty(stations.leader()).next_round == 4
     else:
-        assert (times_s, kept(stations, "b")) == ([30 * number for number in range(9)], [1, 2, 3])
+        assert (times_s(stations), kept(stations, "b")) == ([30 * number for number in range(9)], [1, 2, 3])
 
 
 @pytest.mark.parametrize(("last", "rounds"), [(23, 4), (24, 4), (25, 4), (40, 41)])
@@ -238,6 +238,86 @@ def test_the_log_skips_to_an_absent_station_s_numbers_only_for_a_time_that_the_p
     assert settles(stations)
     assert len(stations.rounds) == max(horizons) == rounds
     assert kept(stations, "a") == list(range(1, last + 1 if rounds == 4 else 23))
+
+
+def with_calendars(make):
+    """`make` takes a station's name."""
+    stations = Stations(
+        replica_node=lambda store, name, *given, **named: ReplicaNode(
+            store, name, *given, calendar=make(name), **named
+        )
+    )
+    assert settles(stations)
+    return stations
+
+
+def times_s(stations):
+    return [each.time_ms / 1000 - START_TIME.timestamp() for each in stations.decisions()]
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize(("holder", "other", "third"), ["abc", "cab"])
+@pytest.mark.parametrize("last", [29, 34])
+def test_no_pending_round_follows_later_readings_that_were_pending_too(restarted, holder, other, third, last):
+    stations = with_calendars(lambda _: Calendar(live=restarted))
+    judge(stations, holder, 0, 0)
+    stations.isolate(holder)
+    stations.run(4)
+    for number in range(1, last + 1):
+        judge(stations, holder, number, 30 * number)
+    for number in range(1, 11):
+        judge(stations, other, number, 600 + 30 * number)
+        if number == 2:
+            stations.kill(third)
+    if restarted:  # It has copied the saved rounds, but has not yet seen the other's pending ones saved.
+        stations.machines[other].disk.full = True
+        stations.cuts = set()
+        assert stations.run_until(lambda: stations.status(holder).late, 5)
+        stations.kill(holder)
+    stations.heal()
+    assert settles(stations)
+    assert times_s(stations) == sorted(times_s(stations))
+    assert times_s(stations)[:11] == [0, *range(630, 901, 30)]
+    assert (len(stations.rounds), times_s(stations)[-1]) == ((11, 900) if last == 29 else (35, 1020))
+
+
+def test_nor_does_one_whose_station_only_refused_the_saved_numbers():
+    stations = with_calendars(lambda _: Calendar(live=True))
+    judge(stations, "a", 0, 0)
+    stations.isolate("a")
+    stations.run(4)
+    for number in range(1, 20):
+        stations.decide("a", refused(number, "unheard"))
+    for number in range(20, 24):
+        judge(stations, "a", number, 30 * number)
+    for number in range(1, 4):
+        judge(stations, "b", number, 600 + 30 * number)
+    stations.heal()
+    assert settles(stations)
+    assert (times_s(stations), kept(stations, "a")) == ([0, 630, 660, 690], [20, 21, 22, 23])
+
+
+@pytest.mark.parametrize("pair_has_the_readings", [True, False])
+@pytest.mark.parametrize("lone", "ac")
+def test_no_verdict_is_late_for_a_time_that_the_readings_give(pair_has_the_readings, lone):
+    """The pair dates them an hour later, by a revised time zone or by its clocks."""
+
+    def calendar(name):
+        first_ms = round(1000 * (START_TIME.timestamp() - 3600 * (name == lone)))
+        dated = name == lone or pair_has_the_readings
+        return Calendar(30_000, lambda number: first_ms + 30_000 * number if dated else None)
+
+    stations = with_calendars(calendar)
+    stations.isolate(lone)
+    stations.run(4)
+    for number in range(3):
+        judge(stations, "b", number, 30 * number)
+        stations.decide(lone, refused(number, "unheard"))
+    for number in range(3, 9):
+        judge(stations, lone, number, 30 * number)
+    stations.heal()
+    assert settles(stations)
+    assert (statuses(stations), kept(stations, lone)) == (["complete"] * 9, [])
 
 
 def test_a_station_that_returns_ahead_campaigns_without_ordering_its_old_numbers():

@@ -1,5 +1,7 @@
 """Which gateways count for a station, and when it refuses a round that it did not hear."""
 
+from datetime import UTC, datetime
+
 import pytest
 from msgspec import structs
 
@@ -8,11 +10,12 @@ from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
-from oddspan.log.decision import LACKS_REVISION
+from oddspan.log.decision import LACKS_REVISION, Decision
 from oddspan.log.revisions import notes_of
 from oddspan.net.config import Cluster, Station
 from oddspan.net.revisions import lent
 from oddspan.site.history import History
+from oddspan.site.load import load_site
 from oddspan.station.pacing import gateway_desk
 from oddspan.station.setup import settings_for
 from tests.station.test_clocks import report
@@ -60,15 +63,18 @@ def test_a_station_that_lacks_a_gateway_s_revision_leaves_it_to_the_others(histo
 
 
 def borrowing(history):
-    """A lone station that has revision 1 from its gateway alone, that one's stamp, and the last reply."""
-    desk, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
+    """A lone station that has all later revisions from its gateway alone, that one's stamp, and the last reply."""
+    desk, stamp = (
+        wired(history.first(1), term=2),
+        {"revision": history.site.revision, "digest": history.digests[-1]},
+    )
     reply, _ = report(desk, 0, 0, 0, **stamp)
     reply, _ = report(desk, 0, 1, 100, revisions=lent(history, reply), **stamp)
     return desk, stamp, reply
 
 
-def judged_alone(history):
-    desk, stamp, _ = borrowing(history)
+def judged_alone(history, borrowed=None):
+    desk, stamp, _ = borrowed or borrowing(history)
     plan = settings_for(history.site, "detector").first_plan
     query, sensors = Query.decode(plan), range(history.site.sensors)
     summary = encode_summary(query, summarize(query, [(each, 0, 5) for each in sensors]), wired=True)
@@ -89,6 +95,27 @@ def saved_by_a_log_with(history, decision):
 def test_a_lone_station_judges_under_a_revision_that_only_its_gateway_has(history):
     saved = saved_by_a_log_with(history, judged_alone(history))
     assert (saved.revision, saved.status, saved.covered, saved.withheld) == (1, "complete", 8, None)
+
+
+def revised(history, folder, toml):
+    edited = edit_site(history.sites[0].folder, folder, toml=toml)
+    return history.then(history.draft(history.site.files.replacing({"site.toml": edited / "site.toml"})))
+
+
+def test_after_a_restart_it_still_knows_the_first_of_two_borrowed_revisions(history, tmp_path):
+    before, later = judged_alone(history), revised(history, tmp_path / "other", {"k = 3": "k = 2"})
+    desk, *_ = borrowed = borrowing(later)
+    assert judged_alone(later, borrowed).withheld.seal != before.withheld.seal
+    assert desk.borrowed[before.withheld.seal].has(1, history.digests[1])
+
+
+def test_it_dates_a_verdict_by_the_borrowed_revision(tmp_path):
+    site = random_site(tmp_path / "site", "star", 8)
+    with (site.folder / "site.toml").open("a") as file:
+        file.write("\n[readings]\nstart_time = 2026-03-02T12:00:00Z\n")
+    history = revised(History.begin(load_site(site.folder)), tmp_path / "other", {"T12:": "T11:"})
+    verdict = Decision.decode(judged_alone(history).withheld.body)
+    assert verdict.time_ms == 1000 * datetime(2026, 3, 2, 11, tzinfo=UTC).timestamp()
 
 
 @known_issue("it cannot know that no restore has lost the revision, so it withholds the verdict")

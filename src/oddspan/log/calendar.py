@@ -39,15 +39,25 @@ class Sighting(NamedTuple):
         return None if time_ms is None else cls(round, time_ms)
 
 
+def readings_ms(site: Site, number: int) -> int | None:
+    time = site.time_of(number)
+    return None if time is None else round(time.timestamp() * 1000)
+
+
 def _middle(seen: list[int]) -> tuple[int, int]:
     return seen[(len(seen) - 1) // 2], seen[len(seen) // 2]
 
 
 class Calendar:
     def __init__(
-        self, round_ms: int = 30_000, readings_ms: Callable[[int], int | None] = lambda round: None
+        self,
+        round_ms: int = 30_000,
+        readings_ms: Callable[[int], int | None] = lambda round: None,
+        live: bool = False,
     ) -> None:
         self.round_ms = round_ms
+        self.live = live
+        """The readings are of the moment, so no round can have been played ahead of its time."""
         self._readings_ms = readings_ms
         self._sightings: dict[int, dict[str, int]] = defaultdict(dict)
         self._decided = Sighting(-1, 0)
@@ -57,14 +67,15 @@ class Calendar:
         """How far ahead each witness's clock is, if the others have outvoted it. Any thread may read it."""
 
     @classmethod
-    def of(cls, site: Site, revised: Callable[[], Site] | None = None) -> Self:
+    def of(cls, site: Site, revised: Callable[[], Site] | None = None, live: bool = False) -> Self:
         """`revised` gives the site by its log, whose rounds an edited folder may not have."""
+        round_ms = round(site.round_seconds * 1000)
+        return cls(round_ms, lambda number: readings_ms(revised() if revised else site, number), live)
 
-        def readings_ms(number: int) -> int | None:
-            time = (revised() if revised else site).time_of(number)
-            return None if time is None else round(time.timestamp() * 1000)
-
-        return cls(round(site.round_seconds * 1000), readings_ms)
+    @property
+    def clocked(self) -> bool:
+        """Otherwise a round's time follows from its number, and cannot show that two clocks gave that."""
+        return self._readings_ms(self.saved.round if self.saved else 0) is None
 
     def sight(self, witness: str, sighting: Sighting) -> None:
         seen = self._sightings[sighting.round]
@@ -145,11 +156,19 @@ class Calendar:
 
     def outruns(self, last: Sighting) -> bool:
         """Whether the last pending round is ahead of the log in its number, but hardly in its time."""
-        return self.saved is not None and (last.time_ms < self.saved.time_ms or self.skips(last))
+        return self.skips(last) or (
+            self.clocked and self.saved is not None and last.time_ms < self.saved.time_ms
+        )
+
+    def overtook(self, pending: Sighting) -> bool:
+        """Whether a round that is not saved began before the last that is, by more than clocks differ."""
+        if (saved := self.saved) is None or not self.clocked:
+            return False
+        return pending.time_ms < min(saved.time_ms, self._after(saved, pending.round) - AGREEMENT_MS)
 
     def skips(self, seen: Sighting) -> bool:
         """Whether a round began just after the log's last, under a later number. Any thread may ask."""
-        if (saved := self.saved) is None or self._readings_ms(seen.round) is not None:
+        if (saved := self.saved) is None or not self.clocked:
             return False
         soon = 0 <= seen.time_ms - saved.time_ms <= LAG_ROUNDS * self.round_ms + AGREEMENT_MS
         return soon and self._after(saved, seen.round - 1) > seen.time_ms + AGREEMENT_MS

@@ -9,7 +9,8 @@ verdict stands for that verdict if the log has its revisions.
 A draft is *late* if its round was saved from a worse record, or from later readings: a gateway that restarts
 while the holder is away is given numbers that are taken. The holder's further drafts from before those
 readings are late too, so that rounds stay in order. So are the rest if they end about where the log does, as
-it would skip to their numbers for no new time. Late drafts are kept apart, and never deleted.
+it would skip to their numbers for no new time. Late drafts are kept apart, and never deleted. A time that the
+readings give makes no draft late, as their numbers are never given twice.
 
 Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
 of a note until it is saved.
@@ -71,12 +72,17 @@ def _renumbered(draft: Draft, other: bytes) -> bool:
     return other_ms is not None and _precedes(draft.body, other_ms - AGREEMENT_MS)
 
 
-def _outdoes(draft: Draft, saved: bytes) -> bool:
+def _dated_after(number: int, drafts: Iterable[Draft]) -> Sighting | None:
+    sightings = (Sighting.of(each.round, time_of(each.body)) for each in drafts if each.round > number)
+    return next(filter(None, sightings), None)
+
+
+def _outdoes(draft: Draft, saved: bytes, clocked: bool) -> bool:
     """Whether the draft says anything that the saved record of its round does not."""
     if draft.merit[0] == _GRADES["refused"] or dated(draft.body, time_of(saved)) == saved:
         return False
     apart = _renumbered(draft, saved) or _renumbered(structs.replace(draft, body=saved), draft.body)
-    return apart or draft.merit > _merit(Decision.decode(saved, explained=False))
+    return (clocked and apart) or draft.merit > _merit(Decision.decode(saved, explained=False))
 
 
 class Intake:
@@ -96,13 +102,19 @@ class Intake:
         """The rounds whose stored drafts no longer count."""
         self._dated: Sighting | None = None
         self.pending_end = 0
-        self.pending_ms: int | None = None
-        """The time of the last draft."""
+        self._last_ms: int | None = None
+        self._parted_end = 0
+        """The drafts before this round are known to go by another clock than the log."""
         self._find_end(store.pending_end())
+
+    @property
+    def pending_ms(self) -> int | None:
+        """The time of the last draft, if that is by the clocks."""
+        return self._last_ms if self._last_ms is not None and self._calendar.clocked else None
 
     def _find_end(self, end: int) -> None:
         self.pending_end = end
-        self.pending_ms = next((time_of(draft.body) for draft in self._drafts(max(end - 1, 0), end)), None)
+        self._last_ms = next((time_of(draft.body) for draft in self._drafts(max(end - 1, 0), end)), None)
 
     def _drafts(self, first: int, end: int) -> Iterator[Draft]:
         """In order, stored or not."""
@@ -119,17 +131,17 @@ class Intake:
 
     def add_draft(self, draft: Draft) -> None:
         held = next(self._drafts(draft.round, draft.round + 1), None)
-        if held and _renumbered(held, draft.body):
+        if held and _renumbered(held, draft.body) and self._calendar.clocked:
             self._set_aside(draft if held.merit >= draft.merit else held)
         if held is None or held.merit < draft.merit:
             self._unstored[draft.round] = draft
             if draft.round + 1 >= self.pending_end:
-                self.pending_end, self.pending_ms = draft.round + 1, time_of(draft.body)
+                self.pending_end, self._last_ms = draft.round + 1, time_of(draft.body)
 
     def add_belated(self, draft: Draft, saved: Iterable[LogRecord]) -> None:
         """For a round that is saved already, with its record if that can be read."""
         draft = self._opened(draft)
-        if all(_outdoes(draft, record.body) for record in saved):
+        if all(_outdoes(draft, record.body, self._calendar.clocked) for record in saved):
             self._set_aside(draft)
 
     def add_late(self, draft: Draft) -> None:
@@ -177,25 +189,34 @@ class Intake:
                 self.revision = revision_of(record.body)
         if not entries:
             return False
-        renumbered, end = False, max(entries) + 1
+        renumbered, continued, end = False, False, max(entries) + 1
         for draft in list(self._drafts(min(entries), end)):
             self.add_belated(draft, [entries[draft.round]])
             self._unstored.pop(draft.round, None)
             renumbered |= _renumbered(draft, entries[draft.round].body)
+            continued = draft.round + 1 == end and time_of(draft.body) is not None
+        renumbered &= self._calendar.clocked
+        # It need not hold the saved numbers. But after a fast play, time goes back though no clock is another.
+        if not (renumbered or continued) and (self._calendar.live or end < self._parted_end):
+            renumbered = (after := self._first_dated(end - 1)) is not None and self._calendar.overtook(after)
         if renumbered:
             self._drop_earlier(end)
         return renumbered and self.pending_end == end
 
     def _drop_earlier(self, first: int) -> None:
         end, needless = first, self._outruns(self.pending_end, self.pending_ms)
-        for draft in list(self._drafts(first, self.pending_end)):
-            if needless or _precedes(draft.body, self._saved_ms):
+        drafts = list(self._drafts(first, self.pending_end))
+        last = max((draft.round for draft in drafts if _precedes(draft.body, self._saved_ms)), default=-1)
+        for draft in drafts:
+            unheard = draft.round < last and draft.merit[0] == _GRADES["refused"]
+            if needless or unheard or _precedes(draft.body, self._saved_ms):
                 self.add_late(draft)
                 self._stale.add(draft.round)
                 self._unstored.pop(draft.round, None)
             else:
                 end = draft.round + 1
         self._find_end(end)
+        self._parted_end, self._dated = end, None
 
     def _outruns(self, frontier: int, time_ms: int | None) -> bool:
         return time_ms is not None and self._calendar.outruns(Sighting(frontier - 1, time_ms))
@@ -227,7 +248,8 @@ class Intake:
     def offer(self, first: int) -> Offer:
         drafts = tuple(bounded(self._drafts(first, first + BATCH_ROUNDS)))
         full = sum(len(draft.body) for draft in drafts) >= MESSAGE_BYTES
-        return Offer(first, drafts[-1].round + 1 if full else first + BATCH_ROUNDS, drafts)
+        end = drafts[-1].round + 1 if full else first + BATCH_ROUNDS
+        return Offer(first, end, drafts, self._calendar.clocked)
 
     def choose(
         self, tip: Tip, present: Iterable[Standing], patience: Patience, start_ms: int
@@ -259,20 +281,15 @@ class Intake:
 
     def _next_dated(self, number: int, chosen: list[Draft]) -> Sighting | None:
         """The first round after this one that has a time, or is known to have begun."""
+        return _dated_after(number, chosen) or self._first_dated(number) or self._calendar.next_seen(number)
 
-        def first_of(drafts: Iterable[Draft]) -> Sighting | None:
-            sightings = (
-                Sighting.of(each.round, time_of(each.body)) for each in drafts if each.round > number
-            )
-            return next(filter(None, sightings), None)
-
-        if within := first_of(chosen):
-            return within
+    def _first_dated(self, number: int) -> Sighting | None:
+        """Among its own drafts after this round."""
         # A backlog is searched once, and not at all where rounds have no times.
         if self._dated is None or self._dated.round <= number:
             beyond = () if self.pending_ms is None else self._drafts(number + 1, self.pending_end)
-            self._dated = first_of(beyond)
-        return self._dated or self._calendar.next_seen(number)
+            self._dated = _dated_after(number, beyond)
+        return self._dated
 
     def _best_drafts(self, first: int, horizon: int, holders: list[Standing]) -> Iterator[Draft]:
         offers = [self.offer(first)]
@@ -281,8 +298,9 @@ class Intake:
                 return
             offers.append(holder.offer)
         held = [{draft.round: self._opened(draft) for draft in offer.drafts} for offer in offers]
+        clocked = {index for index, offer in enumerate(offers) if offer.clocked and offers[0].clocked}
         # The holders that have yet to see the record before, and give up what is older.
-        unaware = {index for index, holder in enumerate(holders, 1) if holder.saved < first}
+        unaware = clocked & {index for index, holder in enumerate(holders, 1) if holder.saved < first}
         revision, last_ms = self.revision, self._saved_ms
         for number in range(first, min(horizon, *(offer.end for offer in offers))):
             offered = {index: drafts[number] for index, drafts in enumerate(held) if number in drafts}
@@ -294,6 +312,15 @@ class Intake:
             ]
             best = max(fit, key=lambda draft: (draft.merit, -(time_of(draft.body) or 0)), default=None)
             best = best or Draft(number, (0, 0), self._refusal(number, revision))
-            unaware.update(index for index, draft in offered.items() if _renumbered(draft, best.body))
+            if number > first and best.merit[0] == _GRADES["refused"] and last_ms is not None:
+                coming = (_dated_after(number - 1, offers[index].drafts) for index in unaware)
+                if any(each and each.time_ms < last_ms for each in coming):
+                    return  # Once it has seen the batch so far, it may give up all its further numbers.
+            if time_of(best.body) is not None:
+                unaware = clocked - {
+                    index
+                    for index, draft in offered.items()
+                    if time_of(draft.body) is not None and not _renumbered(draft, best.body)
+                }
             revision, last_ms = revision_of(best.body), time_of(best.body) or last_ms
             yield best

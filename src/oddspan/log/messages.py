@@ -35,6 +35,8 @@ class Offer(Struct, frozen=True, array_like=True):
     first: Count
     end: Count
     drafts: tuple[Draft, ...]
+    clocked: bool = True
+    """Their times are by the clocks. The readings' own say nothing of which came first."""
 
 
 class Standing(Struct, frozen=True, array_like=True):
@@ -81,7 +83,7 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     poll_echo: tuple[int, Count] | None = None
     """The start and the `poll` of the last beat that it heard from the receiver."""
     frontier_ms: Milliseconds | None = None
-    """The time of its last pending round."""
+    """The time of its last pending round, if that is by the clocks."""
     third: Standing | None = None
     """That of the station which neither sends nor gets this, passed on in case those two have no link."""
     disks: Disks = Disks()

@@ -15,7 +15,8 @@ from msgspec import structs
 
 from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
-from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused
+from oddspan.log.calendar import readings_ms
+from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, dated, refused
 from oddspan.log.revisions import notes_of, seal_of
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster
@@ -286,14 +287,19 @@ class ClockDesk(Desk[Report, Reply]):
             return decision
         key = self._logged.digests[-1] + self._history.digests[revision]
         if self._seal[0] != key:
-            borrowed = self._history.revisions[site.revision + 1 : revision + 1]
-            self._seal = key, seal_of(notes_of(each)[-1][1] for each in borrowed)
-            self.borrowed[self._seal[1]] = self._history
+            notes = [
+                notes_of(each)[-1][1] for each in self._history.revisions[site.revision + 1 : revision + 1]
+            ]
+            # Before its start, this station may have judged under any of them.
+            for count in range(1, len(notes) + 1):
+                self._seal = key, seal_of(notes[:count])
+                self.borrowed[self._seal[1]] = self._history
+        body = dated(decision.encode(), readings_ms(self._history.site, decision.round))
         return structs.replace(
             refused(decision.round, LACKS_REVISION, 0, len(site.channels), decision.decided_slot),
             unreached=site.roster,
             revision=site.revision,
-            withheld=Withheld(self._seal[1], decision.encode()),
+            withheld=Withheld(self._seal[1], body),
         )
 
     def lead(self, term: int | None, next_round: int) -> None:
