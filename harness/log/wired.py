@@ -54,9 +54,10 @@ class Wired:
     def start(self, row):
         """As after a reboot."""
         self.stop(row)
-        with patch.object(gateway, "load_cluster", lambda _: self.cluster):
-            with patch.object(gateway, "load_site", lambda *_, **__: self.site):
-                self.ports[row] = port = _Port("", row)
+        with patch.multiple(
+            gateway, load_cluster=lambda _: self.cluster, load_site=lambda *_, **__: self.site
+        ):
+            self.ports[row] = port = _Port("", row)
         port._uplink = SimpleNamespace(send=partial(self._send, row))
         self._programs[row], self._beat_s[row] = self._program(port), self.stations.now_s
         self._programs[row].send(None)

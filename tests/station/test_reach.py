@@ -63,7 +63,7 @@ def test_a_station_that_lacks_a_gateway_s_revision_leaves_it_to_the_others(histo
 
 
 def borrowing(history):
-    """A lone station that has all later revisions from its gateway alone, that one's stamp, and the last reply."""
+    """A lone station that has its revisions from its gateway alone, that one's stamp, and the last reply."""
     desk, stamp = (
         wired(history.first(1), term=2),
         {"revision": history.site.revision, "digest": history.digests[-1]},

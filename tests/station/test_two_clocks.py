@@ -1,5 +1,7 @@
 """Real gateways, after a partition has given the same numbers to different moments."""
 
+from itertools import pairwise
+
 import pytest
 
 from harness.known import known_issue
@@ -41,7 +43,7 @@ def healed(cluster):
 
 def made_up(log):
     """The rounds that are dated too close to the one before to have taken place."""
-    pairs = zip(log, log[1:], strict=False)
+    pairs = pairwise(log)
     return [each.round for last, each in pairs if not each.covered and each.time_ms - last.time_ms < 1500]
 
 

@@ -196,7 +196,7 @@ class Intake:
             renumbered |= _renumbered(draft, entries[draft.round].body)
             continued = draft.round + 1 == end and time_of(draft.body) is not None
         renumbered &= self._calendar.clocked
-        # It need not hold the saved numbers. But after a fast play, time goes back though no clock is another.
+        # It need not hold the saved numbers. But after a fast play, time goes back on one clock.
         if not (renumbered or continued) and (self._calendar.live or end < self._parted_end):
             renumbered = (after := self._first_dated(end - 1)) is not None and self._calendar.overtook(after)
         if renumbered:
