@@ -3,7 +3,9 @@
 import logging
 
 import pytest
+from msgspec import structs
 
+from harness.known import known_issue
 from harness.log.outages import Gateway, simulate
 from harness.log.stations import START_TIME, BrokenPromise, Stations
 from harness.log.workload import exact
@@ -318,6 +320,29 @@ def test_no_verdict_is_late_for_a_time_that_the_readings_give(pair_has_the_readi
     stations.heal()
     assert settles(stations)
     assert (statuses(stations), kept(stations, lone)) == (["complete"] * 9, [])
+
+
+def judged_without_a_revision():
+    """The pair has saved round 0 under revision 1, of which neither c nor its gateway has heard."""
+    stations = idle()
+    stations.isolate("c")
+    stations.run(4)
+    stations.decide("a", structs.replace(exact(0), revision=1))
+    stations.run(1)
+    stations.decide("c", exact(1))
+    stations.heal()
+    assert settles(stations)
+    return stations
+
+
+def test_a_verdict_under_a_revision_that_the_log_has_left_is_kept_apart():
+    stations = judged_without_a_revision()
+    assert ([each.revision for each in stations.decisions()], kept(stations, "c")) == ([1, 1], [1])
+
+
+@known_issue("revisions never go back, and the readings cannot be judged again")
+def test_it_is_saved_as_nothing_worse():
+    assert statuses(judged_without_a_revision()) == ["complete"] * 2
 
 
 def test_a_station_that_returns_ahead_campaigns_without_ordering_its_old_numbers():

@@ -16,6 +16,7 @@ from oddspan.net.config import Cluster, Station
 from oddspan.net.revisions import lent
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
 from oddspan.station.setup import settings_for
 from tests.station.test_clocks import report
@@ -60,6 +61,22 @@ def test_a_station_that_lacks_a_gateway_s_revision_leaves_it_to_the_others(histo
     desk = wired(history.first(1), term)
     assert (report(desk, 0, 0, 0)[0].term, desk.gateways_up) == (term, 1)
     assert (report(desk, 0, 1, 100, revision=1)[0].term, desk.gateways_up) == (claimed, 0)
+
+
+@pytest.mark.parametrize("clock_first", [False, True])
+def test_no_revision_stays_due_in_a_round_whose_number_was_given_up(history, clock_first):
+    desk = wired(history.first(1), term=0)
+    desk.lead(0, 80)
+    report(desk, 0, 0, 80 * ROUND)
+    if clock_first:  # The gateway is back on the log's clock before this station hears of the log.
+        report(desk, 0, 1, 20 * ROUND)
+    desk.follow(history, 1)
+    desk.era = Era(saved=20)
+    desk.lead(None, 0)
+    desk.give_up(79)
+    desk.peer_down(0)
+    (notice,) = report(desk, 0, 2, 0, running=False)[0].revisions
+    assert notice.due <= 20
 
 
 def borrowing(history):

@@ -254,10 +254,17 @@ class ClockDesk(Desk[Report, Reply]):
         self._logged, self._judged = history, judged
         self._loan.follow(history)
         self._judge_by(self._loan.history)
-        self._dispatch.follow(
-            history, self._latest // self._round_slots + LEAD_ROUNDS if self._running else 0
-        )
+        self._announce()
+
+    def _announce(self) -> None:
+        earliest = self._latest // self._round_slots + LEAD_ROUNDS if self._running else 0
+        self._dispatch.follow(self._logged, earliest)
         self._due.update(self._running, self._ready)
+
+    def _announce_afresh(self) -> None:
+        """The rounds in which revisions were due have been counted by another clock."""
+        self._dispatch = Dispatch(self._logged.first(self._judged + 1))
+        self._announce()
 
     def _replies(self, words: Words, common: Reply) -> list[tuple[int, Reply]]:
         replies = super()._replies(words, common)
@@ -320,6 +327,7 @@ class ClockDesk(Desk[Report, Reply]):
         present = self._clock // self._round_slots
         if present >= round and not (self._rewound and present <= self.era.saved):
             self._drop_clock()
+        self._announce_afresh()
 
     def _drop_clock(self) -> None:
         """With the peers that are on it."""
@@ -391,6 +399,7 @@ class ClockDesk(Desk[Report, Reply]):
         started_here = self._start is not None and report.slot >= self._start
         if not started_here and self._recounts(peer, report, now_s):
             self._rewind(report.slot)
+            self._announce_afresh()
         told = self._of_the_moment(report, now_s)
         if not self._running and self._start is None:
             self._gathering = _Gathering(set(self._peer_of), now_s + self._gather_s)
