@@ -11,10 +11,14 @@ for good. Also, events can get other numbers and alarms other ids once a record 
 checks them against the digest that it kept, and starts afresh. The stations differ until that is done. Letting the
 placeholder win was rejected, as it throws away the only copy.
 
-**Open.** The numbers and ids change if the lost round counted towards an alarm's delay, or the lost note made an event.
+**Open, and beyond the fault bound.** A record is given up only if every copy of it is damaged, and the bound allows one station to lose data.
+Within it, the record is copied back and nothing changes.
+
+The numbers and ids change if the lost round counted towards an alarm's delay, or the lost note made an event.
 The log cannot prevent that: two logs that differ only in the lost record give different events, and are the same log
 afterwards but for digests, from which no record can be read back. Guessing the round from its neighbours would mend some cases, and make up evidence in others. A survivor's
-`derived.sqlite` may still know the old numbers, but they would have to be saved in the log. That was not built.
+`derived.sqlite` may still know the old numbers, but it may be on a lost disk too, and each upgrade works it out anew. So
+they would have to be saved in the log, as a note for each round with an event. That is a new stored form, and was not built.
 Actions follow their alarm to its new id, if it has risen by then. Works are numbered in order too, so if a lost note planned some, a later
 end of works can name the wrong ones.
 
