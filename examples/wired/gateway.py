@@ -13,27 +13,37 @@ import select
 import sys
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
 
 from oddspan import UserError
 from oddspan.gateway import Ask, Port
 
+LOOK_SECONDS = 0.01
 
-def timed_lines() -> Iterator[tuple[float, str]]:
-    """Each line, with a time before which it had not come. After a pause, that is long before it is read."""
-    rest, emptied_s, chunk = b"", time.monotonic(), None
+
+def timed_lines(round_seconds: float) -> Iterator[tuple[float, str]]:
+    """Each line, with a time before which it had not come.
+
+    After a pause or at the start, lines of any age can wait behind the pipe. So a line is as old as the
+    earliest of the last few looks that found nothing, which take a twentieth of a round.
+    """
+    empty_s = deque([-math.inf], maxlen=math.ceil(round_seconds / 20 / LOOK_SECONDS))
+    rest, chunk = b"", None
     while chunk != b"":
         now_s = time.monotonic()
-        if select.select([0], [], [], 0.05)[0]:
-            chunk = os.read(0, 1 << 20)  # all that a pipe holds
+        if select.select([0], [], [], 0)[0]:
+            chunk = os.read(0, 1 << 20)
             *lines, rest = re.split(rb"[\r\n]", rest + (chunk or b"\n"))
-            yield from ((emptied_s, line.decode("utf-8-sig", "replace")) for line in lines if line.strip())
-        emptied_s = now_s
+            yield from ((empty_s[0], line.decode("utf-8-sig", "replace")) for line in lines if line.strip())
+        else:
+            empty_s.append(now_s)
+            time.sleep(LOOK_SECONDS)
 
 
 def read_input(port: Port, arrived: dict[str, tuple[float, float]]) -> None:
-    for time_s, line in timed_lines():
+    for time_s, line in timed_lines(port.site.round_seconds):
         try:
             name, value = (cell.strip() for cell in next(csv.reader([line])))
             if name not in port.sensors:

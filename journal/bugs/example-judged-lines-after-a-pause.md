@@ -8,6 +8,6 @@ as `complete` from lines four or five rounds old.
 **Cause.** A line was dated when it was read, so what had waited in the pipe passed for fresh.
 
 **Fix and cost.** A line is dated by the last look at the input before it came. The example looks 20 times a second, and is 14 lines longer.
-It cannot date a line that the logger itself held back, as behind a full pipe.
+It missed [lines behind a full pipe](example-judged-a-backlog.md).
 
 **Test.** `test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one`. No attempt failed.

@@ -267,22 +267,54 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch):
     assert told == [{"H2": 2.0}]
 
 
-def test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one():
+def start_reader():
+    """The example's reader. It prints the sensor and the date of each line."""
     script = (
-        "import runpy, sys; arrived = {}\n"
-        "read_input = runpy.run_path(sys.argv[1])['read_input']\n"
-        "class Port:\n"
-        "    @property\n"
-        "    def sensors(self): print(flush=True); return {'H1', 'H2'}\n"
-        "read_input(Port(), arrived); print(arrived['H2'][0])"
+        "import runpy, sys\n"
+        "for time_s, line in runpy.run_path(sys.argv[1])['timed_lines'](30):\n"
+        "    print(line.split(',')[0], time_s, flush=True)"
     )
     argv = [sys.executable, "-c", script, EXAMPLE / "gateway.py"]
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as reader:
-        reader.stdin.write(b"H1,1\n")
-        reader.stdout.readline()
+    return subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+
+def date_of(reader, sensor):
+    return next(float(time_s) for name, time_s in map(bytes.split, reader.stdout) if name == sensor)
+
+
+def write(reader, lines):
+    reader.stdin.write(lines)
+    reader.stdin.flush()
+
+
+def await_fresh_dates(reader):
+    began_s = time.monotonic()
+
+    def fresh():
+        write(reader, b"H1,1\n")
+        return date_of(reader, b"H1") > began_s
+
+    until(fresh)
+
+
+@pytest.mark.parametrize("ahead", [0, 300], ids=["in the pipe", "behind a full pipe"])
+def test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one(ahead):
+    with start_reader() as reader:
+        await_fresh_dates(reader)
         reader.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, reader.pid, os.WSTOPPED)
-        reader.stdin.write(b"H2,2\n")
+        lines = (b"H1," + b"1" * 1000 + b"\n") * ahead + b"H2,2\n"
+        logger = threading.Thread(target=write, args=(reader, lines))
+        logger.start()
         written_s = time.monotonic()
         reader.send_signal(signal.SIGCONT)
-        assert float(reader.communicate(timeout=60)[0]) <= written_s
+        assert date_of(reader, b"H2") <= written_s
+        logger.join()
+        await_fresh_dates(reader)
+
+
+def test_nor_is_one_that_waited_for_the_gateway_to_start():
+    with start_reader() as reader:
+        write(reader, b"H2,2\n")
+        written_s = time.monotonic()
+        assert date_of(reader, b"H2") <= written_s
