@@ -14,6 +14,7 @@ from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from tests.upgrade.archives import unpack
 from tests.web.test_report_truth import words
 
 DAY = datetime(2027, 3, 1, tzinfo=UTC)
@@ -242,6 +243,13 @@ def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to,
         rounds = up_to(records[-1])
     assert [*map(date_of, rounds)] == records and judged(site, rounds)[-1] == records[-1]
     assert processes.log.read_text().count("the readings end before the log") == 1
+
+
+def test_the_first_start_on_a_log_without_revisions_says_what_it_passes_over(tmp_path, processes):
+    site = load_site(unpack("06183f1.tar.xz", tmp_path) / "site")
+    download(site, times(DAY, 50))
+    processes.up(site, tmp_path / "data", "--speed", 60)
+    assert "first 40 records are passed over" in processes.log.read_text()
 
 
 @known_issue("only `up` works out `first_round`")

@@ -24,7 +24,7 @@ class Life:
         self.names = list(random_site(folder, "star", SENSORS).names[:SENSORS])
         self.toml = (folder / "site.toml").read_text()
         self.download, self.count, self.start, self.missing = 0, 6, DAY, False
-        self.blank, self.skipped = False, 0
+        self.blank, self.skipped, self.ranked = False, 0, True
         self.bodies, self.played, self.revisions, self.kept = [], [], [], 0
 
     def head(self):
@@ -40,7 +40,8 @@ class Life:
             first, rest = 0 if self.stuck else rng.randrange(1, 5000), [rng.randrange(50)] * (SENSORS - 2)
             values = [first, 9999 if record == 1 else 0, *rest] if record else [0] * SENSORS
             values[:2] = ["", ""] if self.blank and row > 1 else values[:2]
-            lines.append(",".join(map(str, [row if self.kind == "round" else 30 * row, *values])))
+            stamps = {"round": row, "time (s)": 30 * row, "time": DAY + timedelta(seconds=30 * record)}
+            lines.append(",".join(map(str, [stamps[self.kind], *values])))
         (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
         stated = [f'start_time = "{self.start}"'] * bool(self.start) + ["missing = [9999]"] * self.missing
         (self.folder / "site.toml").write_text("\n".join([self.toml, "[readings]", *stated]))
@@ -69,7 +70,8 @@ class Life:
             time = site.start and not by_clock and site.time_of(number)
             time_ms = round(1000 * (time or DAY.replace(year=2030, second=7)).timestamp())
             top = [Outlier(n, int(value), 1, True) for n, value in enumerate(readings(number)) if value >= 0]
-            channels = [ChannelVerdict(False, [], top[:1] if self.stuck else top)]
+            top = top[:1] if self.stuck else top
+            channels = [ChannelVerdict(False, [], top) if self.ranked else ChannelVerdict(False, top, [])]
             more = {"time_ms": time_ms, "revision": site.revision}
             self.bodies.append(Decision(number, "complete", None, 1, 2, [], [], channels, **more).encode())
             self.played.append((self.download, number - self.kept))
@@ -176,3 +178,24 @@ def test_a_stale_folder_does_not_take_back_a_revised_start_time(tmp_path, file):
     likeness = compare(history, life, 0)
     assert likeness.ends_otherwise == (file != "appended") and history.start_differs()
     assert not outlived(history, life.bodies[-1], likeness)
+
+
+def test_a_setting_that_dates_nothing_plays_no_record_again(tmp_path):
+    """Though the log holds nothing to know the file by."""
+    life = Life(tmp_path, "time", stuck=True)
+    life.start = None
+    life.up()
+    life.skipped = 6
+    life.up()
+    life.skipped, life.count, life.missing = 0, 15, True
+    assert "first 12 records are passed over" in life.up()[0]
+    assert life.judged() == [*range(6), *range(6), 12, 13, 14]
+
+
+def test_a_site_without_top_knows_its_file_by_the_threshold_outliers(tmp_path):
+    life = Life(tmp_path, "time (s)")
+    life.ranked = False
+    life.up()
+    life.count, life.start = 9, DAY + timedelta(hours=1)
+    life.up()
+    assert life.judged() == list(range(9))

@@ -20,7 +20,10 @@ from oddspan.station.revisions import AT_A_START
 _ROUNDING: Final = timedelta(milliseconds=0.5)
 """A log's times are whole milliseconds."""
 _COMPARED: Final = 16
-"""So many of the last rounds are compared with the file, and as many spread over those before."""
+"""So many of the last rounds are compared with the file, and as many spread over those before.
+
+Without `top`, as many of a channel's threshold outliers are.
+"""
 _OTHER: Final = "the readings file may not be the one that the log has played"
 
 
@@ -59,7 +62,11 @@ def _tops(history: History, reader: Reader, first: int) -> Iterator[_Top]:
         with suppress(StoreError, DecodeError):
             for entry in reader.rounds(number, 1):
                 decision = Decision.decode(entry.body, explained=False)
-                top = [each for channel in decision.channels for each in channel.top]
+                top = [
+                    each
+                    for channel in decision.channels
+                    for each in channel.top or channel.threshold[:_COMPARED]
+                ]
                 if top and decision.revision <= history.site.revision:
                     yield _Top(number, decision.time_ms, history.sites[decision.revision], top)
 
@@ -153,12 +160,13 @@ def place(
 
     last, interval = datetime.fromtimestamp(last_ms / 1000, UTC), timedelta(seconds=site.interval_s)
     had, records = (last + _ROUNDING - site.start) // interval + 1, site.rounds - site.first_round
-    later_by_itself = had <= 0 and now == then and not now.start_time
+    redated = now != then and site.recording.contents(then).start != site.start
+    later_by_itself = had <= 0 and not redated and not now.start_time
     if likeness.same and not later_by_itself:
-        if now != then and had != number + 1 - kept:
+        if redated and had != number + 1 - kept:
             tell("Note: the log holds this file's readings under other times, so it goes on where it stopped")
         return kept
-    if now != then and now.interval_seconds == then.interval_seconds and not likeness.ends_otherwise:
+    if redated and now.interval_seconds == then.interval_seconds and not likeness.ends_otherwise:
         had = min(had, number + 1 - kept)  # It may be the same file, dated anew.
 
     until = f"{last:%F %T} UTC"
@@ -167,7 +175,7 @@ def place(
         return min(kept, number + 1 - records)
     if had <= 0:
         tell(f"Note: the log ends at {until}, so the readings are played from their first record")
-    elif had != number + 1 - kept or now != then:
+    elif had != number + 1 - kept or redated:
         tell(f"Note: the log has the rounds up to {until}, so the first {had:,} records are passed over")
     elif likeness.differs:
         tell(f"Note: {_OTHER}. By their times, the first {had:,} records are passed over. Check `start_time`")

@@ -55,9 +55,8 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             tell(f"The site has been edited. Revision {revision.number} changes:")
             for change in revision.changes:
                 tell(f"  {change}")
-        if history:
-            first = first_round(history, folder, earlier or cluster, tell)
-            cluster = structs.replace(cluster, first_round=first)
+        first = first_round(history or History.begin(site), folder, earlier or cluster, tell)
+        cluster = structs.replace(cluster, first_round=first)
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

@@ -1,0 +1,14 @@
+# A cumulative download was played again after any edit of `[readings]`
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** On a site without `top`, `up` played two downloads, and then a file of both and more, with `missing` added.
+The second download's records were saved twice, and the log's time went back.
+
+**Cause.** Any change of `[readings]` counted as dating the file anew. And a file was compared only with the `top` lists, so this site had nothing to know it by.
+
+**Fix.** A file is dated anew only if the old settings give it another start. A channel without `top` is compared by its first 16 threshold outliers.
+
+**Cost.** After such an edit, `up` reads the file by the old settings too.
+
+**Test.** `test_a_setting_that_dates_nothing_plays_no_record_again` and `test_a_site_without_top_knows_its_file_by_the_threshold_outliers`. No attempt failed.
