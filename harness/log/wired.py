@@ -46,7 +46,9 @@ class Wired:
         """The row, the round and the moment of each reading."""
         self.judged = []
         """The station, and the Decision, of each verdict."""
-        self.ports, self.desks = {}, {}
+        self.errors_s = {}
+        """How far ahead the wall clock of a station, or of a gateway, is."""
+        self.ports, self.desks, self._machine = {}, {}, None
         self._programs, self._beat_s, self._links, self._replies = {}, {}, set(), deque()
         for row in self.reach:
             self.start(row)
@@ -70,6 +72,16 @@ class Wired:
     def run(self, seconds):
         self.stations.run(seconds, self)
 
+    def wall_s(self):
+        """At the machine whose turn it is."""
+        return self.stations.identity.start_s + self.stations.now_s + self.errors_s.get(self._machine, 0)
+
+    @contextmanager
+    def _at(self, machine):
+        before, self._machine = self._machine, machine
+        yield
+        self._machine = before
+
     def moments(self, decision):
         """Of the readings in it, by row."""
         home = {int(self.site.members(row)[0]): row for row in self.reach}
@@ -92,15 +104,18 @@ class Wired:
         while self._replies:
             name, row, port, replies = self._replies.popleft()
             for reply in replies if (row, name) in self._links and self.ports[row] is port else ():
-                port._receive(name, reply)
+                with self._at(row):
+                    port._receive(name, reply)
         for row, port in self.ports.items():
-            if stations.now_s - self._beat_s[row] >= REPORT_S:
-                self._beat_s[row] = stations.now_s
-                port._report([])
-            for _ in range(2):
-                self._programs[row].send(None)
+            with self._at(row):
+                if stations.now_s - self._beat_s[row] >= REPORT_S:
+                    self._beat_s[row] = stations.now_s
+                    port._report([])
+                for _ in range(2):
+                    self._programs[row].send(None)
         for name in stations.running():
-            self._step(name)
+            with self._at(name):
+                self._step(name)
 
     def _step(self, name):
         def send(peer, reply):
@@ -125,7 +140,8 @@ class Wired:
             self._drop(*link)
         for row, name in sorted(links - self._links):
             self._links.add((row, name))
-            self.ports[row]._report(self.ports[row]._told)
+            with self._at(row):
+                self.ports[row]._report(self.ports[row]._told)
 
     def _drop(self, row, name):
         self._links.discard((row, name))
@@ -137,7 +153,8 @@ class Wired:
     def _send(self, row, report):
         for name in self.stations.names:
             if (row, name) in self._links:
-                self.desks[name].handler.message(self.cluster.peer_names[row], report)
+                with self._at(name):
+                    self.desks[name].handler.message(self.cluster.peer_names[row], report)
 
     async def _program(self, port):
         first, *others = (self.site.names[each] for each in self.site.members(port.row))
@@ -158,6 +175,6 @@ def wired(folder, gateways=2, round_seconds=5, seed=0):
     def now_s():
         return cluster.stations.now_s
 
-    clock = SimpleNamespace(monotonic=now_s, time=lambda: cluster.stations.identity.start_s + now_s())
+    clock = SimpleNamespace(monotonic=now_s, time=lambda: cluster.wall_s())
     with patch.object(gateway, "time", clock), patch.multiple(desk_thread, time=clock, wall_s=clock.time):
         yield (cluster := Wired(site, seed))

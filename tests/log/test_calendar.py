@@ -162,6 +162,21 @@ def test_short_rounds_that_come_early_never_turn_time_back(round_ms):
     assert times_ms == sorted(set(times_ms) if round_ms > 1000 else times_ms)
 
 
+@pytest.mark.parametrize(
+    ("own_s", "host_s", "steady_s", "true_s"),
+    [(180, 200, 200, 200), (200, 180, 200, 200), (900, 200, 200, 200), (50, 30, 50, 30)],
+    ids=["slow station", "slow host", "fast station", "paused station"],
+)
+def test_the_monotonic_clock_decides_between_two_that_show_different_gaps(own_s, host_s, steady_s, true_s):
+    calendar = Calendar()
+    for number, (own, host, steady) in enumerate([(0, 0, 0), (own_s, host_s, steady_s)]):
+        calendar.sight("a", Sighting(number, 1000 * own))
+        calendar.sight("a host", Sighting(number, 1000 * host))
+        calendar.keep_step(Sighting(number, 1000 * steady + 777_000))
+        time_ms = calendar.date(number, 0)
+    assert time_ms == 1000 * true_s
+
+
 def test_a_round_that_is_decided_at_once_waits_for_a_third_clock_if_two_disagree():
     stations = settled()
     sight(stations, 0, -3600, a=3600)

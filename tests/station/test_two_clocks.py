@@ -114,3 +114,31 @@ def test_after_a_long_power_cut_the_station_with_pending_rounds_starts_the_gatew
         judged = [cluster.moments(each) for _, each in cluster.judged]
         saved = [*map(cluster.moments, healed(cluster))]
         assert all(each in saved for each in judged)
+
+
+@pytest.mark.parametrize(
+    ("slow", "restarted"),
+    [
+        ("c", False),
+        (0, False),
+        pytest.param("c", True, marks=known_issue("nothing says which of the two clocks is right")),
+    ],
+)
+def test_one_slow_clock_makes_no_verdict_late_after_a_standstill(tmp_path, slow, restarted):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        cluster.run(4 * ROUND_S)
+        cluster.stations.isolate("c")
+        cluster.run(2 * ROUND_S)
+        cluster.stop(0)
+        cluster.errors_s[slow] = -20
+        if restarted:
+            cluster.stations.kill("c")
+            cluster.stations.start("c")
+        cluster.run(40)
+        cluster.start(0)
+        cluster.run(40)
+        cluster.reach[0], before = {"c"}, len(cluster.judged)
+        cluster.run(15 * ROUND_S)
+        judged = [cluster.moments(each) for _, each in cluster.judged[before:]]
+        saved = [*map(cluster.moments, healed(cluster))]
+        assert len(judged) > 10 and all(each in saved for each in judged)

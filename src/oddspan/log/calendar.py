@@ -2,8 +2,8 @@
 
 1. If the readings have times of their own, those count.
 2. In real time, each station and one host note by their own clocks when the round began. The middle one of
-   these *sightings* counts, so one wrong clock is outvoted. Of two in the middle, the one that better
-   continues the log counts.
+   these *sightings* counts, so one wrong clock is outvoted. Of two in the middle, one that continues
+   the log evenly counts, or else the one that has kept step with this station's monotonic clock.
 3. A round that nobody saw begin follows the round before it. So does every round at another speed. If there
    are more such rounds than fit before the next that was seen, they share the time that there was.
 4. Time goes back only if the clocks say that the log is far ahead. Less is made up for by the next rounds.
@@ -61,6 +61,10 @@ class Calendar:
         self._readings_ms = readings_ms
         self._sightings: dict[int, dict[str, int]] = defaultdict(dict)
         self._decided = Sighting(-1, 0)
+        self._steady = Sighting(-1, 0)
+        """When the latest round began, by this station's monotonic clock."""
+        self._lead_ms: int | None = None
+        """Of the true time over that clock, when it was last settled."""
         self.saved: Sighting | None = None
         """The last saved round, if that has a time."""
         self.errors_ms: dict[str, int] = {}
@@ -85,6 +89,14 @@ class Calendar:
             if len(self._sightings) > KEPT_ROUNDS:
                 del self._sightings[min(self._sightings)]
             self.errors_ms = {each: self._error_ms(each) for each in {*seen, *self.errors_ms}}
+
+    def keep_step(self, steady: Sighting) -> None:
+        """Call this often with when the latest round began, by a clock that is never set."""
+        self._steady = steady
+        if len(seen := self._seen(steady.round)) > 1:
+            earlier_ms, later_ms = _middle(seen)
+            if later_ms - earlier_ms <= AGREEMENT_MS and not self.disputed(steady.round):
+                self._lead_ms = earlier_ms - steady.time_ms
 
     def forget(self) -> None:
         """All but the log, whose next rounds will be other moments than those that were seen."""
@@ -122,8 +134,15 @@ class Calendar:
             return None
         known = max(self.saved or Sighting(0, start_ms), self._decided)
         expected_ms = self._after(known, round)
-        # Time can have stood still, but not gone back.
-        seen_ms = min(_middle(seen), key=lambda ms: (ms < expected_ms - AGREEMENT_MS, abs(ms - expected_ms)))
+        likely_ms = expected_ms if self._lead_ms is None else self._after(self._steady, round) + self._lead_ms
+
+        def doubts(ms: int) -> tuple[bool, bool, int]:
+            """Time can have stood still, but not gone back. A pause makes both of a station's clocks late."""
+            return ms < expected_ms - AGREEMENT_MS, ms > expected_ms + AGREEMENT_MS, abs(ms - likely_ms)
+
+        seen_ms = min(_middle(seen), key=doubts)
+        if round == self._steady.round:
+            self._lead_ms = seen_ms - self._steady.time_ms
         # By whole seconds, so that whole times stay whole.
         gap_ms = 0 if abs(seen_ms - expected_ms) <= AGREEMENT_MS else (seen_ms - expected_ms) // 1000 * 1000
         time_ms = expected_ms + gap_ms

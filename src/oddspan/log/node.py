@@ -83,8 +83,8 @@ class ReplicaNode:
         """For any thread. It raises StoreError in place of damaged data, which then gets repaired."""
         self.gateways = 0
         """Set this to the number of gateways that the station is connected to."""
-        self.sighted: tuple[Sighting, Sighting] | None = None
-        """In real time, set this to when the latest round began, by this station's clock and by a host's."""
+        self.sighted: tuple[Sighting, ...] | None = None
+        """In real time, set this to when the last round began: by its own, a host's and a steady clock."""
         self.heeded: int | None = None
         """Set this to `status.recounts` once all that is decided and sighted takes account of that."""
         self.fit = True
@@ -322,8 +322,11 @@ class ReplicaNode:
     def _take_decisions(self, now_s: float) -> None:
         # Counted first, as a round's sighting is set before its decision.
         decided = len(self._decisions)
-        for witness, sighting in zip((self.status.name, "a host"), self._sightings, strict=False):
+        sightings = self._sightings
+        for witness, sighting in zip((self.status.name, "a host"), sightings, strict=False):
             self._calendar.sight(witness, sighting)
+        for steady in sightings[2:]:
+            self._calendar.keep_step(steady)
         for _ in range(decided):
             decision, heeded = self._decisions[0]
             if not self._is_current(heeded):

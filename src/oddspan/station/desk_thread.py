@@ -61,14 +61,14 @@ class DeskThread(Worker):
             return error_ms / 1000 + wall_s() - time.monotonic() - self._epoch_s
         return 0
 
-    def _sight(self, report: GatewayToStation, arrived_s: float) -> None:
+    def _sight(self, report: GatewayToStation, arrived_s: float, arrived_wall_s: float) -> None:
         """The first peer to tell of a round speaks for all."""
         reached = stage(report.slot, self._round_slots)
         if report.began and (self.desk.rewinds, *reached) > self._stage:
             self._stage, (age_ms, peers_ms) = (self.desk.rewinds, *reached), report.began
             self._epoch_s = wall_s() - time.monotonic()
-            own_ms = round(1000 * arrived_s) - age_ms
-            self._pair.replica_node.sighted = Sighting(reached[0], own_ms), Sighting(reached[0], peers_ms)
+            times_ms = round(1000 * arrived_wall_s) - age_ms, peers_ms, round(1000 * arrived_s) - age_ms
+            self._pair.replica_node.sighted = tuple(Sighting(reached[0], each) for each in times_ms)
             self._pair.wake()
 
     def _skips(self, report: GatewayToStation) -> bool:
@@ -122,7 +122,7 @@ class DeskThread(Worker):
                 if report is None:
                     desk.peer_down(peer)
                 elif desk.receive(peer, report, arrived_s):
-                    self._sight(report, arrived_wall_s)
+                    self._sight(report, arrived_s, arrived_wall_s)
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
         replies, decisions = desk.drain(time.monotonic())
