@@ -44,6 +44,8 @@ class Claims:
             if event["alarm"].startswith("outlier"):
                 self.by_round[event["round"], event["change"]].add(int(event["alarm"].split("-")[1]))
         self.cases, self.revised = {}, -math.inf
+        self.retired = set()
+        """The sensors that were retired in alarm. Each may alarm once more, unlisted, when it is put back."""
         self.calm = True
         """A mask of the sensors that have had no alarm. Their moves tell the temperature."""
 
@@ -52,6 +54,8 @@ class Claims:
         for sensor, case in self.cases.items():
             case.least, case.most = case.least * old.step[sensor] / new.step[sensor], math.inf
             case.excused = True
+            if case.raised is not None and not new.in_use[sensor]:
+                self.retired.add(sensor)
 
     def turns(self, round, truth, listed, up, streak, due):
         """The sensors whose alarms rise or clear in this round. `due` are those that the verdicts imply."""
@@ -82,10 +86,11 @@ class Claims:
                 waited = streak[sensor] - truth.alarms["off_rounds"]
                 turned[sensor] = not case.hidden and waited > AWAITING_ROUNDS
         for sensor in (each for each in raised if not (up[each] or due[each])):
-            turned[sensor] = _hides(truth, sensor, number, up)
+            turned[sensor] = sensor in self.retired or _hides(truth, sensor, number, up)
             self.cases.setdefault(sensor, Case(number - truth.alarms["on_rounds"]))
         for sensor in np.flatnonzero(turned & ~up).tolist():
             case, (_, distance, certain) = self.cases[sensor], listed.get(sensor, (0, math.inf, False))
+            self.retired.discard(sensor)
             case.raised, case.most, case.least = number, distance, distance if certain else truth.d(sensor)
             case.hidden, case.proved = sensor not in listed, case.proved or sensor not in listed
         return turned

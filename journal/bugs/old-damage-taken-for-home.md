@@ -31,4 +31,6 @@ On the same saved rounds, the active alarms went from 87 to 93 after 311 rounds 
 `tests/alarms/test_proof.py`. The test of a hanger that fails under a lorry had loaded that hanger alone, which is case 2 with other numbers.
 At 2.25 d it now loads the neighbours too, and the lone leap must stand.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first an anchor was given up whenever no crowd was left at its place, as after a load. A hanger that left only k
+others behind then had its home among the deck. Now only an anchor that has not outlasted a load is given up: see
+`test_a_hanger_that_leaves_no_crowd_behind_has_no_home_where_it_went`.

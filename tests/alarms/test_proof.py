@@ -690,11 +690,22 @@ def test_a_hanger_that_leaves_unseen_damage_and_falls_back_into_it_keeps_its_ala
     assert (played.cleared, played.active) == ({}, {SLACK: why})
 
 
-@known_issue("damage from before the upgrade passes for a crowd that was always there")
-def test_so_does_one_whose_damage_came_before_the_upgrade(tmp_path):
+@pytest.mark.parametrize("saved", [True, False], ids=["saved", "unsaved"])
+@pytest.mark.parametrize("upgrade", [20, 31, 40], ids=["before its alarm", "on the way to it", "during it"])
+def test_so_does_one_whose_damage_came_before_the_upgrade(tmp_path, upgrade, saved):
     rows = with_unseen_damage()
     rows[30:50, SLACK] -= 600
-    assert [*Played(tmp_path, rows, old=20, pins=[SLACK]).active] == [SLACK]
+    rows[: 0 if saved else 10, SLACK] = np.nan
+    assert [*Played(tmp_path, rows, old=upgrade, pins=[SLACK], unreached_rounds=20).active] == [SLACK]
+
+
+@pytest.mark.parametrize(("then", "active"), [(1550, {SLACK: "moved"}), (6056, {})], ids=["snaps", "mended"])
+def test_a_sensor_that_is_on_its_way_to_an_alarm_at_the_upgrade_keeps_its_earlier_value(
+    tmp_path, then, active
+):
+    rows = bridge(60)
+    rows[19:, SLACK], rows[30:, SLACK] = 1900, then
+    assert Played(tmp_path, rows, old=20, named=[SLACK]).active == active
 
 
 def test_a_hanger_that_began_slack_among_the_cables_and_was_mended_has_no_home_there(tmp_path):
@@ -787,6 +798,13 @@ def test_a_hanger_that_was_mended_for_a_while_has_no_home_at_its_damage_before_a
     assert Played(tmp_path, rows, pins=[SLACK]).active == {SLACK: "torn"}
 
 
+@pytest.mark.parametrize("hangers", [1, 6], ids=["alone", "with all the others"])
+def test_a_hanger_that_leaves_no_crowd_behind_has_no_home_where_it_went(tmp_path, hangers):
+    rows = bridge(150)[:, HANGERS - 6 :]
+    rows[10:, :hangers], rows[100:120, 0] = 1550, 500
+    assert Played(tmp_path, rows, pins=[0]).active[0] == "torn"
+
+
 def test_a_value_from_hours_before_shows_that_a_hanger_which_an_outage_lists_is_no_deck_gauge(tmp_path):
     rows = bridge(300)
     rows[5:250, SLACK], rows[250:, SLACK] = np.nan, 1550
@@ -821,7 +839,6 @@ def damaged_from_the_start():
     return rows
 
 
-@known_issue("with no earlier value, the move reads just like the repair of a deck gauge")
 def test_a_hanger_that_was_damaged_from_the_start_is_raised_again_when_it_goes_slack(tmp_path):
     assert Played(tmp_path, damaged_from_the_start()).rises == [(2, SLACK), (42, SLACK)]
 
@@ -831,7 +848,7 @@ def test_a_hanger_that_snaps_just_after_a_reset_is_raised_again(tmp_path, snaps)
     rows = damaged_from_the_start()
     rows[20 : 40 if snaps else None, SLACK] = 6050
     played = Played(tmp_path, rows, resets=[(35, SLACK)])
-    assert played.rises == [(2, SLACK), (42, SLACK)][: 1 + snaps]
+    assert played.rises == [(2, SLACK), (22, SLACK), (42, SLACK)][: 2 + snaps]
     assert (SLACK in played.active) == snaps
 
 
@@ -840,6 +857,59 @@ def test_after_a_reset_the_old_place_is_home_no_more(tmp_path):
     rows[60:66, SLACK] += 1500
     played = Played(tmp_path, rows, named=[SLACK], resets=[(30, SLACK)])
     assert ([rise for rise in played.rises if rise[0] > 30], played.active) == ([(62, SLACK)], {})
+
+
+def test_a_hanger_that_goes_slack_again_just_after_a_reset_does_not_clear_at_its_old_home(tmp_path):
+    rows = bridge(90)
+    rows[:, SLACK], rows[10:20, SLACK], rows[20:40, SLACK] = 1550, 4000, 6050
+    played = Played(tmp_path, rows, named=[SLACK], resets=[(35, SLACK)])
+    assert (played.rises[-1], played.active) == ((42, SLACK), {SLACK: "moved"})
+
+
+def test_the_value_that_a_reset_declared_right_outlives_its_alarm(tmp_path):
+    rows = bridge(100)
+    rows[:, SLACK], rows[:20, SLACK], rows[20:46, SLACK], rows[60:70, SLACK] = 1550, 4000, 6050, 500
+    played = Played(tmp_path, rows, named=[SLACK], resets=[(35, SLACK)])
+    assert ((62, SLACK) in played.rises, [*played.active]) == (True, [SLACK])
+
+
+@pytest.mark.parametrize("reset", range(30, 54, 4))
+def test_a_reset_ends_an_alarm_though_its_neighbours_feel_the_days_heat_more(tmp_path, reset):
+    """The records are hourly, and the gauge has been moved to the deck."""
+    rows, day = hidden_in_the_deck(reset + 11), np.sin(np.arange(reset + 11) * np.pi / 12)
+    rows += day[:, None] * np.where(rows > 4000, 700, 300)
+    assert SLACK in Played(tmp_path, rows, named=[SLACK], resets=[(reset, SLACK)]).cleared
+
+
+def retired_and_put_back(folder, rows, **zero):
+    roster = []
+
+    def retire(sensors):
+        roster.extend(sensors)
+        return [each for each in sensors if each["sensor"] != f"S{SLACK}"]
+
+    links = []
+
+    def unlink(all_links):
+        links.extend(all_links)
+        return [each for each in all_links if f"S{SLACK}" not in each.values()]
+
+    back = {"sensors": lambda _: with_cells("zero", **zero)(roster), "links": lambda _: links}
+    rows[30:40, SLACK] = np.nan
+    return Played(folder, rows, named=[SLACK], edits={30: {"sensors": retire, "links": unlink}, 40: back})
+
+
+def test_a_slack_hanger_that_is_retired_and_put_back_alarms_again(tmp_path):
+    played = retired_and_put_back(tmp_path, hidden_in_the_deck(70))
+    assert (played.cleared[SLACK].cause, played.active) == ("retired", {SLACK: "restored"})
+
+
+@pytest.mark.parametrize("cure", ["mended", "a new zero"])
+def test_one_that_comes_back_mended_or_with_a_new_zero_does_not(tmp_path, cure):
+    rows = hidden_in_the_deck(70)
+    rows[40:, SLACK] = 6056 if cure == "mended" else 1550
+    played = retired_and_put_back(tmp_path, rows, **({} if cure == "mended" else {"S8": "-4500"}))
+    assert ([rise for rise in played.rises if rise[0] >= 30], played.active) == ([], {})
 
 
 @pytest.mark.parametrize("alone", [False, True], ids=["beside the deck", "while all others are missing"])

@@ -21,8 +21,11 @@ class Anchor(Struct, array_like=True):
     value: float
     outline: Outline | None
     """Of the same round. None if a revision has moved the crowds."""
+    first: int
     told: int
-    """The last round in which its value was saved, and the crowds told how far it had moved by itself."""
+    """That round, and the last in which the crowds told how far it had moved by itself."""
+    lasting: bool = False
+    """It was there for longer than a load takes to pass."""
     off: float = 0
     """By how much it had when last saved."""
     left: int | None = None
@@ -43,14 +46,14 @@ class Anchor(Struct, array_like=True):
         place = self.place(now, k, threshold)
         if place is not None:
             self.off, self.told = value - place, round
-            if abs(self.off) >= LEAP * threshold and not self._may_be_crowded(place, now, k, threshold):
-                self._move_to(value, 0, round, now)  # All that read like it have left too.
         elif last is not None and abs(value - last) >= LEAP * threshold:
-            self.off += (value - last) * self._may_be_crowded(last, now, k, threshold)
-        if now.crowds and (self.outline is None or round - self.told > _UNTOLD_ROUNDS):
-            self._move_to(value, self.off, round, now)
+            self.off += value - last
+        if abs(self.off) >= LEAP * threshold and self._was_a_load(value - self.off, now, k, threshold):
+            self.value, self.off, self.outline, self.first, self.told = value, 0, now, round, round
+        elif now.crowds and (self.outline is None or round - self.told > _UNTOLD_ROUNDS):
+            self.value, self.outline, self.told = value - self.off, now, round
         if abs(self.off) < LEAP * threshold:
-            self.left = None
+            self.left, self.lasting = None, self.lasting or round - self.first >= LOAD_ROUNDS
         elif self.left is None:
             self.left = round
         elif self.told == round:
@@ -59,16 +62,15 @@ class Anchor(Struct, array_like=True):
     def gainsays(self, value: int, now: Outline, k: int, threshold: int) -> bool:
         """Whether that value may be damage, whatever the sensor's later values say."""
         place = self.place(now, k, threshold)
-        far = place is not None and abs(value - place) >= LEAP * threshold
-        return self.torn or (far and self._may_be_crowded(place or 0, now, k, threshold))
+        if place is None or abs(value - place) < LEAP * threshold:
+            return self.torn
+        return self.torn or not self._was_a_load(place, now, k, threshold)
 
     def scale(self, scale: float, same_crowds: bool) -> None:
         self.value, self.off = self.value * scale, self.off * scale
         self.outline = self.outline.scaled(scale) if self.outline and same_crowds else None
 
-    def _may_be_crowded(self, place: float, now: Outline, k: int, threshold: int) -> bool:
+    def _was_a_load(self, place: float, now: Outline, k: int, threshold: int) -> bool:
+        """Whether it did not last, and no crowd lies at its `place` now, though none has gone missing."""
         unseen = not now.crowds or (self.outline is not None and now.missing > self.outline.missing + k)
-        return unseen or any(crowd.gap(place) <= threshold for crowd in now.crowds)
-
-    def _move_to(self, value: int, off: float, round: int, now: Outline) -> None:
-        self.value, self.off, self.outline, self.told = value - off, off, now, round
+        return not (self.lasting or unseen) and all(crowd.gap(place) > threshold for crowd in now.crowds)

@@ -33,7 +33,7 @@ DEPTH: Final = 5
 """So many thresholds into its crowd a home reaches. The last value before a listing is often at the edge."""
 MOST_HIDERS: Final = 20
 
-Hiding = Literal["moved", "joined", "hides", "unknown", "unsure", "aside", "torn", "unwatched"]
+Hiding = Literal["moved", "joined", "hides", "unknown", "unsure", "aside", "torn", "restored", "unwatched"]
 WORDS: Final[dict[Hiding, str]] = {
     "moved": "no longer an outlier, because it now reads like {}; its own value has not come back",
     "joined": "no longer an outlier, because {} now read like it; its own value has not come back",
@@ -47,6 +47,8 @@ WORDS: Final[dict[Hiding, str]] = {
     " but not at an earlier value, which a load may have moved; reset the alarm if its value is right",
     "torn": "no longer an outlier, because it now reads like {}; it had moved by itself before it was listed,"
     " so nothing shows where it belongs; reset the alarm if its value is right",
+    "restored": "no outlier, because it reads like {}, but it was in alarm when it was retired, and nothing"
+    " shows that it has been mended; reset the alarm if its value is right",
     "unwatched": "no longer an outlier, but the watch list has had no room to fetch its value; end a pin, or"
     " raise watched_sensors",
 }
@@ -100,6 +102,8 @@ class Home(Struct, omit_defaults=True):
     """An operator has declared a place right, so a move from there is no repair."""
     hider: bool = False
     """It has never been listed, but has come to hide a sensor that was."""
+    restored: bool = False
+    """It is a `hider` only in that it is not listed: it was retired in alarm, and has been put back."""
     unlisted: int = 0
     """The rounds that have judged it to be no outlier since it last was one."""
     starved: int = 0
@@ -118,6 +122,10 @@ class Home(Struct, omit_defaults=True):
     def at(cls, value: float, distance: float, missing: Ranges, threshold: int) -> Self:
         sighting = Sighting(value, distance, missing)
         return cls(threshold, sighting, sighting, place=value)
+
+    @property
+    def accusation(self) -> Hiding:
+        return "restored" if self.restored else "hides"
 
     def find(
         self,
@@ -155,6 +163,11 @@ class Home(Struct, omit_defaults=True):
             self.span = Span(edge, edge + min(max(crowd.high - edge, 0), depth) if crowd else edge)
         else:
             self.span = Span(edge - min(max(edge - crowd.low, 0), depth) if crowd else edge, edge)
+
+    def declare(self) -> None:
+        """An operator says that its last known value is right."""
+        self.span, self.crowded = Span(self.place, self.place), False
+        self.vouched, self.declared, self.away, self.starved = self.place, True, False, 0
 
     def admit(self, place: float) -> None:
         if self.span:
@@ -244,15 +257,13 @@ class Home(Struct, omit_defaults=True):
             return "joined"
         return "moved" if self.span or lone else "unknown"
 
-    def is_astray(self, threshold: int) -> bool:
-        """It is hidden, and its move cannot have been a repair."""
+    def is_astray(self) -> bool:
+        """It is hidden, and its move may have been further damage."""
         if not self.away or self.hiding == "unsure":
             return False
-        if self.declared:
+        if self.declared or self.hiding != "aside":
             return True
-        if self.span is None:  # Home may be the crowd that was nearest.
-            return abs(self.place - self.first.place) > self.first.distance + DEPTH * threshold
-        return self.hiding != "aside" or self.span.gap(self.place) > self.span.gap(self.first.place)
+        return self.span is not None and self.span.gap(self.place) > self.span.gap(self.first.place)
 
     def forget(self, jump: float | None) -> None:
         """A revision has changed its own value, by `jump` if it is the same gauge."""

@@ -1,7 +1,8 @@
 """The evidence on which homes rest: sensors' earlier values, and their channels' crowds."""
 
-from collections.abc import Callable, Collection, Container, Iterator
-from typing import Final
+from collections.abc import Callable, Collection, Container, Iterator, Set
+from functools import cache
+from typing import Final, NamedTuple
 
 from msgspec import Struct, field
 
@@ -27,6 +28,19 @@ _FRESH_ROUNDS: Final = 8
 """An older value cannot show that a sensor has not moved, as temperature may have made up for the move."""
 
 
+class View(NamedTuple):
+    """A channel in one round."""
+
+    outline: Outline
+    lone: Span | None
+    grown: Callable[[], bool | None]
+    """Whether it has a new crowd, which may be damage that was never listed. None if that is not known."""
+
+
+Views = Callable[[int], View]
+"""By channel."""
+
+
 class Origins(Struct, omit_defaults=True):
     recent: dict[int, tuple[int, float]] = field(default_factory=dict)
     """By sensor, the last round that saved its value while it was not suspect, and that value in steps."""
@@ -50,7 +64,22 @@ class Origins(Struct, omit_defaults=True):
     """By channel, the dead without which it was found plain. That holds until one of them returns."""
     censuses: dict[str, Census] = field(default_factory=dict)
 
-    def remember(self, round: Judged, suspect: Container[int], outline: Callable[[int], Outline]) -> None:
+    def look(self, round: Judged, suspect: Collection[int], alarmed: Set[int], proved: Set[int]) -> Views:
+        """Takes in the round's crowds. Earlier rounds have shown that the `proved` are outliers."""
+        proved = {*proved, *(sensor for sensor, outlier in round.listed.items() if round.proves(outlier))}
+        self._survey(round, suspect, alarmed & {*round.listed, *proved})
+        self._take_census(round, suspect, proved)
+
+        @cache
+        def view(channel: int) -> View:
+            crowds = round.crowds(channel, suspect)
+            census = self.censuses.get(round.site.channels[channel].name)
+            grown = cache(lambda: census is not None and census.has_new_crowd(round, channel, proved))
+            return View(Outline.of(round, channel, crowds), self._lone_crowd(round, channel, crowds), grown)
+
+        return view
+
+    def remember(self, round: Judged, suspect: Container[int], views: Views) -> None:
         number = round.decision.round
         if not number % MEMORY_ROUNDS:
             self.recent, self.leapt_from = (
@@ -64,7 +93,7 @@ class Origins(Struct, omit_defaults=True):
             }
         for sensor, known in round.values.items():
             if sensor not in suspect:
-                self._note(sensor, known.value, number, outline(round.channel(sensor)), round)
+                self._note(sensor, known.value, number, views(round.channel(sensor)).outline, round)
         if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
@@ -74,7 +103,7 @@ class Origins(Struct, omit_defaults=True):
                 self.counts[channel.name] = [*counts.items()]
             if not channel.threshold_steps:
                 self.outlines.pop(channel.name, None)
-            elif (now := outline(index)).crowds:
+            elif (now := views(index).outline).crowds:
                 drawn = self.outlines.get(channel.name, [])
                 if not drawn or drawn[-1][1] != now:
                     self.outlines[channel.name] = [*drawn[-MEMORY_ROUNDS:], (number, now)]
@@ -85,7 +114,7 @@ class Origins(Struct, omit_defaults=True):
         if anchor := self.anchors.get(sensor):
             anchor.see(value, before, seen, now, round.k(sensor), threshold)
         else:
-            self.anchors[sensor] = Anchor(value, now if now.crowds else None, seen)
+            self.anchors[sensor] = Anchor(value, now if now.crowds else None, seen, seen)
         if before is not None and abs(value - before) > threshold:
             # If it has only leapt back, the value in between was a load's.
             left, origin = self.leapt_from.get(sensor, (0, None))
@@ -134,6 +163,12 @@ class Origins(Struct, omit_defaults=True):
         anchor, value = self.anchors.get(sensor), round.values[sensor].value
         return anchor is not None and anchor.gainsays(value, now, round.k(sensor), round.threshold(sensor))
 
+    def is_anchored(self, sensor: int, round: Judged, now: Outline | None) -> bool:
+        """Whether the round shows it to be at its anchor."""
+        anchor, known = self.anchors.get(sensor), round.values.get(sensor)
+        place = anchor.place(now, round.k(sensor), round.threshold(sensor)) if anchor and now else None
+        return bool(known and place is not None and abs(known.value - place) < LEAP * round.threshold(sensor))
+
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
         before = self.counts.get(round.site.channels[channel].name)
@@ -170,9 +205,14 @@ class Origins(Struct, omit_defaults=True):
             if then and self.recent[sensor][0] - seen <= LOAD_ROUNDS:
                 yield value + then.mean_move(now)
 
-    def forget(self, sensor: int) -> None:
-        for each in self.recent, self.leapt_from, self.anchors:
-            each.pop(sensor, None)
+    def start_anew(self, sensor: int, value: float, seen: int, outline: Outline | None) -> None:
+        self.recent[sensor], self.anchors[sensor] = (seen, value), Anchor(value, outline, seen, seen)
+        self.leapt_from.pop(sensor, None)
+
+    def put_back(self, sensor: int, anchor: Anchor, round: Judged, now: Outline) -> None:
+        self.anchors[sensor] = anchor
+        if (place := anchor.place(now, round.k(sensor), round.threshold(sensor))) is not None:
+            self.recent[sensor] = round.decision.round, place
 
     def before_at_present_warmth(self, sensor: int, round: Judged, now: Outline) -> float | None:
         """`before`, moved as its crowd has moved since. Else another crowd may have taken its place."""
@@ -209,7 +249,7 @@ class Origins(Struct, omit_defaults=True):
         )
         return [each for each in near if round.channel(each) == round.channel(sensor)]
 
-    def survey(self, round: Judged, suspect: Collection[int], odd: Container[int]) -> None:
+    def _survey(self, round: Judged, suspect: Collection[int], odd: Container[int]) -> None:
         """A channel's first whole view decides. Later, damage could pass for a crowd, or break one up.
 
         So only a channel without any suspect sensor gets another chance, once it has long had one crowd.
@@ -249,7 +289,7 @@ class Origins(Struct, omit_defaults=True):
                 return len(outline.crowds) > 1
         return False
 
-    def take_census(self, round: Judged, suspect: Collection[int], proved: Container[int]) -> None:
+    def _take_census(self, round: Judged, suspect: Collection[int], proved: Container[int]) -> None:
         for index, channel in enumerate(round.site.channels):
             if not round.has_verdict or not channel.threshold_steps:
                 continue
@@ -262,7 +302,7 @@ class Origins(Struct, omit_defaults=True):
             if census.parted is not None or not round.decision.round % _RECOUNT_ROUNDS:
                 census.follow_parting(round, index, suspect)
             if census.can_place(round, index, suspect) and (
-                lone := self.lone_crowd(round, index, round.crowds(index, suspect))
+                lone := self._lone_crowd(round, index, round.crowds(index, suspect))
             ):
                 census.place(round, index, lone)
 
@@ -276,7 +316,7 @@ class Origins(Struct, omit_defaults=True):
         self.fitful = without(round.missing, absent) if self.turn else []
         self.turn = (self.turn + 1) % _DEAD_ROUNDS
 
-    def lone_crowd(self, round: Judged, channel: int, crowds: list[Span]) -> Span | None:
+    def _lone_crowd(self, round: Judged, channel: int, crowds: list[Span]) -> Span | None:
         """The one in which all sound sensors of the channel belong, if the round shows such a crowd."""
         settings = round.site.channels[channel]
         if len(crowds) != 1 or not self.plain.get(settings.name) or not round.hears_most(channel):

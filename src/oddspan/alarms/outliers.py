@@ -1,20 +1,20 @@
 """What is remembered of each outlier alarm besides its timer, and what a round does to that."""
 
 from collections.abc import Collection, Container, Iterator
-from functools import cache
 from typing import Final, NamedTuple, get_args
 
 from msgspec import Struct, field
 
+from oddspan.alarms.anchors import Anchor
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.alarms.judged import Judged, Span, count_by_channel
-from oddspan.alarms.origins import Origins
-from oddspan.alarms.outline import Outline
+from oddspan.alarms.origins import Origins, View, Views
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, ranges
 from oddspan.log.values import Value
+from oddspan.site.model import Site
 
 STARVED_ROUNDS: Final = 60
 """An alarm that has awaited its value for so many rounds says so. The watch list has then had two turns."""
@@ -40,13 +40,13 @@ class Remarks(NamedTuple):
     hiders: tuple[int, ...] = ()
 
 
-class View(NamedTuple):
-    """A channel in one round."""
+class Retired(NamedTuple):
+    """A sensor that a revision has taken out while it was in alarm, and the terms that it had then."""
 
-    crowds: list[Span]
-    lone: Span | None
-    grown: bool | None
-    """Whether it has a new crowd, which may be damage that was never listed. None if that is not known."""
+    zero: float
+    resolution: float
+    home: Home
+    anchor: Anchor | None
 
 
 class Episodic(Struct, omit_defaults=True, tag_field="v"):
@@ -88,6 +88,8 @@ class Outliers(Episodic, tag=4):
     """A round has saved values beside its lists. In a mesh that watches nobody, none ever will."""
     spared: dict[int, int] = field(default_factory=dict)
     """By sensor, the round in which its alarm ended. No earlier listing shows that it has come anywhere."""
+    retired: dict[int, Retired] = field(default_factory=dict)
+    """Until they are put back, and a round has their values."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
@@ -100,27 +102,8 @@ class Outliers(Episodic, tag=4):
         suspect = {*timed, *round.listed}
         self.origins.recall(round, timed)
         proved = {sensor for sensor, home in self.homes.items() if home.proved}
-        proved |= {sensor for sensor, outlier in round.listed.items() if round.proves(outlier)}
-        self.origins.survey(round, suspect, self.courses.keys() & {*round.listed, *proved})
-        self.origins.take_census(round, suspect, proved)
-
-        @cache
-        def crowds(channel: int) -> tuple[list[Span], Span | None]:
-            found = round.crowds(channel, suspect)
-            return found, self.origins.lone_crowd(round, channel, found)
-
-        @cache
-        def has_grown(channel: int) -> bool | None:
-            census = self.origins.censuses.get(round.site.channels[channel].name)
-            return census is not None and census.has_new_crowd(round, channel, proved)
-
-        def view(channel: int) -> View:
-            return View(*crowds(channel), has_grown(channel))
-
-        @cache
-        def outline(channel: int) -> Outline:
-            return Outline.of(round, channel, crowds(channel)[0])
-
+        view = self.origins.look(round, suspect, self.courses.keys(), proved)
+        restored = [*self._restore(round, view)]
         for sensor, outlier in round.listed.items():
             if sensor not in self.homes:
                 self._find_home(outlier, round, view(round.channel(sensor)), round.proves(outlier))
@@ -129,8 +112,8 @@ class Outliers(Episodic, tag=4):
             if not home.span and home.warmth.outline and not home.warmth.outline.crowds:
                 home.warmth.outline = None  # No home can go astray if it starts anew.
             if round.has_verdict:
-                lone = home.crowd is not None and crowds(round.channel(sensor))[1] is not None
-                home.warmth.follow(sensor, round, suspect, place, outline(round.channel(sensor)), lone)
+                outline, lone, _ = view(round.channel(sensor))
+                home.warmth.follow(sensor, round, suspect, place, outline, bool(home.crowd and lone))
             else:
                 home.warmth.lapse()
             if sensor not in self.courses and (pending := round.listed.get(sensor)):
@@ -148,10 +131,14 @@ class Outliers(Episodic, tag=4):
             wrong[sensor] = self._is_wrong(sensor, round)
             if wrong[sensor] is False and sensor in self.courses:
                 self._spare(sensor, round)
+        for known, was in restored:
+            if accused := self._accuse(known, was, round, view(round.channel(known.sensor))):
+                self.homes[known.sensor].restored = True
+                wrong |= accused
         self.spared = {
             s: since for s, since in self.spared.items() if self._could_be_accused(s, since, round)
         }
-        self.origins.remember(round, self.homes, outline)
+        self.origins.remember(round, self.homes, view)
         return wrong
 
     def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
@@ -170,9 +157,9 @@ class Outliers(Episodic, tag=4):
             raised, reading = True, Reading(sensor, value, known and known.distance, False)
             self.courses[sensor] = Course.starting(size, Outlier(sensor, value, 0), number)
             self.remarks[sensor] = Remarks(
-                value, round.site.revision, not home.proved, "hides", tuple(home.hiders)
+                value, round.site.revision, not home.proved, home.accusation, tuple(home.hiders)
             )
-        elif known and home.is_astray(round.threshold(sensor)):
+        elif known and home.is_astray():
             # Damage may grow on the way into a crowd, and within it.
             raised = self._grow(Outlier(sensor, known.value, 0), round, False)
             reading = Reading(*known, False)
@@ -199,7 +186,7 @@ class Outliers(Episodic, tag=4):
 
     def overdue(self, delay: int) -> list[int]:
         """Those of them for which nothing else is missing."""
-        return [
+        return [*self.retired] + [
             sensor
             for sensor, home in self.homes.items()
             if (home.hider and sensor not in self.courses)
@@ -210,10 +197,11 @@ class Outliers(Episodic, tag=4):
         before = self.origins.before(outlier.sensor, round)
         return before is not None and abs(outlier.value - before) >= LEAP * round.threshold(outlier.sensor)
 
-    def reset(self, sensor: int) -> None:
+    def reset(self, sensor: int, round: int) -> None:
+        """After that round."""
         home = self.homes[sensor]
-        home.vouched, home.declared, home.away, home.starved = home.place, True, False, 0
-        self.origins.forget(sensor)
+        home.declare()
+        self.origins.start_anew(sensor, home.place + home.warmth.shift, round, home.warmth.latest)
         if (course := self.courses[sensor]).revised != "value":  # Growth counts from here.
             seen = max(course.seen, home.warmth.told)
             self.courses[sensor] = course._replace(baseline=home.place + home.warmth.shift, seen=seen)
@@ -221,6 +209,10 @@ class Outliers(Episodic, tag=4):
 
     def carry_over(self, terms: Terms) -> None:
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
+        for sensor in self.courses:
+            if not terms.keeps(sensor) and (home := self.homes.get(sensor)) and home.away is not False:
+                anchor = self.origins.anchors.get(sensor)
+                self.retired[sensor] = Retired(*_terms_of(sensor, terms.sites[0]), home, anchor)
         self.origins.revise(terms)
         for sensor, home in list(self.homes.items()):
             if sensor in self.courses and terms.keeps(sensor):
@@ -259,8 +251,7 @@ class Outliers(Episodic, tag=4):
         return super().drop(sensor)
 
     def _find_home(self, first: Outlier, round: Judged, view: View, proved: bool) -> Home:
-        crowds, lone, grown = view
-        sensor, now = first.sensor, Outline.of(round, round.channel(first.sensor), crowds)
+        sensor, (now, lone, grown) = first.sensor, view
         torn = self.origins.is_torn(sensor, round, now)
         before = None if torn else self.origins.before_at_present_warmth(sensor, round, now)
         saved, leap = self.origins.before(sensor, round), LEAP * round.threshold(sensor)
@@ -272,13 +263,13 @@ class Outliers(Episodic, tag=4):
         )
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
         left = self.origins.left(round, round.channel(sensor)) if telling and not torn else None
-        home.grown = grown
+        home.grown = grown()
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
         home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
         thinned = (
             not proved and count_by_channel(round.site, home.lost)[round.channel(sensor)] >= home.wanting
         )
-        home.find(before, crowds, lone if proved else None, left if proved else None, thinned)
+        home.find(before, now.crowds, lone if proved else None, left if proved else None, thinned)
         if before is not None and lone:
             for place in self.origins.other_readings(sensor, round, now):
                 if not lone.gap(place):
@@ -286,6 +277,15 @@ class Outliers(Episodic, tag=4):
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
+
+    def _restore(self, round: Judged, view: Views) -> Iterator[tuple[Value, Home]]:
+        """The retired sensors that are heard again with the zero that they had, and their former homes."""
+        for sensor in [each for each in self.retired if each in round.values and round.has_verdict]:
+            was, (zero, resolution) = self.retired.pop(sensor), _terms_of(sensor, round.site)
+            if was.zero == zero:
+                if was.anchor and was.resolution == resolution:
+                    self.origins.put_back(sensor, was.anchor, round, view(round.channel(sensor)).outline)
+                yield round.values[sensor], was.home
 
     def _spare(self, sensor: int, round: Judged) -> None:
         """Its alarm is ending where it lies, so only a later move is held against it."""
@@ -318,7 +318,8 @@ class Outliers(Episodic, tag=4):
     def _see_value(self, known: Value, round: Judged, view: View) -> list[Value]:
         """Of a sensor that is not listed. Returns those that are shown to have come to hide it."""
         sensor, threshold = known.sensor, round.threshold(known.sensor)
-        home, near, (crowds, lone, grown) = self.homes[sensor], round.near(known), view
+        home, near = self.homes[sensor], round.near(known)
+        crowds, lone, grown = view.outline.crowds, view.lone, view.grown()
         home.see_place(known.value, threshold)
         home.starved = 0
         stayed = home.is_near(home.last.place, threshold)
@@ -339,7 +340,7 @@ class Outliers(Episodic, tag=4):
         excusable = not outside and home.is_excused(known, round, crowds, joined or hides)
         # Two homes cannot both lie in a narrow crowd that is the only one.
         torn = lone is None or lone.high - lone.low > (1 + LEAP) * threshold
-        torn = torn and self.origins.gainsays(sensor, round, Outline.of(round, round.channel(sensor), crowds))
+        torn = torn and self.origins.gainsays(sensor, round, view.outline)
         if excusable and grown is False and not torn:
             home.vouched = home.first.place
         there = home.holds(known.value, crowds, lone, threshold)
@@ -350,7 +351,7 @@ class Outliers(Episodic, tag=4):
             hiding = "aside" if lone and not lone.gap(known.value) else "torn"
         elif there and home.away:
             hiding = "unsure"
-        home.hiding = "hides" if home.hider and stayed and not there else hiding
+        home.hiding = home.accusation if home.hider and stayed and not there else hiding
         unheard = (each for each in home.hiders if stayed and each not in round.values)
         home.hiders = [*(each.sensor for each in near), *unheard][:MOST_HIDERS]
         if sensor in self.remarks:
@@ -393,6 +394,8 @@ class Outliers(Episodic, tag=4):
             return True
         if home.vouched is not None and home.is_near(home.vouched, threshold):
             return True
+        if home.declared and self.origins.is_anchored(sensor, round, home.warmth.latest):
+            return True  # Its neighbours may feel temperature otherwise than the crowd in which it now lies.
         far = home.span is not None and home.span.gap(home.place) > (1 + LEAP) * threshold
         passes = home.cause == "k" or (
             home.cause == "threshold" and self.courses[sensor].size < threshold and not far
@@ -450,3 +453,7 @@ class Outliers(Episodic, tag=4):
         )
         self.courses[sensor] = course._replace(revised=pending)
         return raised
+
+
+def _terms_of(sensor: int, site: Site) -> tuple[float, float]:
+    return site.zeros([sensor]).item(), site.resolutions([sensor]).item()

@@ -82,7 +82,7 @@ class Terms:
     """How the terms on which sensors are judged differ between two revisions."""
 
     def __init__(self, old: Site, new: Site) -> None:
-        self._sites = old, new
+        self.sites = old, new
         self.larger_batteries = new.battery.capacity_mah > old.battery.capacity_mah
         self._has_other_peers = cache(self._compare_peers)
 
@@ -106,7 +106,7 @@ class Terms:
         return [cause for cause in self.changes(sensor) if not harder.get(cause)]
 
     def keeps(self, sensor: int) -> bool:
-        return bool(self._sites[1].in_use([sensor])[0])
+        return bool(self.sites[1].in_use([sensor])[0])
 
     def moves_value(self, sensor: int) -> bool:
         return sensor in self.moved
@@ -114,11 +114,11 @@ class Terms:
     @cached_property
     def moved(self) -> Sensors:
         """The sensors whose values cannot be compared across it: new and retired ones too."""
-        old, new = self._sites
+        old, new = self.sites
         sensors, mask = np.arange(old.sensors), np.ones(new.sensors, bool)
         pairs = [(each, new.channels[heir]) for each, heir in zip(old.channels, self._heirs, strict=True)]
         scales = np.array([_scale(*pair) or np.nan for pair in pairs])[old.channel_of]
-        before, after = (site.zeros(sensors) / site.resolutions(sensors) for site in self._sites)
+        before, after = (site.zeros(sensors) / site.resolutions(sensors) for site in self.sites)
         same = np.isclose(before * scales, after, _CLOSE, _CLOSE) & old.in_use(sensors) & new.in_use(sensors)
         mask[: old.sensors] = ~same | (np.array(self._heirs)[old.channel_of] != new.channels_of(sensors))
         return Sensors(mask)
@@ -126,7 +126,7 @@ class Terms:
     def jump(self, sensor: int) -> float | None:
         """What its new zero adds to its value. None if it has another channel, or steps of unknown size."""
         scale = None if self._has_moved(sensor)["channel"] else _scale(*self._channels(sensor))
-        before, after = ((site.zeros([sensor]) / site.resolutions([sensor])).item() for site in self._sites)
+        before, after = ((site.zeros([sensor]) / site.resolutions([sensor])).item() for site in self.sites)
         return scale and before * scale - after
 
     def scale(self, sensor: int) -> float:
@@ -136,7 +136,7 @@ class Terms:
 
     def kept_channels(self) -> Iterator[tuple[str, str]]:
         """The old and the new name of each channel that has gained no sensor, and has the same k and d."""
-        old, new = self._sites
+        old, new = self.sites
         sensors = np.flatnonzero(new.in_use(np.arange(new.sensors)))
         former = sensors[sensors < old.sensors]
         former = former[old.in_use(former)]
@@ -151,7 +151,7 @@ class Terms:
     @cached_property
     def successions(self) -> list[Succession]:
         """Of each channel whose values can be compared across it."""
-        old, new = self._sites
+        old, new = self.sites
         found = []
         for index, (before, heir) in enumerate(zip(old.channels, self._heirs, strict=True)):
             if heir < 0 or not (scale := _scale(before, after := new.channels[heir])):
@@ -187,7 +187,7 @@ class Terms:
     @cached_property
     def _heirs(self) -> list[int]:
         """For each old channel its new place, or -1. One whose sensors all go to one new name is renamed."""
-        old, new = self._sites
+        old, new = self.sites
         places, known = {each.name: place for place, each in enumerate(new.channels)}, old.channels
 
         def renamed(index: int) -> int:
@@ -199,12 +199,12 @@ class Terms:
         return [places[each.name] if each.name in places else renamed(at) for at, each in enumerate(known)]
 
     def _has_moved(self, sensor: int) -> dict[Cause, bool]:
-        before, after = (int(site.channels_of([sensor])[0]) for site in self._sites)
+        before, after = (int(site.channels_of([sensor])[0]) for site in self.sites)
         known = _scale(*self._channels(sensor)) is not None
         return {"channel": self._heirs[before] != after, "zero": known and sensor in self.moved}
 
     def _channels(self, sensor: int) -> list[Channel]:
-        return [site.channels[site.channels_of([sensor])[0]] for site in self._sites]
+        return [site.channels[site.channels_of([sensor])[0]] for site in self.sites]
 
     def _compare_peers(self, channel: str) -> bool:
         def peers(site: Site) -> np.ndarray:
@@ -212,7 +212,7 @@ class Terms:
             sensors = np.flatnonzero(named[site.channel_of] & site.in_use(np.arange(site.sensors)))
             return np.array([sensors, site.zeros(sensors)])
 
-        old, new = self._sites
+        old, new = self.sites
         return not np.array_equal(peers(old), peers(new))
 
 

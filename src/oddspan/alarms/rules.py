@@ -215,7 +215,7 @@ class Tracker(Struct, omit_defaults=True):
 
     def reset(self, sensor: int, site: Site) -> None:
         """An operator vouches for its last known value. `site` is under the last round's revision."""
-        self._upgrade(site).reset(sensor)
+        self._upgrade(site).reset(sensor, self.rounds - 1)
 
     def _upgrade(self, site: Site) -> Outliers:
         """There is no way back, so any later round comes under the present rules."""

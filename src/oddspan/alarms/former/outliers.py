@@ -8,6 +8,7 @@ from oddspan.alarms import homes
 from oddspan.alarms.former import former_course, has_former_rules
 from oddspan.alarms.former.homes import LEAP, Home
 from oddspan.alarms.judged import Judged, Span
+from oddspan.alarms.origins import Origins
 from oddspan.alarms.outliers import Episodic, Outliers, Reading, Remarks
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
@@ -27,7 +28,7 @@ class FormerTerms(Terms):
 
     def _has_moved(self, sensor: int) -> dict[Cause, bool]:
         before, after = self._channels(sensor)
-        old_zero, new_zero = (site.zeros([sensor]).item() for site in self._sites)
+        old_zero, new_zero = (site.zeros([sensor]).item() for site in self.sites)
         return {"channel": before.name != after.name, "zero": old_zero != new_zero}
 
     def moves_value(self, sensor: int) -> bool:
@@ -43,10 +44,18 @@ class FormerOutliers(Episodic, tag=3):
     """The same for one that has leapt to hide others. Only the present rules use it."""
     previous: Decision | None = None
     """The last round, for its values."""
+    evidence: Origins = field(default_factory=Origins)
+    """Gathered for the present rules, to which earlier damage would else be a crowd that was always there."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
-        if has_former_rules(round.decision):
-            return {}
+        wrong = {} if has_former_rules(round.decision) else self._look(round, timed, judged)
+        proved = {sensor for sensor, remarks in self.remarks.items() if not remarks.uncertain}
+        suspect = {*timed, *round.listed, *wrong}
+        views = self.evidence.look(round, suspect, self.courses.keys(), proved)
+        self.evidence.remember(round, suspect, views)
+        return wrong
+
+    def _look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         previous = self.previous
         self._note_origins(round, timed)
         wrong: dict[int, bool | None] = {}
@@ -115,6 +124,7 @@ class FormerOutliers(Episodic, tag=3):
 
     def carry_over(self, terms: Terms) -> None:
         self.origins, self.leapt_from, self.previous = {}, {}, None
+        self.evidence.revise(Terms(*terms.sites))
 
     def revise(self, sensor: int, terms: Terms) -> Cause | None:
         if not (changes := terms.changes(sensor)):
@@ -139,12 +149,8 @@ class FormerOutliers(Episodic, tag=3):
 
     def upgraded(self, site: Site, round: int, causes: Mapping[int, Cause]) -> Outliers:
         """A home that was guessed becomes unknown. `site` is under the last round's revision."""
-        present = Outliers(self.courses, self.remarks, self.returns)
-        if self.previous:
-            present.valued = bool(self.previous.values)
-            saved = values_of(self.previous).items()
-            unlisted = ((s, each) for s, each in saved if s not in self.courses and s < site.sensors)
-            present.origins.recent = {s: (round - 1, each.value) for s, each in unlisted}
+        present = Outliers(self.courses, self.remarks, self.returns, origins=self.evidence)
+        present.valued = bool(self.previous and self.previous.values)
         for sensor, course in self.courses.items():
             threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
             was, remarks = self.homes.get(sensor), self.remarks[sensor]
@@ -153,6 +159,9 @@ class FormerOutliers(Episodic, tag=3):
             # Whom the last listing missed is not known, so it shows nobody to have moved.
             home = homes.Home.at(listed - shift, distance, [(0, site.sensors)], threshold)
             home.proved, home.cause = not remarks.uncertain, causes.get(sensor)
+            home.grown = None
+            if anchor := self.evidence.anchors.get(sensor):
+                anchor.torn |= anchor.left is not None
             if was:
                 home.span = None if was.origin is None else Span(was.origin, was.origin)
                 home.warmth = Warmth(
