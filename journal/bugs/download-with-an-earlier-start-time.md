@@ -10,17 +10,18 @@ A download with its own dates, after one that needed a `start_time`, was not pla
 **Cause.** A folder that equals an earlier revision was taken for a stale one, while its readings file was still played. And the file was compared with
 the log at one offset. The rounds before a gap that it fills never fit there, so it was not known again.
 
-**Fix.** Such a folder still undoes nothing else, but `up` saves its `start_time` as a revision in two cases:
+**Fix.** Such a folder still undoes nothing else, but the `[readings]` that `up` saved from it go on following it. A setting from
+`oddspan revise` stays in force. If it has been played, and the file contradicts the last round and most others, `up` refuses and names the
+setting. So it does if the setting cannot read the file. The comparison goes back from the last round, and ends at a difference before a
+jump in the log's times.
 
-- The one in force has dated the last round, and the file contradicts that round and most others.
-- The one in force has dated no round, and `up` saved it from this folder.
+**Cost.** An old copy of `site.toml` beside a later file brings back its `[readings]`, as in 0.2.0, and `up` prints that. Such a
+revision's `site.toml` loses its comments if it differs from the folder's in anything else.
 
-If the `[readings]` in force cannot read the file, the folder's are saved, except for `missing`. The comparison goes back from the last
-round, and ends at a difference before a jump in the log's times.
+**What no rule can know.** If the log's readings are too few or too even to tell two files apart, a setting from `oddspan revise` stays in force, with a note.
 
-**Cost.** Such a revision's `site.toml` loses its comments if it differs from the folder's in anything else.
+**Test.** `test_a_download_that_begins_where_the_first_did_plays_no_record_again` and the six after it, and
+`test_a_file_that_fills_an_earlier_gap_is_known_by_the_rounds_after_that`.
 
-**What no rule can know.** If the log's readings are too few or too even to tell two files apart, the later `start_time` stays in force, with a note.
-
-**Test.** `test_a_download_that_begins_where_the_first_did_plays_no_record_again` and the three after it, and
-`test_a_file_that_fills_an_earlier_gap_is_known_by_the_rounds_after_that`. No attempt failed.
+**Attempts that failed.** The first fix brought back only `start_time`. A model testing the operator's tools had meanwhile shown
+the same with `headings`, where `complete` rounds flagged the wrong sensor.

@@ -6,10 +6,12 @@ from unittest.mock import patch
 import pytest
 
 from harness.known import known_issue
-from harness.processes import until
+from harness.processes import oddspan, until
 from harness.sites import edit_site, random_site
+from oddspan.errors import UserError
 from oddspan.launch import placing, resume
 from oddspan.launch.cluster import earlier_cluster
+from oddspan.launch.up import UpOptions, serving
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader
 from oddspan.site.history import History
@@ -160,6 +162,51 @@ def test_a_download_with_dates_may_follow_one_that_needed_a_start_time(site, up_
     (site.folder / "site.toml").write_text(toml)
     download(site, records[12:])
     assert judged(site, up_to(records[-1])) == records[:4] + records[6:9] + records[12:]
+
+
+def stating(site, line):
+    toml = (site.folder / "site.toml").read_text().split("\n[readings]")[0]
+    (site.folder / "site.toml").write_text(f"{toml}\n[readings]\n{line}\n")
+
+
+def test_a_setting_that_is_deleted_again_does_not_misread_the_next_download(site, up_to):
+    first, second = site.names[:2]
+    for day, line in enumerate(["", f'headings = {{2 = "{second}", 3 = "{first}"}}', ""]):
+        download(site, records := times(DAY + timedelta(days=day), 3))
+        stating(site, line)
+        rounds = up_to(records[-1])
+    (channel,) = rounds[-1]["channels"].values()
+    assert channel["top"][0]["sensor"] == first
+
+
+def test_each_of_three_downloads_may_state_its_own_interval(site, up_to):
+    for day, every_s in enumerate([600, 1200, 3600]):
+        download(site, records := times(DAY + timedelta(days=day), 3, every_s))
+        stating(site, f"interval_seconds = {every_s}")
+        rounds = up_to(records[-1])
+    assert judged(site, rounds)[-3:] == [*map(date_of, rounds[-3:])] == records
+
+
+def test_up_does_not_guess_whether_revised_settings_are_for_the_next_download(
+    site, up_to, tmp_path, processes
+):
+    elapsed(site, times(DAY, 2000), DAY)
+    launcher, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60)
+    mended = edit_site(site.folder, tmp_path / "mended", toml={str(DAY): str(DAY + timedelta(hours=1))})
+    assert oddspan("revise", mended, "--to", cluster["a"]["url"], "--yes").returncode == 0
+    until(
+        lambda: any(
+            each["revision"] and each["status"] == "complete"
+            for each in processes.rounds(cluster["a"]["url"])
+        )
+    )
+    launcher.terminate()
+    launcher.wait(60)
+    elapsed(site, records := times(NEXT_DAY, 2000), DAY)
+    with pytest.raises(UserError, match=r"revision 1 differ in \[readings\] start_time"):
+        serving(load_site(site.folder), tmp_path / "data", UpOptions(), print).__enter__()
+    elapsed(site, records, NEXT_DAY)
+    assert NEXT_DAY in judged(site, up_to(records[2]))
 
 
 def test_a_mended_start_time_plays_no_record_again(site, up_to):

@@ -163,7 +163,7 @@ def test_a_file_that_fills_an_earlier_gap_is_known_by_the_rounds_after_that(tmp_
 
 
 @pytest.mark.parametrize("file", ["appended", "shorter", "corrected", "next, under a revision for it"])
-def test_a_stale_folder_does_not_take_back_a_revised_start_time(tmp_path, file):
+def test_a_revised_start_time_holds_for_a_stale_folder(tmp_path, file):
     life = Life(tmp_path, "time (s)")
     life.up()
     life.count, life.start = 20, DAY + timedelta(hours=1)
@@ -176,7 +176,7 @@ def test_a_stale_folder_does_not_take_back_a_revised_start_time(tmp_path, file):
     local = load_site(tmp_path)
     history = History.begin(local, life.revisions[0]).then(life.revisions[1])
     likeness = compare(history, life, 0)
-    assert likeness.ends_otherwise == (file != "appended") and history.start_differs()
+    assert likeness.ends_otherwise == (file != "appended") and history.restated() == {"start_time"}
     assert not outlived(history, life.bodies[-1], likeness)
 
 

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from itertools import takewhile
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -15,7 +14,6 @@ from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
 from oddspan.site.model import Site, to_steps
 from oddspan.site.settings import ReadingsSettings
-from oddspan.station.revisions import AT_A_START
 
 _ROUNDING: Final = timedelta(milliseconds=0.5)
 """A log's times are whole milliseconds."""
@@ -111,17 +109,19 @@ def compare(history: History, reader: Reader, kept: int) -> Likeness:
     )
 
 
-def outlived(history: History, last_body: bytes, likeness: Likeness) -> bool:
-    """Whether the `[readings]` in force were for another file than the folder's, which has its own."""
-    if not history.reads_file():
-        return True
-    if not (last_body and history.start_differs()):
-        return False
-    if _under(history, last_body).start_time == (start := history.site.reads_by.start_time):
-        return likeness.other
-    # It has dated no round. If it came from this folder, then the folder is no stale copy.
-    since = takewhile(lambda site: site.settings.readings.start_time == start, reversed(history.sites))
-    return any(history.revisions[site.revision].comment == AT_A_START for site in [*since][-1:])
+def outlived(history: History, last_body: bytes, likeness: Likeness) -> list[str]:
+    """The keys of `[readings]` that the folder states otherwise, and that were revised for another file.
+
+    A marker of no value is taken to hold for every file.
+    """
+    site, keys = history.site, sorted(history.restated() - {"missing"})
+    if not (keys and site.recording):
+        return []
+    if not site.recording.has_read(site.reads_by):
+        return keys
+    if not (last_body and likeness.other):
+        return []
+    return [key for key in keys if getattr(_under(history, last_body), key) == getattr(site.reads_by, key)]
 
 
 def _under(history: History, body: bytes) -> ReadingsSettings:

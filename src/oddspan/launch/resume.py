@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from oddspan.errors import UserError
 from oddspan.launch.cluster import STATIONS
 from oddspan.launch.placing import Likeness, compare, last_rounds, outlived, place
 from oddspan.log.store import Reader, StoreError
@@ -15,18 +16,6 @@ from oddspan.station.placement import Placement, last_placement
 
 def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable[[str], None]) -> int:
     """As `place`. `history` ends with the folder's edits, and `earlier` is what last ran in `folder`."""
-    unbegun = _unbegun_rounds(history, folder, earlier)
-    return place(history, *_played(history, folder, earlier), unbegun, tell)
-
-
-def needs_own_readings(history: History, folder: Path, earlier: Cluster) -> bool:
-    """As `outlived`."""
-    (_, body), _, likeness = _played(history, folder, earlier)
-    return outlived(history, body, likeness)
-
-
-def _played(history: History, folder: Path, earlier: Cluster) -> tuple[tuple[int, bytes], int, Likeness]:
-    """The last round of any station, where the file was placed, and how like the log it is there."""
     rounds, placements = [(0, b"")], [Placement()]
     readers: dict[int, Reader] = {}
     for station in STATIONS:
@@ -37,7 +26,13 @@ def _played(history: History, folder: Path, earlier: Cluster) -> tuple[tuple[int
             readers[reader.head()[1].saved.rounds] = reader
     kept = earlier.first_round or max(placements).first_round
     likeness = compare(history, readers[max(readers)], kept) if readers else Likeness()
-    return max(rounds), kept, likeness
+    if keys := outlived(history, max(rounds)[1], likeness):
+        raise UserError(
+            f"{history.local.folder} has a new readings file, and it and revision {history.site.revision}"
+            f" differ in [readings] {', '.join(keys)}. If the revision is right for this file, bring the"
+            " folder up to date. If the folder is, make any other edit too, so that all of it is saved"
+        )
+    return place(history, max(rounds), kept, likeness, _unbegun_rounds(history, folder, earlier), tell)
 
 
 def _unbegun_rounds(history: History, folder: Path, cluster: Cluster) -> Iterator[int]:

@@ -14,13 +14,13 @@ from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.ports import Ports
-from oddspan.launch.resume import first_round, needs_own_readings
+from oddspan.launch.resume import first_round
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
-from oddspan.site.history import History, Revision
+from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.model import Site
 
 USUAL_PORT: Final = 8400
@@ -49,7 +49,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
     with exclusive(folder), Ports() as ports:
         earlier = earlier_cluster(folder)
         cluster, history = _plan(site, folder, earlier, options, ports), _longest_history(site, folder)
-        if history and (revision := _edits(history, folder, earlier or cluster, tell)):
+        if history and (revision := _edits(history, folder, tell)):
             history = history.then(revision)
             cluster = structs.replace(cluster, site_revision=revision.number)
             tell(f"The site has been edited. Revision {revision.number} changes:")
@@ -86,19 +86,20 @@ def _longest_history(site: Site, folder: Path) -> History | None:
     return longest
 
 
-def _edits(longest: History, folder: Path, earlier: Cluster, tell: Callable[[str], None]) -> Revision | None:
+def _edits(longest: History, folder: Path, tell: Callable[[str], None]) -> Revision | None:
     """How the site differs from the log's latest revision, as far as that counts."""
     for name in longest.overruled():
         tell(f"Note: the edit of {name} is not in force, as a played revisions/ROUND/ replaces it; edit that")
     if longest.has_folder(latest := longest.site.revision):
         return None
     if longest.has_folder():
-        own = longest.draft(longest.folder_files()) if needs_own_readings(longest, folder, earlier) else None
+        own = longest.draft(longest.folder_files(), AT_A_START) if longest.restated() else None
+        own = own if own and own.changes else None
         if not (own and longest.then(own).has_folder(own.number)):
             kept, cure = f"the rest of {latest}" if own else latest, "to go back, use `oddspan revise`"
             tell(f"Note: the site's folder is as an earlier revision, and {kept} stays in force; {cure}")
-        return own if own and own.changes else None
-    revision = longest.draft(longest.folder_files())
+        return own
+    revision = longest.draft(longest.folder_files(), AT_A_START)
     if longest.then(revision).site.roster[0][0] >= longest.site.sensors:
         raise UserError(
             f"{folder} holds the rounds of another site, with none of these sensors: name a new folder."

@@ -17,8 +17,9 @@ from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import Site
 from oddspan.site.revised import RevisedSite
-from oddspan.site.settings import ReadingsSettings
 
+AT_A_START: Final = "saved by `oddspan up`"
+"""The comment of a revision that comes from the folder, before any host has begun to play."""
 _BLOCK: Final = 2**20
 """Sensors that are counted at a time. A generated site can have 60 million."""
 
@@ -105,7 +106,7 @@ class History:
         site.check()
         if scripted is None:
             _require_sound_k(site, self.site)
-            _require_readings(site, self.site)
+            _require_readings(site, self.site, comment == AT_A_START)
         changes = tuple(differences(self.site, site))
         return Revision(len(self.revisions), files, changes, comment, scripted, effect=site.effect)
 
@@ -128,21 +129,25 @@ class History:
     def folder_files(self) -> SiteFiles:
         """The folder as the next revision.
 
-        One that matches an earlier revision undoes nothing. It only says when its readings file begins, or
-        how that is read if the latest revision cannot read it.
+        One that matches an earlier revision may be a stale copy, and undoes nothing. But `[readings]`
+        describe the file beside them, so those that `up` has saved from the folder go on following it.
         """
         if not self.has_folder():
             return self._whole_folder()
-        keys = {"start_time"} if self.reads_file() else {*ReadingsSettings.__struct_fields__} - {"missing"}
+        keys = [key for key in self.restated() if self._setter(key).comment == AT_A_START]
         return self.revisions[-1].files.reading_as(self._whole_folder(), keys)
 
-    def reads_file(self) -> bool:
-        """Whether the latest revision's `[readings]` fit the folder's readings file."""
-        return not self.site.recording or self.site.recording.has_read(self.site.reads_by)
+    def restated(self) -> set[str]:
+        """The keys of `[readings]` for which another value than the folder's is in force."""
+        own = structs.asdict(settings_of(self._whole_folder()).readings)
+        return {key for key, value in own.items() if value != getattr(self.site.reads_by, key)}
 
-    def start_differs(self) -> bool:
-        """Whether the folder has another `start_time` than the one that dates its readings."""
-        return settings_of(self._whole_folder()).readings.start_time != self.site.reads_by.start_time
+    def _setter(self, key: str) -> Revision:
+        """The last revision that changed this key of `[readings]`."""
+        values = [getattr(site.settings.readings, key) for site in self.sites]
+        return self.revisions[
+            max((n for n in range(1, len(values)) if values[n] != values[n - 1]), default=0)
+        ]
 
     def _whole_folder(self) -> SiteFiles:
         """The folder's own, and on top those of its `revisions/` that have been played."""
@@ -208,11 +213,11 @@ def _reads_anew(site: Site, before: Site) -> bool:
     return site.settings.readings != before.settings.readings or bool((site.in_use(sensors) & ~had).any())
 
 
-def _require_readings(site: Site, before: Site) -> None:
+def _require_readings(site: Site, before: Site, starting: bool) -> None:
     """A full disk stops no revision."""
     if site.recording and _reads_anew(site, before):
         with suppress(NoScratchError):
-            site.recording.check([(before, site)])
+            site.recording.check([(before, site)], starting)
 
 
 def _require_sound_k(site: Site, before: Site | None = None) -> None:

@@ -157,10 +157,13 @@ class Recording:
             return (self._copies.get(gauges.manner) or self._copy(first)).values(names)
         return lambda number: np.full(len(names), np.nan)
 
-    def check(self, revisions: Collection[tuple[Site, Site]]) -> list[str]:
-        """Each after the one before. Raises UserError if any is unfit, or returns notes for the user."""
+    def check(self, revisions: Collection[tuple[Site, Site]], starting: bool = False) -> list[str]:
+        """Each after the one before. Raises UserError if any is unfit, or returns notes for the user.
+
+        If the cluster is `starting`, the file may be a new one, which the earlier settings were not for.
+        """
         for before, site in revisions:
-            self._require_same_rounds(before, site)
+            self._require_same_rounds(before, site, starting)
         notices = []
         for stated in {ascii(site.reads_by): site.reads_by for _, site in revisions}.values():
             alike = _together(site.gauges for _, site in revisions if site.gauges and site.reads_by == stated)
@@ -168,10 +171,10 @@ class Recording:
             notices += [f"{self._path}: {notice}" for notice in contents.notices]
         return notices
 
-    def _require_same_rounds(self, before: Site, site: Site) -> None:
+    def _require_same_rounds(self, before: Site, site: Site, starting: bool) -> None:
         """They may be dated anew."""
         was, stated_s = before.settings.readings, site.settings.readings.interval_seconds
-        old = self.contents(before.reads_by)
+        old = self.contents((site if starting else before).reads_by)
         # The folder may state any interval for a file with dates, which show where it joins the log.
         if (
             old.timeline
