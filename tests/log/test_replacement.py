@@ -3,17 +3,21 @@
 import shutil
 
 import pytest
+from msgspec import structs
 
 from harness.log.disk import FakeDisk, RealDisk
 from harness.log.stations import Machine, Stations
-from harness.log.workload import Rounds
+from harness.log.workload import Rounds, exact
+from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision
 from oddspan.log.node import ReplicaNode
 from oddspan.log.record import Tip, is_placeholder, placeholder
-from oddspan.log.salvage import LOST
+from oddspan.log.revisions import notes_of
+from oddspan.log.salvage import LOST, Salvage
 from oddspan.log.store import Reader, Store
 from oddspan.log.tools import backup, prepare_replacement, verify
+from oddspan.site.history import History
 from tests.log.test_store import IDENTITY, all_sound, execute
 
 
@@ -108,6 +112,49 @@ def test_only_what_no_survivor_can_read_is_lost_and_only_once_that_is_accepted(
             assert {each.number for each in changed} == lost.get(table, set())
             assert all(map(is_placeholder, changed))
             assert table == "notes" or {Decision.decode(each.body).reason for each in changed} <= {LOST}
+
+
+def interrupted(stations, tmp_path, monkeypatch):
+    """As by Ctrl-C, once it has written a placeholder."""
+    bridge = Salvage.bridge
+
+    def stop(salvage, chain):
+        bridge(salvage, chain)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Salvage, "bridge", stop)
+        replace(stations, tmp_path, "b", accept_loss=True)
+
+
+def test_a_repeat_names_what_an_interrupted_try_has_given_up(cluster, tmp_path, monkeypatch):
+    stations, _ = cluster("ab")
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "DELETE FROM rounds WHERE number IN (5, 6, 9)")
+    interrupted(stations, tmp_path, monkeypatch)
+    with pytest.raises(UserError, match=r"no station has a sound copy of round 5.*--accept-loss"):
+        replace(stations, tmp_path, "b")
+    assert replace(stations, tmp_path, "b", accept_loss=True) == [
+        "every copy of rounds 5 to 6 is damaged",
+        "every copy of round 9 is damaged",
+    ]
+
+
+def test_a_repeat_gives_up_no_revision(cluster, tmp_path, monkeypatch):
+    history = History.begin(site := random_site(tmp_path / "site", "star", 8))
+    edited = edit_site(site.folder, tmp_path / "edited", toml={"k = 3": "k = 2"})
+    history = history.then(history.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
+    stations, _ = cluster("ab")
+    for note in (note for revision in history.revisions for note in notes_of(revision)):
+        saved = stations.submit("a", *note)
+        assert stations.run_until(saved.done, 5) is not None
+    stations.decide("a", structs.replace(exact(stations.duty("a").next_round), revision=1))
+    stations.run(1)
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "DELETE FROM notes WHERE id = 'revision-1'")
+    interrupted(stations, tmp_path, monkeypatch)
+    with pytest.raises(UserError, match="one of the site's revisions"):
+        replace(stations, tmp_path, "b", accept_loss=True)
 
 
 def test_a_backup_in_the_new_folder_supplies_what_the_survivor_cannot_read(cluster, tmp_path):

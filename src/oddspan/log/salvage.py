@@ -5,7 +5,8 @@ A station may not know of its own damage for hours. Where no survivor has a soun
 """
 
 from collections.abc import Callable, Iterator, Mapping
-from itertools import count
+from functools import partial
+from itertools import count, groupby
 from typing import Final
 
 from msgspec import structs
@@ -28,11 +29,23 @@ class Salvage:
         self, store: Store, identity: Identity, state: State, tips: Mapping[str, Tip], ask: Ask
     ) -> None:
         self.state = state
-        self.gaps: list[tuple[Chain, range]] = []
-        """The records that have placeholders."""
         self._store, self._identity, self._ask = store, identity, ask
         self._names = sorted(tips, key=lambda name: -tips[name].size)
         self._end = tips[self._names[0]]
+        self.gaps = [*self._left_gaps()]
+        """The records that have placeholders, and that no survivor has given up before."""
+
+    def _left_gaps(self) -> Iterator[tuple[Chain, range]]:
+        """Those of a try that was interrupted."""
+        for chain, first, stop in self._store.gaps():
+            numbers = range(first, min(stop, self._end.length(chain)))
+            for lost, run in groupby(numbers, partial(self._is_lost, chain)):
+                if lost:
+                    span = list(run)
+                    yield chain, range(span[0], span[-1] + 1)
+
+    def _is_lost(self, chain: Chain, number: int) -> bool:
+        return self._sound(chain, number) is None
 
     def copy(self) -> Chain | None:
         """Returns the chain whose next record no survivor can read, or None at the end of the log."""

@@ -211,13 +211,17 @@ def prepare_replacement(
 
 
 def _salvaged(salvage: Salvage, store: Store, accept_loss: bool) -> list[str]:
-    while chain := salvage.copy():
+    def give_up(chain: Chain, number: int) -> None:
         if not accept_loss:
             raise UserError(
-                f"no station has a sound copy of {chain} {salvage.state.saved.length(chain)}. Put a backup"
-                " that holds it in this folder, and repeat this. Or go on without what is damaged, with"
-                " --accept-loss"
+                f"no station has a sound copy of {chain} {number}. Put a backup that holds it in this"
+                " folder, and repeat this. Or go on without what is damaged, with --accept-loss"
             )
+
+    for left, span in salvage.gaps:
+        give_up(left, span[0])
+    while chain := salvage.copy():
+        give_up(chain, salvage.state.saved.length(chain))
         salvage.bridge(chain)
     if any(chain == "note" for chain, _ in salvage.gaps) and not _has_its_revisions(
         store, salvage.state.saved
