@@ -330,11 +330,12 @@ def test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair(cluster, t
 
 
 @pytest.mark.parametrize("chains", [["round"], ["note"], ["round", "note"]], ids="+".join)
-def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, monkeypatch, chains):
+@pytest.mark.parametrize("snapshot", [False, True])
+def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, monkeypatch, chains, snapshot):
     monkeypatch.setattr("oddspan.log.transfer.PATCH_RECORDS", 1)
     stations, rounds = cluster("abc")
     stations.run(10, rounds)
-    backup(tmp_path / "a", tmp_path / "copy")
+    (shutil.copytree if snapshot else backup)(tmp_path / "a", tmp_path / "copy")
     copy = Reader(tmp_path / "copy")
     ends = {chain: copy.head()[1].saved.length(chain) for chain in chains}
     originals = {each.body for chain, end in ends.items() for each in copy.records(chain, end - 2, 2)}
@@ -352,11 +353,11 @@ def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, mon
     stations.rounds, stations.notes = given_up.rounds(0, 999), given_up.notes(0, 999)
     assert goes_on(stations, rounds)
 
-    stations.kill("b")
-    shutil.rmtree(tmp_path / "b")
-    (tmp_path / "copy").rename(tmp_path / "b")
-    stations.start("b")
-    assert stations.run_until(lambda: stations.status("b").serving, 30) is not None
+    stations.kill(name := "a" if snapshot else "b")
+    shutil.rmtree(tmp_path / name)
+    (tmp_path / "copy").rename(tmp_path / name)
+    stations.start(name)
+    assert stations.run_until(lambda: stations.status(name).serving, 30) is not None
     stations.kill("c")
     note = stations.submit("a", "without c")
     stations.run(5)
@@ -364,7 +365,7 @@ def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, mon
     a, b = Reader(tmp_path / "a"), Reader(tmp_path / "b")
     assert (b.rounds(0, 999), b.notes(0, 999), b.gaps()) == (a.rounds(0, 999), a.notes(0, 999), a.gaps())
     assert verify(tmp_path / "b").faults == verify(tmp_path / "a").faults
-    with closing(connect(b.path, "ro")) as db:
+    with closing(connect(Reader(tmp_path / name).path, "ro")) as db:
         assert {body for (body,) in db.execute("SELECT body FROM damaged")} >= originals
 
 

@@ -372,7 +372,7 @@ class ReplicaNode:
             self._take_placeholders(message.records)
         elif message.records and message.after == self._replica.state.saved:
             # First, or the rounds would run on past the place of a note that does not fit yet.
-            theirs = self._gaps_of.get(peer, ()) if self._replica.state.lost else ()
+            theirs = self._gaps_of.get(peer, ()) if self._replica.role is Role.RECOVERING else ()
             if mend := self._placeholders.request(message.after, self._gaps, theirs):
                 return mend
             self._replica.learn(message.records)
@@ -382,7 +382,7 @@ class ReplicaNode:
 
     def _take_placeholders(self, records: tuple[LogRecord, ...]) -> None:
         state = self._replica.state
-        if state.lost and (run := self._placeholders.take(state.saved, records)):
+        if self._replica.role is Role.RECOVERING and (run := self._placeholders.take(state.saved, records)):
             self._replacing += run
             self._replica.state = structs.replace(state, saved=state.saved.after(run), proposal=None)
 

@@ -1,7 +1,7 @@
 """Getting back records that were given up, once a restored backup has brought them to another station.
 
 In a run of placeholders only the last has its record's true digest. So a run is checked against that, and
-is replaced whole or not at all. A backup that ends within a run cannot be checked, so it takes the
+is replaced whole or not at all. An old disk that ends within a run cannot be checked, so it takes the
 placeholders.
 """
 
@@ -49,7 +49,7 @@ class Originals:
 
 
 class Placeholders:
-    """For a backup that ends within a run: those that stand for its last records in a peer's log."""
+    """For an old disk that ends within a run: those that stand for its last records in a peer's log."""
 
     def __init__(self, transfer: Transfer) -> None:
         self._transfer = transfer
