@@ -31,7 +31,7 @@ class Wired:
     """Call it at every step of its `stations`. Gateways go by row, and stations by name."""
 
     def __init__(self, site, seed=0):
-        calendar = partial(Calendar.of, site, live=True)
+        calendar = partial(Calendar.of, site)
         self.stations = Stations(
             seed,
             site=site.fingerprint,

@@ -10,6 +10,8 @@ heal it rebooted in round 22, and 17 rounds that never took place were saved as 
 **Fix and cost.** The desk [forgets that clock](old-answer-judged-after-a-heal.md). A running host takes the clock and the pace only from the
 station that it obeys, as a real gateway does. So a host that lags hears of that only from the station that conducts.
 
+Since [a later fix](hosts-verdicts-late-at-a-heal.md), such a station's verdicts are saved in real time too, and the leader then moves the host on.
+
 **Test.** `test_a_follower_tells_a_host_that_was_started_anew_neither_its_old_clock_nor_its_pace`,
 `test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys`.
 

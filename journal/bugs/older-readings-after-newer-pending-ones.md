@@ -8,8 +8,8 @@ by 16 rounds. It also did if the returning station had only refused the saved nu
 **Cause.** A station gave up its earlier drafts only when it held a dated draft for a round that had just been saved. The first such
 round made it drop just those drafts, so it noticed nothing when the other side's pending rounds followed.
 
-**Fix.** Without such a draft, it holds its next dated one against the log. It does so with real gateways, and with hosts once it has met
-another clock: after a fast play their times rightly go back. The leader counts a holder as unaware of any record that it has no like draft for.
+**Fix.** Without such a draft, it holds its next dated one against the log. That is for real gateways;
+[hosts' rounds](hosts-verdicts-late-at-a-heal.md) are kept. The leader counts a holder as unaware of any record that it has no like draft for.
 It ends a batch before refusals that only such a holder's numbers call for.
 
 **Cost.** One more proposal at such a heal. Verdicts that a [slow clock has dated early](slow-clock-made-verdicts-late-open.md) are now always late. Before, a race decided between that and a step back in time.

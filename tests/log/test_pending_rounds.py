@@ -261,7 +261,7 @@ def times_s(stations):
 @pytest.mark.parametrize(("holder", "other", "third"), ["abc", "cab"])
 @pytest.mark.parametrize("last", [29, 34])
 def test_no_pending_round_follows_later_readings_that_were_pending_too(restarted, holder, other, third, last):
-    stations = with_calendars(lambda _: Calendar(live=restarted))
+    stations = idle()
     judge(stations, holder, 0, 0)
     stations.isolate(holder)
     stations.run(4)
@@ -284,7 +284,7 @@ def test_no_pending_round_follows_later_readings_that_were_pending_too(restarted
 
 
 def test_nor_does_one_whose_station_only_refused_the_saved_numbers():
-    stations = with_calendars(lambda _: Calendar(live=True))
+    stations = idle()
     judge(stations, "a", 0, 0)
     stations.isolate("a")
     stations.run(4)
@@ -297,6 +297,25 @@ def test_nor_does_one_whose_station_only_refused_the_saved_numbers():
     stations.heal()
     assert settles(stations)
     assert (times_s(stations), kept(stations, "a")) == ([0, 630, 660, 690], [20, 21, 22, 23])
+
+
+@pytest.mark.parametrize(("holder", "other", "third"), ["abc", "cab"])
+@pytest.mark.parametrize(("last", "saved"), [(23, 10), (29, 2), (34, 2)])
+def test_with_hosts_such_verdicts_are_saved_with_the_time_before(holder, other, third, last, saved):
+    stations = with_calendars(lambda _: Calendar(replayed=True))
+    judge(stations, holder, 0, 0)
+    stations.isolate(holder)
+    stations.run(4)
+    for number in range(1, last + 1):
+        judge(stations, holder, number, 30 * number)
+    for number in range(1, 11):
+        judge(stations, other, number, 600 + 30 * number)
+        if number == saved:
+            stations.kill(third)
+    stations.heal()
+    assert settles(stations)
+    assert (statuses(stations), kept(stations, holder)) == (["complete"] * (last + 1), [])
+    assert times_s(stations) == [0, *range(630, 901, 30), *(max(30 * n, 900) for n in range(11, last + 1))]
 
 
 @pytest.mark.parametrize("pair_has_the_readings", [True, False])

@@ -53,11 +53,11 @@ class Calendar:
         self,
         round_ms: int = 30_000,
         readings_ms: Callable[[int], int | None] = lambda round: None,
-        live: bool = False,
+        replayed: bool = False,
     ) -> None:
         self.round_ms = round_ms
-        self.live = live
-        """The readings are of the moment, so no round can have been played ahead of its time."""
+        self.replayed = replayed
+        """Hosts play the same readings whenever they come to a round, and can do so ahead of its time."""
         self._readings_ms = readings_ms
         self._sightings: dict[int, dict[str, int]] = defaultdict(dict)
         self._decided = Sighting(-1, 0)
@@ -71,15 +71,20 @@ class Calendar:
         """How far ahead each witness's clock is, if the others have outvoted it. Any thread may read it."""
 
     @classmethod
-    def of(cls, site: Site, revised: Callable[[], Site] | None = None, live: bool = False) -> Self:
+    def of(cls, site: Site, revised: Callable[[], Site] | None = None, replayed: bool = False) -> Self:
         """`revised` gives the site by its log, whose rounds an edited folder may not have."""
         round_ms = round(site.round_seconds * 1000)
-        return cls(round_ms, lambda number: readings_ms(revised() if revised else site, number), live)
+        return cls(round_ms, lambda number: readings_ms(revised() if revised else site, number), replayed)
 
     @property
     def clocked(self) -> bool:
         """Otherwise a round's time follows from its number, and cannot show that two clocks gave that."""
         return self._readings_ms(self.saved.round if self.saved else 0) is None
+
+    @property
+    def renumbers(self) -> bool:
+        """Whether two records of a round with different times are of different readings."""
+        return not self.replayed and self.clocked
 
     def sight(self, witness: str, sighting: Sighting) -> None:
         seen = self._sightings[sighting.round]
@@ -176,18 +181,18 @@ class Calendar:
     def outruns(self, last: Sighting) -> bool:
         """Whether the last pending round is ahead of the log in its number, but hardly in its time."""
         return self.skips(last) or (
-            self.clocked and self.saved is not None and last.time_ms < self.saved.time_ms
+            self.renumbers and self.saved is not None and last.time_ms < self.saved.time_ms
         )
 
     def overtook(self, pending: Sighting) -> bool:
         """Whether a round that is not saved began before the last that is, by more than clocks differ."""
-        if (saved := self.saved) is None or not self.clocked:
+        if (saved := self.saved) is None or not self.renumbers:
             return False
         return pending.time_ms < min(saved.time_ms, self._after(saved, pending.round) - AGREEMENT_MS)
 
     def skips(self, seen: Sighting) -> bool:
         """Whether a round began just after the log's last, under a later number. Any thread may ask."""
-        if (saved := self.saved) is None or not self.clocked:
+        if (saved := self.saved) is None or not self.renumbers:
             return False
         soon = 0 <= seen.time_ms - saved.time_ms <= LAG_ROUNDS * self.round_ms + AGREEMENT_MS
         return soon and self._after(saved, seen.round - 1) > seen.time_ms + AGREEMENT_MS

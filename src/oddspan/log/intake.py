@@ -10,7 +10,8 @@ A draft is *late* if its round was saved from a worse record, or from later read
 while the holder is away is given numbers that are taken. The holder's further drafts from before those
 readings are late too, so that rounds stay in order. So are the rest if they end about where the log does, as
 it would skip to their numbers for no new time. Late drafts are kept apart, and never deleted. A time that the
-readings give makes no draft late, as their numbers are never given twice.
+readings give makes no draft late, as their numbers are never given twice. Nor do hosts' readings change with
+the moment, so their earlier drafts are saved too, with the time of the round before.
 
 Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
 of a note until it is saved.
@@ -72,17 +73,21 @@ def _renumbered(draft: Draft, other: bytes) -> bool:
     return other_ms is not None and _precedes(draft.body, other_ms - AGREEMENT_MS)
 
 
+def _moved(draft: Draft, time_ms: int | None) -> Draft:
+    return draft_of(structs.replace(Decision.decode(draft.body), time_ms=time_ms))
+
+
 def _dated_after(number: int, drafts: Iterable[Draft]) -> Sighting | None:
     sightings = (Sighting.of(each.round, time_of(each.body)) for each in drafts if each.round > number)
     return next(filter(None, sightings), None)
 
 
-def _outdoes(draft: Draft, saved: bytes, clocked: bool) -> bool:
+def _outdoes(draft: Draft, saved: bytes, renumbers: bool) -> bool:
     """Whether the draft says anything that the saved record of its round does not."""
     if draft.merit[0] == _GRADES["refused"] or dated(draft.body, time_of(saved)) == saved:
         return False
     apart = _renumbered(draft, saved) or _renumbered(structs.replace(draft, body=saved), draft.body)
-    return (clocked and apart) or draft.merit > _merit(Decision.decode(saved, explained=False))
+    return (renumbers and apart) or draft.merit > _merit(Decision.decode(saved, explained=False))
 
 
 class Intake:
@@ -104,7 +109,7 @@ class Intake:
         self.pending_end = 0
         self._last_ms: int | None = None
         self._parted_end = 0
-        """The drafts before this round are known to go by another clock than the log."""
+        """The drafts before this round were played before rounds that are saved."""
         self._find_end(store.pending_end())
 
     @property
@@ -131,7 +136,7 @@ class Intake:
 
     def add_draft(self, draft: Draft) -> None:
         held = next(self._drafts(draft.round, draft.round + 1), None)
-        if held and _renumbered(held, draft.body) and self._calendar.clocked:
+        if held and _renumbered(held, draft.body) and self._calendar.renumbers:
             self._set_aside(draft if held.merit >= draft.merit else held)
         if held is None or held.merit < draft.merit:
             self._unstored[draft.round] = draft
@@ -141,7 +146,7 @@ class Intake:
     def add_belated(self, draft: Draft, saved: Iterable[LogRecord]) -> None:
         """For a round that is saved already, with its record if that can be read."""
         draft = self._opened(draft)
-        if all(_outdoes(draft, record.body, self._calendar.clocked) for record in saved):
+        if all(_outdoes(draft, record.body, self._calendar.renumbers) for record in saved):
             self._set_aside(draft)
 
     def add_late(self, draft: Draft) -> None:
@@ -195,9 +200,10 @@ class Intake:
             self._unstored.pop(draft.round, None)
             renumbered |= _renumbered(draft, entries[draft.round].body)
             continued = draft.round + 1 == end and time_of(draft.body) is not None
-        renumbered &= self._calendar.clocked
-        # It need not hold the saved numbers. But after a fast play, time goes back on one clock.
-        if not (renumbered or continued) and (self._calendar.live or end < self._parted_end):
+        if not self._calendar.renumbers:
+            self._parted_end = self.pending_end if renumbered else self._parted_end
+            return False
+        if not (renumbered or continued):  # It need not hold the saved numbers.
             renumbered = (after := self._first_dated(end - 1)) is not None and self._calendar.overtook(after)
         if renumbered:
             self._drop_earlier(end)
@@ -216,7 +222,7 @@ class Intake:
             else:
                 end = draft.round + 1
         self._find_end(end)
-        self._parted_end, self._dated = end, None
+        self._dated = None
 
     def _outruns(self, frontier: int, time_ms: int | None) -> bool:
         return time_ms is not None and self._calendar.outruns(Sighting(frontier - 1, time_ms))
@@ -249,7 +255,7 @@ class Intake:
         drafts = tuple(bounded(self._drafts(first, first + BATCH_ROUNDS)))
         full = sum(len(draft.body) for draft in drafts) >= MESSAGE_BYTES
         end = drafts[-1].round + 1 if full else first + BATCH_ROUNDS
-        return Offer(first, end, drafts, self._calendar.clocked)
+        return Offer(first, end, drafts, self._calendar.clocked, first < self._parted_end)
 
     def choose(
         self, tip: Tip, present: Iterable[Standing], patience: Patience, start_ms: int
@@ -301,18 +307,19 @@ class Intake:
         clocked = {index for index, offer in enumerate(offers) if offer.clocked and offers[0].clocked}
         # The holders that have yet to see the record before, and give up what is older.
         unaware = clocked & {index for index, holder in enumerate(holders, 1) if holder.saved < first}
+        parted = {index for index in clocked if offers[index].parted}
         revision, last_ms = self.revision, self._saved_ms
         for number in range(first, min(horizon, *(offer.end for offer in offers))):
             offered = {index: drafts[number] for index, drafts in enumerate(held) if number in drafts}
-            fit = [
-                draft
-                for index, draft in offered.items()
-                if revision_of(draft.body) >= revision
-                and not (index in unaware and _precedes(draft.body, last_ms))
-            ]
-            best = max(fit, key=lambda draft: (draft.merit, -(time_of(draft.body) or 0)), default=None)
+            fit = {index: draft for index, draft in offered.items() if revision_of(draft.body) >= revision}
+            early = {i for i in (unaware | parted) & fit.keys() if _precedes(fit[i].body, last_ms)}
+            drafts = [draft for index, draft in fit.items() if index not in early]
+            drafts.sort(key=lambda draft: time_of(draft.body) or 0)
+            drafts += (_moved(fit[index], last_ms) for index in early if self._calendar.replayed)
+            best = max(drafts, key=lambda draft: draft.merit, default=None)
             best = best or Draft(number, (0, 0), self._refusal(number, revision))
-            if number > first and best.merit[0] == _GRADES["refused"] and last_ms is not None:
+            refuses = best.merit[0] == _GRADES["refused"]
+            if number > first and refuses and last_ms is not None and not self._calendar.replayed:
                 coming = (_dated_after(number - 1, offers[index].drafts) for index in unaware)
                 if any(each and each.time_ms < last_ms for each in coming):
                     return  # Once it has seen the batch so far, it may give up all its further numbers.

@@ -31,7 +31,7 @@ class ReplicaThread(Worker):
     def __init__(self, cluster: Cluster, name: str, folder: Path, site: Site) -> None:
         super().__init__("replica_node", TICK_S)
         self._store = Store(folder, single_log=True)
-        self.calendar = Calendar.of(site, lambda: self.revisions.known.site, bool(cluster.gateways))
+        self.calendar = Calendar.of(site, lambda: self.revisions.known.site, not cluster.gateways)
         self.replica_node = ReplicaNode(
             self._store,
             name,
