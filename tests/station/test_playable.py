@@ -104,6 +104,15 @@ def test_a_renamed_gateway_keeps_its_row_though_a_lower_one_is_free(site, retire
     assert revised.names[revised.sensors + revised.gateway_in(1)] == "E"
 
 
+def test_a_gateway_that_is_put_back_has_its_old_row_though_a_lower_one_is_free(tmp_path):
+    site = write_site(tmp_path / "site", [[1, 2, 3, 4]] * 3, [(4, 0), (0, 1), (5, 2), (6, 3)], gateways=3)
+    history = History.begin(site)
+    for stop, moved in (3, {}), (2, {"G2": "G1"}), (3, {}):
+        files = files_of(site, gateways=lambda rows, n=stop: rows[1:n], links=renaming(G0="G1", **moved))
+        history = history.then(history.draft(files))
+    assert [history.site.gateway_in(row) for row in range(3)] == [None, 1, 2]
+
+
 def test_a_gateway_that_has_no_process_is_a_warning(site):
     assert "G1 cannot connect" in tended(site, Cluster("", STATIONS, gateways=1)).warning
     assert tended(site, Cluster("", STATIONS, gateways=3)).warning is None

@@ -89,12 +89,15 @@ class Numbering:
         return np.where(np.isin(addresses, self._gateways), self.sensors + gateways, addresses)
 
     def _rows(self, previous: Site, listed: Site, numbers: Ints) -> list[int]:
-        """A new gateway takes the row of the nearest that leaves, or else the first that is free."""
+        """A gateway takes its old row, or that of the nearest that leaves, or the first that is free."""
         rows = [*previous.rows, *range(previous.gateways, self.gateways)]
         was = np.flatnonzero(previous.in_use(previous.sensors + np.arange(previous.gateways))).tolist()
         own = np.arange(listed.sensors, len(numbers))
         places = dict(zip((numbers[own] - self.sensors).tolist(), listed.positions(own), strict=True))
         coming, leaving = places.keys() - was, set(was) - places.keys()
+        for back in sorted(coming):
+            if back < previous.gateways and all(rows[back] != rows[each] for each in places.keys() - coming):
+                coming, leaving = coming - {back}, {old for old in leaving if rows[old] != rows[back]}
         left = {gateway: previous.positions([previous.sensors + gateway])[0] for gateway in leaving}
         for _, new, old in sorted((dist(places[new], left[old]), new, old) for new in coming for old in left):
             if new in coming and old in leaving:
