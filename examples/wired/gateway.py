@@ -46,8 +46,6 @@ def read_input(port: Port, arrived: dict[str, tuple[float, float]]) -> None:
     for time_s, line in timed_lines(port.site.round_seconds):
         try:
             name, value = (cell.strip() for cell in next(csv.reader([line])))
-            if name not in port.sensors:
-                raise ValueError("no such sensor in sensors.csv")
             arrived[name] = time_s, float(value) if value else math.nan
         except (ValueError, csv.Error) as error:
             print(f"left out {line.strip()!r}, as it is not `sensor,value`: {error}", file=sys.stderr)
@@ -64,6 +62,8 @@ async def serve(port: Port) -> None:
             lines = {name: arrived.pop(name) for name in list(arrived)}
             readings = {name: value for name, (time_s, value) in lines.items() if time_s >= oldest_s}
             port.tell(port.answer(round, readings))
+            if unknown := sorted(readings.keys() - port.sensors.keys()):
+                print(f"left out {', '.join(map(repr, unknown))}: no such sensor", file=sys.stderr)
             while isinstance(word := await port.hear(round), Ask):
                 port.tell(port.answer(round, readings, word))
 

@@ -106,8 +106,29 @@ def test_lines_on_standard_input_become_saved_verdicts_also_after_the_gateway_re
     assert mended["time"] > before[-1]["time"]
 
     output = processes.log.read_text()
-    assert "left out 'H9,1'" in output and "left out 'H1,strong'" in output
+    assert "left out 'H9'" in output and "left out 'H1,strong'" in output
     assert "oddspan.station.desk" in output and "oddspan.sim" not in output
+
+
+def test_a_restarted_gateway_loses_no_reading_of_a_sensor_that_its_folder_lacks(processes, cluster):
+    url, edited = start_stations(processes, cluster), cluster.with_name("edited")
+    gateway = start_gateway(processes, cluster, LINES + b"H9,600\n")
+    await_round(processes, url, covered=6)
+    edit_site(
+        cluster.with_name("site"),
+        edited,
+        sensors=lambda rows: [*rows, rows[0] | {"sensor": "H9"}],
+        links=lambda rows: [*rows, rows[0] | {"a": "H9"}],
+    )
+    assert oddspan("revise", edited, "--to", url, "--yes").returncode == 0
+    await_round(processes, url, covered=7)
+    gateway.kill()
+    until(lambda: "no running gateway" in (processes.status(url).get("reason") or ""))
+
+    last = processes.rounds(url)[-1]["round"]
+    start_gateway(processes, cluster, LINES + b"H9,600\n")
+    await_round(processes, url, covered=7, after=last)
+    assert ["H7", "H9"] not in [each["unreached"] for each in processes.rounds(url)[last + 1 :]]
 
 
 def test_a_gateway_follows_a_revision_without_a_restart(processes, cluster):
@@ -254,6 +275,7 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch):
     class Waited(nullcontext):
         site, answer = SimpleNamespace(round_seconds=2), staticmethod(lambda round, readings: readings)
         tell, hear = told.append, staticmethod(lambda round: asyncio.sleep(0))
+        sensors = dict.fromkeys(["H1", "H2"])
 
         async def rounds(self):
             yield 0
