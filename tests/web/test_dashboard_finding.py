@@ -5,7 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from harness.web.helpers import http
+from harness.web.helpers import http, without
 from tests.web import dashboard
 from tests.web.dashboard import (
     ALARM_ROUNDS,
@@ -42,6 +42,17 @@ def test_a_part_of_several_names_offers_them_all_and_keeps_what_was_typed(cluste
     page.press("#find", "Enter")
     expect(page.locator("#why")).to_have_text("No sensor is called S77.")
     expect(page.locator("#find")).to_have_value("S77")
+
+
+def test_the_matches_follow_a_revision(cluster, visit):
+    cluster.save()
+    page = visit(cluster.urls[0])
+    expect_round(page, 0)
+    page.fill("#find", "7")
+    expect(page.locator("#find-matches a")).to_have_count(4)
+    cluster.edit(**without("S17"))
+    cluster.save()
+    expect(page.locator("#find-matches a")).to_have_text(["S7", "S27", "S37"])
 
 
 def test_search_and_the_logs_filter_forgive_case_and_spaces_and_say_when_nothing_matches(tmp_path, visit):

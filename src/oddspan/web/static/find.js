@@ -36,7 +36,7 @@ export const matchList = (names, toLink) => [
   names.length > MOST_MATCHES && note(`and ${count(names.length - MOST_MATCHES)} more`),
 ];
 
-/** `roster()` is that of the round shown, once one has loaded. */
+/** `roster()` is that of the round shown, once one has loaded. Returns what to call when it changes. */
 export function watchFind(roster) {
   const [find, list] = [byId("find"), byId("find-matches")];
   const matches = () => (roster() && find.value.trim() ? roster().search(find.value.trim()) : []);
@@ -84,4 +84,5 @@ export function watchFind(roster) {
       document.activeElement.scrollIntoView({ block: "nearest" });
     }
   });
+  return offer;
 }

@@ -94,6 +94,7 @@ function wantRoster(revision) {
   roster = new Roster(site, layout);
   byId("site-name").textContent = site.name;
   elevation.place(roster.places, site.gateways);
+  offerMatches();
 }
 
 /** The round that the address names, and the one before it. */
@@ -220,7 +221,7 @@ function render() {
 }
 
 watchControls(newestRound, ready);
-watchFind(() => roster);
+const offerMatches = watchFind(() => roster);
 watchTabs();
 watchLogFilter();
 watchTrendControls();
