@@ -2,7 +2,6 @@
 
 import csv
 import shutil
-import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -191,17 +190,19 @@ def write_outputs(history: History, out: Path, whole: Part, radio: Sequence[Radi
 def _write_trace(site: Site, path: Path, rounds: list[int], rows: Callable[[int], Rows]) -> None:
     import polars as pl
 
+    from oddspan.site.parts import write_parts
+
     by_address = dict(zip(site.addresses(np.arange(len(site.names))).tolist(), site.names, strict=True))
     names = pl.Series([name for _, name in sorted(by_address.items())], dtype=pl.String)
     words = {"node": names, "peer": names, "action": pl.Series(ACTIONS), "ack": pl.Series(ACKS)}
-    with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
-        pieces = [Path(scratch, f"{round}.parquet") for round in rounds]
-        for round, piece in zip(rounds, pieces, strict=True):
-            numbers = rows(round)
-            columns = {"round": pl.Series(np.full(len(numbers), round, np.int32))}
-            for name in COLUMNS:
-                column = pl.Series(numbers[name].astype(np.int32))
-                column = column.set(column < 0, None)
-                columns[name] = words[name].gather(column) if name in words else column
-            pl.DataFrame(columns).write_parquet(piece)
-        pl.scan_parquet(pieces, glob=False).sink_parquet(path)
+
+    def part(round: int) -> pl.DataFrame:
+        numbers = rows(round)
+        columns = {"round": pl.Series(np.full(len(numbers), round, np.int32))}
+        for name in COLUMNS:
+            column = pl.Series(numbers[name].astype(np.int32))
+            column = column.set(column < 0, None)
+            columns[name] = words[name].gather(column) if name in words else column
+        return pl.DataFrame(columns)
+
+    write_parts(path, map(part, rounds))

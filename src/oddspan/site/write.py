@@ -114,17 +114,19 @@ def write_tables(folder: Path, bridge: Bridge, by_member: bool = False) -> None:
 def _write_parquet(path: Path, site: BridgeSite) -> None:
     import polars as pl
 
+    from oddspan.site.parts import write_parts
+
     names, values = pl.Series(site.names[: site.sensors]), site.values(np.arange(site.sensors))
     step = max(PARQUET_ROWS // site.sensors, 1)
+
+    def part(start: int) -> pl.DataFrame:
+        rounds = np.arange(start, min(start + step, site.rounds), dtype=np.int32)
+        columns = {
+            "round": np.repeat(rounds, site.sensors),
+            "sensor": pl.concat([names] * len(rounds)),
+            "value": np.concatenate([values(number) for number in rounds.tolist()]),
+        }
+        return pl.DataFrame(columns)
+
     with written_whole(path) as scratch:
-        parts = []
-        for start in range(0, site.rounds, step):
-            rounds = np.arange(start, min(start + step, site.rounds), dtype=np.int32)
-            columns = {
-                "round": np.repeat(rounds, site.sensors),
-                "sensor": pl.concat([names] * len(rounds)),
-                "value": np.concatenate([values(number) for number in rounds.tolist()]),
-            }
-            parts.append(scratch.with_name(f"part-{start}.parquet"))
-            pl.DataFrame(columns).write_parquet(parts[-1], compression="lz4")
-        pl.scan_parquet(parts, glob=False).sink_parquet(scratch, row_group_size=PARQUET_ROWS // 8)
+        write_parts(scratch, map(part, range(0, site.rounds, step)), PARQUET_ROWS // 8)

@@ -6,7 +6,7 @@ import re
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
@@ -141,15 +141,11 @@ def write_csv(path: Path, columns: dict[str, type], table: Iterable[Row]) -> Non
 
 
 def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) -> None:
-    """Goes through parts beside `path`, so that memory does not grow with the table."""
-    import polars as pl
+    from oddspan.site.parts import write_parts
 
     remaining = iter(table)
-    parts: list[Path] = []
-    while (batch := list(islice(remaining, _PART_ROWS))) or not parts:
-        parts.append(path.with_name(f"part-{len(parts)}"))
-        frame(columns, batch).write_parquet(parts[-1])
-    pl.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
+    batches = iter(lambda: list(islice(remaining, _PART_ROWS)), [])
+    write_parts(path, (frame(columns, batch) for batch in chain([next(batches, [])], batches)))
 
 
 def _inert(text: str) -> str:
