@@ -115,12 +115,15 @@ def test_one_round_at_home_clears_nothing(tmp_path):
     assert follow(site_of(tmp_path, rows), rows) == ([8], [8])
 
 
-def test_readings_that_were_outliers_only_while_their_crowd_was_unreached_clear_when_it_is_back(tmp_path):
+@pytest.mark.parametrize(
+    ("named", "active"), [([0, 1], []), ([], [0, 1])], ids=["by their earlier values", "or they stand"]
+)
+def test_readings_that_were_outliers_only_while_their_crowd_was_unreached_clear_if_they_belong_in_it(
+    tmp_path, named, active
+):
     rows = healthy(40)
-    assert follow(site_of(tmp_path, rows), rows, unreached=lambda n: [(2, HANGERS)] * (5 <= n < 20)) == (
-        [0, 1],
-        [],
-    )
+    found = follow(site_of(tmp_path, rows), rows, named, lambda n: [(2, HANGERS)] * (5 <= n < 20))
+    assert found == ([0, 1], active)
 
 
 def test_readings_that_were_outliers_only_because_another_had_left_clear_when_it_is_back(tmp_path):

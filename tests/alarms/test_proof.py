@@ -645,7 +645,6 @@ def test_another_channels_missing_readings_do_not_blur_the_crowd_that_a_hanger_h
         assert (SLACK in tracker.outliers.courses) == (7 <= number < 29)
 
 
-@known_issue("with no earlier value it looks like a sound deck gauge that the outage left alone")
 def test_a_hanger_that_leapt_into_the_decks_readings_keeps_the_alarm_that_their_outage_raises(tmp_path):
     rows = bridge(60)
     rows[10:, SLACK] = 1550
@@ -668,7 +667,24 @@ def test_a_sound_deck_gauge_that_an_outage_leaves_alone_gives_the_same_log_as_th
         for name, rows in (("a", damaged), ("b", sound))
     )
     assert [each.encode() for each in one.saved] == [each.encode() for each in two.saved]
-    assert ([sensor for _, sensor in two.rises], two.active) == ([SLACK], {})
+    assert ([sensor for _, sensor in two.rises], two.active) == ([SLACK], {SLACK: "unknown"})
+
+
+def test_with_a_value_from_hours_before_that_gauge_clears(tmp_path):
+    rows = bridge(300)
+    rows[5:250, HANGERS], rows[250:260, HANGERS + 1 :] = np.nan, np.nan
+    played = Played(tmp_path, rows, named=[HANGERS])
+    assert (played.rises, played.active) == ([(252, HANGERS)], {})
+
+
+@known_issue("with no value from before the leap, it reads like a deck gauge that failed and was mended")
+def test_a_hanger_whose_first_saved_value_is_among_the_decks_readings_has_no_home_there(tmp_path):
+    rows = bridge(60)
+    rows[:10, SLACK], rows[10:, SLACK], rows[20:30, SLACK] = np.nan, 1550, 500
+    played = Played(tmp_path, rows, named=[SLACK], unreached_rounds=20)
+    if played.rises[0] != (22, SLACK):
+        pytest.fail("it raised no alarm")
+    assert SLACK not in played.cleared
 
 
 def with_unseen_damage():

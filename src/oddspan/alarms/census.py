@@ -27,6 +27,8 @@ class Census(Struct):
     """The sensors that had no reading then, or have been displaced since. They may form further crowds."""
     unplaced: Ranges
     """Those not known to have lain in its only crowd since their last alarm, or displacement."""
+    unheard: Ranges
+    """Those that no verdict since has covered, before the present round."""
     width: float = 0
     """The greatest that its only crowd had when any were found in it."""
     parted: Ranges | None = None
@@ -35,7 +37,8 @@ class Census(Struct):
     @classmethod
     def of(cls, round: Judged, channel: int, proved: Container[int]) -> Self:
         gap = round.site.channels[channel].threshold_steps or 1
-        return cls(len(_groups(round, channel, proved, gap)), gap, round.missing, [(0, round.site.sensors)])
+        everyone = [(0, round.site.sensors)]
+        return cls(len(_groups(round, channel, proved, gap)), gap, round.missing, everyone, everyone)
 
     def recount(self, round: Judged, channel: int, proved: Container[int]) -> None:
         """If the round leaves room for fewer unknown crowds."""
@@ -92,7 +95,8 @@ class Census(Struct):
 
     def revised(self, scale: float, displaced: Ranges) -> "Census":
         uncounted, unplaced = (ranges((), [*each, *displaced]) for each in (self.uncounted, self.unplaced))
-        return Census(self.groups, self.gap * scale, uncounted, unplaced, self.width * scale, self.parted)
+        gap, width = self.gap * scale, self.width * scale
+        return Census(self.groups, gap, uncounted, unplaced, self.unheard, width, self.parted)
 
 
 def count_crowds(round: Judged, channel: int, proved: Container[int], gap: float) -> int:

@@ -9,7 +9,8 @@ own saved value is at *home*, a closed span that moves with temperature. Home re
 3. The one crowd whose count fell as it became an outlier, if that is narrow.
 
 Where none tells, home is unknown: a hanger that fell to beside the deck reads like a deck gauge that rose.
-A sensor that has not moved is also back if the listing is shown not to have been its own doing.
+A sensor that has not moved is also back if it is shown to have lain there before, and the listing not to
+have been its own doing.
 """
 
 from collections.abc import Sequence
@@ -88,6 +89,8 @@ class Home(Struct, omit_defaults=True):
     proved: bool = False
     sudden: bool = False
     """Nobody went missing as it became an outlier, so no return explains that."""
+    newcomer: bool = False
+    """No round had judged it before `first`, so it cannot have moved unseen."""
     lost: Ranges = field(default_factory=list)
     """Those whose absence may have made it an outlier in the first place."""
     wanting: int = 0

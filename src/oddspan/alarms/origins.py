@@ -97,6 +97,8 @@ class Origins(Struct, omit_defaults=True):
         if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
+        for census in self.censuses.values():
+            census.unheard = without(census.unheard, without(census.unheard, round.missing))
         for index, channel in enumerate(round.site.channels):
             due = channel.name in counted or not number % _RECOUNT_ROUNDS
             if due and self.plain.get(channel.name) is False and (counts := _full_counts(round, index)):

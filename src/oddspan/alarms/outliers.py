@@ -7,7 +7,7 @@ from msgspec import Struct, field
 
 from oddspan.alarms.anchors import Anchor
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
-from oddspan.alarms.judged import Judged, Span, count_by_channel
+from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among
 from oddspan.alarms.origins import Origins, View, Views
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
@@ -263,7 +263,8 @@ class Outliers(Episodic, tag=4):
         )
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
         left = self.origins.left(round, round.channel(sensor)) if telling and not torn else None
-        home.grown = grown()
+        census = self.origins.census(sensor, round)
+        home.grown, home.newcomer = grown(), census is not None and is_among(sensor, census.unheard)
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
         home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
         thinned = (
@@ -341,7 +342,9 @@ class Outliers(Episodic, tag=4):
         # Two homes cannot both lie in a narrow crowd that is the only one.
         torn = lone is None or lone.high - lone.low > (1 + LEAP) * threshold
         torn = torn and self.origins.gainsays(sensor, round, view.outline)
-        if excusable and grown is False and not torn:
+        # With no earlier value, it may have leapt into that crowd unseen.
+        belongs = home.newcomer or home.company or self.origins.is_anchored(sensor, round, view.outline)
+        if excusable and belongs and grown is False and not torn:
             home.vouched = home.first.place
         there = home.holds(known.value, crowds, lone, threshold)
         doubted = home.warmth.doubted or (sensor in self.courses and home.is_in_question(grown))
