@@ -143,6 +143,22 @@ def test_a_retired_sensor_cannot_be_pinned(cluster):
     assert pin(cluster.urls[0], "S9").status_code == 422
 
 
+@pytest.mark.parametrize("pinned", [["S9", "S10"], ["S10", "S9"]])
+@pytest.mark.parametrize("later", [[], ["S11"]], ids=["its place is free", "another has taken it"])
+def test_a_sensor_that_is_put_back_has_its_pin_again_only_if_that_ousts_no_other(cluster, pinned, later):
+    url, files = cluster.urls[0], cluster.history.revisions[-1].files
+    for name in pinned:
+        pin(url, name).raise_for_status()
+    cluster.edit(**without("S9"))
+    cluster.save()
+    for name in later:
+        pin(url, name).raise_for_status()
+    cluster.revise(files)
+    cluster.save()
+    assert {each["place"]["name"] for each in answered(f"{url}/api/watched")} == {"S10", *(later or ["S9"])}
+    assert pin(url, "S9").status_code == (422 if later else 200)
+
+
 def test_a_station_that_restarts_and_cannot_catch_up_still_wants_the_pinned_sensors(cluster):
     pin(cluster.urls[0], "S9").raise_for_status()
     cluster.stop(0)

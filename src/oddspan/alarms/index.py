@@ -275,7 +275,15 @@ class AlarmIndex(Episodes):
         else:
             self.progress.pins.pop(act.sensor, None)
             if act.pinned:
+                self._make_room_for_a_pin()
                 self.progress.pins[act.sensor] = note.number
+
+    def _make_room_for_a_pin(self) -> None:
+        """A retired sensor's pin gives way. If the sensor were put back, it would oust a later one."""
+        site, pins = self.site, self.progress.pins
+        retired = [sensor for sensor in pins if sensor < site.sensors and not site.in_use([sensor])[0]]
+        for sensor in retired[: max(len(pins) + 1 - site.alarms.watched_sensors, 0)]:
+            del pins[sensor]
 
     def _as_deed(self, note: Note, act: Action) -> Deed:
         round, schedule = note.rounds_before - 1, self.progress.tracker.schedule
