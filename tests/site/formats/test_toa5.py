@@ -1,3 +1,7 @@
+import errno
+from pathlib import Path
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 from numpy import nan
@@ -247,3 +251,12 @@ def test_fields_may_be_named_like_a_clock_and_a_blank_line_may_come_first(tmp_pa
     _, names, table = imported(tmp_path, file)
     assert (names, np.ravel(table).tolist()) == (["Time", "T", "Date"], [1, 2, 3, 4, 5, 6])
     assert load_site(tmp_path / "site").interval_s == 600
+
+
+def test_an_import_that_filled_the_disk_can_be_repeated(tmp_path):
+    file = logger(tmp_path, "a.dat", ["SG"], [("00:00", "1"), ("00:30", "2")])
+    full = OSError(errno.ENOSPC, "No space left on device")
+    with patch.object(Path, "write_text", side_effect=full), pytest.raises(OSError, match="No space"):
+        import_toa5(tmp_path / "site", [file])
+    import_toa5(tmp_path / "site", [file])
+    assert_array_equal(values(tmp_path / "site")[1], [[1], [2]])

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.settings import usual_k
-from oddspan.site.write import write_csv
+from oddspan.site.write import write_csv, written_whole
 
 USUAL_EXPONENT: Final = -3
 DIGITS: Final = 5
@@ -41,14 +41,16 @@ def write_outline(folder: Path, name: str, units: dict[str, str], values: NDArra
         lines += [f"resolution = {_resolution(values[:, own]):g}", f"k = {usual_k(sum(own))}"]
         lines += ["top = 3"]
     roster = ((sensor, names[unit], row, 0, 0) for row, (sensor, unit) in enumerate(units.items()))
-    write_csv(
-        folder / "sensors.csv",
-        ["sensor", "channel", *"xyz"],
-        roster,
-        marked=not "".join([*units, *names]).isascii(),
-    )
-    write_csv(folder / "gateways.csv", ["gateway", *"xyz"], [("gateway 1", len(units) / 2, 5, 0)])
-    (folder / "site.toml").write_text("\n".join(lines) + "\n", encoding="utf-8")
+    # No file takes its place until all are written, as part of a site would stop the next import.
+    with (
+        written_whole(folder / "site.toml") as toml,
+        written_whole(folder / "sensors.csv") as sensors,
+        written_whole(folder / "gateways.csv") as gateways,
+    ):
+        marked = not "".join([*units, *names]).isascii()
+        write_csv(sensors, ["sensor", "channel", *"xyz"], roster, marked=marked)
+        write_csv(gateways, ["gateway", *"xyz"], [("gateway 1", len(units) / 2, 5, 0)])
+        toml.write_text("\n".join(lines) + "\n", encoding="utf-8")
 
 
 def _resolution(values: NDArray[np.float64]) -> float:
