@@ -45,3 +45,19 @@ def test_a_host_that_has_yet_to_learn_of_a_revised_time_zone_is_told_of_it(tmp_p
     host = PacedHost(cluster, download(tmp_path / "b/site", 1, 5), 0, tmp_path)
     desk.receive(0, host._stamped(HostToStation(0, running=False)), 0)
     assert desk.drain(0)[0][0][1].revisions
+
+
+def test_a_station_without_readings_holds_each_host_against_those_that_are_connected(tmp_path):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10, data=str(tmp_path))
+    (folder := download(tmp_path / "a/site", 1, 5).folder).joinpath("readings.csv").unlink()
+    desk = gateway_desk(cluster, load_site(folder, need_readings=False))
+
+    def connect(index, day):
+        host = PacedHost(cluster, download(tmp_path / f"{index}-{day}/site", day, 9), index, tmp_path)
+        return desk.receive(index, host._stamped(HostToStation(0)), 0)
+
+    assert connect(0, 1)
+    with pytest.raises(DecodeError, match=r"2027-03-02.*another host's.*2027-03-01"):
+        connect(1, 2)
+    desk.peer_down(0)
+    assert connect(1, 2) and connect(0, 2)

@@ -85,16 +85,27 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         self._pace = (0, 0.0)
         self._grant = (0, 0.0)
         self._heard = 0
+        self._dated: dict[int, tuple[bytes, str]] = {}
+        """How each connected host's readings run, and under which revisions."""
+
+    def peer_down(self, peer: int) -> None:
+        super().peer_down(peer)
+        self._dated.pop(peer, None)
 
     def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
         """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
         # Under an earlier revision, each goes by its own folder in what a later one settles.
         if report.dated and report.digest == self._history.digests[-1]:
-            own = self._history.site.dating
-            if own not in ("", report.dated):
-                raise DecodeError(
-                    f"its readings run {report.dated}, and this station's {own}; restart both on one file"
-                )
+            self._dated[peer] = report.digest, report.dated
+            hosts = (
+                ("another host's", each) for digest, each in self._dated.values() if digest == report.digest
+            )
+            for whose, dated in ("this station's", self._history.site.dating), *hosts:
+                if dated not in ("", report.dated):
+                    del self._dated[peer]
+                    raise DecodeError(
+                        f"its readings run {report.dated}, and {whose} {dated}; restart both on one file"
+                    )
         speed = self._cluster.speed if report.running else MAX_SPEED
         if not self._possible(max(self._furthest(report), report.pace), speed):
             raise DecodeError("a clock that is further on than the log is old")
