@@ -16,7 +16,7 @@ has missed from one that a restore has lost.
 
 ## Fix and cost
 
-Such a station borrows the revisions from a gateway, judges by them, and passes them to nobody. Each verdict is synced inside a
+Such a station borrows the revisions from a gateway, judges by them, and passes them only to [one that restarts](gateway-restart-ended-a-loan.md). Each verdict is synced inside a
 refusal, with a digest of the borrowed files. The leader saves the verdict if its log has those very files, and the refusal if not.
 
 The port has two more fields, and a pending round one more flag. Saved rounds are as before.

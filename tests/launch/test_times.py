@@ -32,6 +32,23 @@ def test_run_gives_rounds_their_readings_own_times(tmp_path):
     assert [json.loads(line)["time"] for line in lines] == times
 
 
+def test_a_revised_time_zone_dates_no_round_before_its_own(tmp_path):
+    site, _ = dated_site(tmp_path / "site")
+    (site.folder / "readings.csv").write_text((site.folder / "readings.csv").read_text().replace("Z,", ","))
+    toml = (site.folder / "site.toml").read_text()
+    (site.folder / "revisions/2").mkdir(parents=True)
+    for folder, zone in (site.folder, "+02:00"), (site.folder / "revisions/2", "+01:00"):
+        (folder / "site.toml").write_text(f'{toml}\n[readings]\ntime_zone = "{zone}"\n')
+    assert oddspan("run", site.folder, "--out", tmp_path / "out").returncode == 0
+    lines = (tmp_path / "out" / "rounds.jsonl").read_text().splitlines()
+    assert [json.loads(line)["time"][11:] for line in lines] == [
+        "06:00:00Z",
+        "06:00:30Z",
+        "07:01:00Z",
+        "07:01:30Z",
+    ]
+
+
 def test_up_gives_rounds_and_alarms_their_readings_own_times(tmp_path, processes):
     site, times = dated_site(tmp_path / "site")
     _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)

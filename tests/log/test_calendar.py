@@ -97,7 +97,7 @@ def test_rounds_that_nobody_saw_begin_follow_the_one_before_also_after_a_restart
 def test_the_readings_own_times_overrule_every_clock_and_date_refusals_too():
     def replica_node(*arguments, **site):
         return ReplicaNode(
-            *arguments, **site, calendar=Calendar(30_000, lambda n: 1000 * (START_S + 3600 * n - 7))
+            *arguments, **site, calendar=Calendar(30_000, lambda n, _: 1000 * (START_S + 3600 * n - 7))
         )
 
     stations = settled(replica_node=replica_node)

@@ -326,7 +326,7 @@ def test_no_verdict_is_late_for_a_time_that_the_readings_give(pair_has_the_readi
     def calendar(name):
         first_ms = round(1000 * (START_TIME.timestamp() - 3600 * (name == lone)))
         dated = name == lone or pair_has_the_readings
-        return Calendar(30_000, lambda number: first_ms + 30_000 * number if dated else None)
+        return Calendar(30_000, lambda number, _: first_ms + 30_000 * number if dated else None)
 
     stations = with_calendars(calendar)
     stations.isolate(lone)

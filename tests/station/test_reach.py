@@ -13,7 +13,8 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.log.decision import LACKS_REVISION, Decision
 from oddspan.log.revisions import notes_of
 from oddspan.net.config import Cluster, Station
-from oddspan.net.revisions import lent
+from oddspan.net.port import GatewayToStation
+from oddspan.net.revisions import Follower, lent
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.desk import Era
@@ -160,6 +161,23 @@ def test_a_borrowed_revision_is_passed_to_no_gateway_and_ranks_below_a_saved_one
     desk, _, reply = borrowing(history)
     assert (reply.term, desk.gateways_up) == (-1, 0)
     assert report(desk, 1, 2, 200, digest=history.digests[0])[0].revisions == []
+
+
+def test_a_lender_that_has_restarted_gets_the_borrowed_revision_back(history):
+    desk, stamp, _ = borrowing(history)
+    desk.peer_down(0)
+    follower = Follower(history.sites[0])
+    follower.take(report(desk, 0, 2, 0, running=False, digest=history.digests[0])[0])
+    assert follower.in_force(0).revision == 1
+    report(desk, 0, 3, 0, running=False, **stamp)  # It waits a while for the other gateway.
+    assert report(desk, 0, 40, 0, running=False, **stamp)[0].clock == ROUND
+    desk.receive(0, GatewayToStation(ROUND, **stamp), 40)
+    assert desk._history.site.revision == 1
+
+
+def test_but_not_one_that_was_told_to_forget_it(history):
+    desk, _, _ = borrowing(history)
+    assert report(desk, 0, 2, 0, running=False, digest=history.digests[0])[0].revisions == []
 
 
 @pytest.mark.parametrize("paired", [False, True])

@@ -1,6 +1,6 @@
 """When each round's readings were taken, in Unix milliseconds. A time labels a round, and decides nothing.
 
-1. If the readings have times of their own, those count.
+1. If the readings have times of their own, those count, as the round's revision reads them.
 2. In real time, each station and one host note by their own clocks when the round began. The middle one of
    these *sightings* counts, so one wrong clock is outvoted. Of two in the middle, one that continues
    the log evenly counts, or else the one that has kept step with this station's monotonic clock.
@@ -12,6 +12,7 @@ Before any round had a time, round 0 is dated by the log's identity. Each time i
 never changes, and a standstill is a gap between two rounds' times.
 """
 
+import sys
 from collections import defaultdict
 from collections.abc import Callable
 from itertools import pairwise
@@ -26,6 +27,7 @@ AGREEMENT_MS: Final = 2000
 SLEW_MS: Final = 10_000
 """Times keep rising unless the log is ahead of the clocks by more than this and a round."""
 KEPT_ROUNDS: Final = 16
+LATEST: Final = sys.maxsize
 LAG_ROUNDS: Final = 2
 """While a pair saves, its last round began no longer ago."""
 
@@ -52,9 +54,10 @@ class Calendar:
     def __init__(
         self,
         round_ms: int = 30_000,
-        readings_ms: Callable[[int], int | None] = lambda round: None,
+        readings_ms: Callable[[int, int], int | None] = lambda round, revision: None,
         replayed: bool = False,
     ) -> None:
+        """`readings_ms` takes a round and its revision, or LATEST."""
         self.round_ms = round_ms
         self.replayed = replayed
         """Hosts play the same readings whenever they come to a round, and can do so ahead of its time."""
@@ -71,15 +74,15 @@ class Calendar:
         """How far ahead each witness's clock is, if the others have outvoted it. Any thread may read it."""
 
     @classmethod
-    def of(cls, site: Site, revised: Callable[[], Site] | None = None, replayed: bool = False) -> Self:
+    def of(cls, site: Site, revised: Callable[[], Site] | None = None) -> Self:
         """`revised` gives the site by its log, whose rounds an edited folder may not have."""
         round_ms = round(site.round_seconds * 1000)
-        return cls(round_ms, lambda number: readings_ms(revised() if revised else site, number), replayed)
+        return cls(round_ms, lambda number, _: readings_ms(revised() if revised else site, number))
 
     @property
     def clocked(self) -> bool:
         """Otherwise a round's time follows from its number, and cannot show that two clocks gave that."""
-        return self._readings_ms(self.saved.round if self.saved else 0) is None
+        return self._readings_ms(self.saved.round if self.saved else 0, LATEST) is None
 
     @property
     def renumbers(self) -> bool:
@@ -131,9 +134,9 @@ class Calendar:
         seen = self._seen(round)
         return bool(seen) and all(later - ms > AGREEMENT_MS for ms, later in pairwise(seen))
 
-    def date(self, round: int, start_ms: int) -> int | None:
+    def date(self, round: int, start_ms: int, revision: int = LATEST) -> int | None:
         """The time of a round that was just decided, or None if nobody saw it begin."""
-        if (own_ms := self._readings_ms(round)) is not None:
+        if (own_ms := self._readings_ms(round, revision)) is not None:
             return own_ms
         if not (seen := self._seen(round)):
             return None
@@ -164,10 +167,15 @@ class Calendar:
         return None
 
     def infer(
-        self, round: int, before: Sighting | None, after: Sighting | None = None, start_ms: int = 0
+        self,
+        round: int,
+        before: Sighting | None,
+        after: Sighting | None = None,
+        start_ms: int = 0,
+        revision: int = LATEST,
     ) -> int | None:
         """The time of a round that has none, between two that have. None if the log's identity gives it."""
-        if (own_ms := self._readings_ms(round)) is not None:
+        if (own_ms := self._readings_ms(round, revision)) is not None:
             return own_ms
         even_ms = self._after(before, round) if before else None
         last = before or Sighting(0, start_ms)

@@ -275,7 +275,9 @@ class Intake:
             body = draft.body
             if time_of(body) is None:
                 after = self._next_dated(draft.round, drafts)
-                body = dated(body, self._calendar.infer(draft.round, before, after, start_ms))
+                body = dated(
+                    body, self._calendar.infer(draft.round, before, after, start_ms, revision_of(body))
+                )
             before = Sighting.of(draft.round, time_of(body))
             records.append(tip.next_round(body))
             tip = tip.after(records[-1:])

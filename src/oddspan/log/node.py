@@ -336,7 +336,7 @@ class ReplicaNode:
                 self._dating_s = min(self._dating_s, now_s)
                 if now_s - self._dating_s < SILENCE_S:
                     return
-            time_ms = self._calendar.date(decision.round, self._start_ms)
+            time_ms = self._calendar.date(decision.round, self._start_ms, decision.revision)
             self._add_draft(draft_of(structs.replace(decision, time_ms=time_ms)))
             self._decisions.popleft()
         self._dating_s = float("inf")

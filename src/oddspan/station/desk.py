@@ -214,6 +214,10 @@ class ClockDesk(Desk[Report, Reply]):
         super().__init__(cluster, site)
         self._role = cluster.peer_role
         self._dispatch, self._loan = Dispatch(self._history), Loan(self._history)
+        self._relending: dict[int, Dispatch] = {}
+        """For the peers that have restarted, until they have the borrowed revisions again."""
+        self._greeted: set[int] = set()
+        """The peers that have reported on their present connections."""
         self._seal = b"", b""
         """A history's digest, and the seal of its borrowed revisions."""
         self._up = set(range(site.gateways))
@@ -269,7 +273,7 @@ class ClockDesk(Desk[Report, Reply]):
     def _replies(self, words: Words, common: Reply) -> list[tuple[int, Reply]]:
         replies = super()._replies(words, common)
         for peer, reply in replies:
-            self._dispatch.fill(peer, reply)
+            self._dispatch_to(peer).fill(peer, reply)
             self._loan.fill(peer, reply)
             if reply.term is not None and self._stands_in and (report := self._running.get(peer)):
                 # Another stand-in may have the peer's revision in its log, and then goes first.
@@ -282,6 +286,19 @@ class ClockDesk(Desk[Report, Reply]):
     @property
     def _stands_in(self) -> bool:
         return self._term is not None and not StationToGateway(self._term).leads(len(self._cluster.stations))
+
+    def _dispatch_to(self, peer: int) -> Dispatch:
+        return self._relending.get(peer, self._dispatch) if self._loan.is_open else self._dispatch
+
+    def _borrow(self, peer: int, report: Report, now_s: float) -> None:
+        """A peer that forgets revisions while connected was told to. One that restarts has lost them."""
+        if report.running or not self._loan.is_open or report.revision >= self._history.site.revision:
+            self._relending.pop(peer, None)
+        elif peer not in self._greeted:
+            self._relending[peer] = Dispatch(self._history)
+        if peer not in self._relending:
+            self._loan.hear(peer, report, now_s)
+            self._follow_loan()
 
     def _follow_loan(self) -> None:
         if self._loan.history is not self._history:
@@ -301,7 +318,7 @@ class ClockDesk(Desk[Report, Reply]):
             for count in range(1, len(notes) + 1):
                 self._seal = key, seal_of(notes[:count])
                 self.borrowed[self._seal[1]] = self._history
-        body = dated(decision.encode(), readings_ms(self._history.site, decision.round))
+        body = dated(decision.encode(), readings_ms(self._history.sites[revision], decision.round))
         return structs.replace(
             refused(decision.round, LACKS_REVISION, 0, len(site.channels), decision.decided_slot),
             unreached=site.roster,
@@ -382,10 +399,13 @@ class ClockDesk(Desk[Report, Reply]):
         if peer not in self._met:
             self._meet(peer, report)
         if self._stands_in:
-            self._loan.hear(peer, report, now_s)
-            self._follow_loan()
-        sound = self._dispatch.hear(peer, report, now_s, self.saving and self._term is not None)
-        if not sound or (self._dispatch.lacks(report) and not report.running):
+            self._borrow(peer, report, now_s)
+        else:
+            self._relending.pop(peer, None)
+        self._greeted.add(peer)
+        dispatch = self._dispatch_to(peer)
+        sound = dispatch.hear(peer, report, now_s, self.saving and self._term is not None)
+        if not sound or (dispatch.lacks(report) and not report.running):
             self._due.add(peer)
             return
         if not report.running or now_s - self._replied_s.get(peer, -REPORT_S) >= REPORT_S / 2:
@@ -427,7 +447,8 @@ class ClockDesk(Desk[Report, Reply]):
     def peer_down(self, peer: int) -> None:
         super().peer_down(peer)
         self._dispatch.drop(peer)
-        for table in self._running, self._ready, self._replied_s:
+        self._greeted.discard(peer)
+        for table in self._running, self._ready, self._replied_s, self._relending:
             table.pop(peer, None)
         self._review(peer)
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from oddspan.log.calendar import Calendar
+from oddspan.log.calendar import Calendar, readings_ms
 from oddspan.log.messages import Message
 from oddspan.log.node import TICK_S, ReplicaNode
 from oddspan.log.store import Store
@@ -31,7 +31,8 @@ class ReplicaThread(Worker):
     def __init__(self, cluster: Cluster, name: str, folder: Path, site: Site) -> None:
         super().__init__("replica_node", TICK_S)
         self._store = Store(folder, single_log=True)
-        self.calendar = Calendar.of(site, lambda: self.revisions.known.site, not cluster.gateways)
+        self._first_revision = cluster.site_revision or 0
+        self.calendar = Calendar(round(site.round_seconds * 1000), self._readings_ms, not cluster.gateways)
         self.replica_node = ReplicaNode(
             self._store,
             name,
@@ -46,6 +47,11 @@ class ReplicaThread(Worker):
         self.caught_up = False
         """Since its start. Until then its disk may be an old one."""
         self._logged = ""
+
+    def _readings_ms(self, number: int, revision: int) -> int | None:
+        """Revisions before the one that `up` saved at its start may be those of another download."""
+        sites = self.revisions.known.sites
+        return readings_ms(sites[min(max(revision, self._first_revision), len(sites) - 1)], number)
 
     def _receive(self, peer: str, message: Message) -> None:
         self.replica_node.receive(peer, message)
