@@ -407,6 +407,20 @@ def test_a_station_that_starts_alone_on_a_backup_decides_rounds():
     assert stations.run_until(lambda: stations.duty("c"), 30, rounds) is not None
 
 
+def test_a_backup_that_the_others_reject_decides_nothing():
+    stations, rounds = saving()
+    image, replace_in = stations.machines["c"].disk.synced, msgspec.structs.replace
+    stations.restore(
+        "c",
+        replace(
+            image, identity=replace_in(image.identity, log="other"), state=replace_in(image.state, lost=True)
+        ),
+    )
+    stations.start("c")
+    assert stations.run_until(lambda: stations.duty("c"), 10, rounds) is None
+    assert "initialised apart" in stations.status("c").reason
+
+
 def test_empty_stations_never_make_a_log_of_their_own():
     stations = Stations()
     for name in "abc":

@@ -341,6 +341,24 @@ def test_no_verdict_is_late_for_a_time_that_the_readings_give(pair_has_the_readi
     assert (statuses(stations), kept(stations, lone)) == (["complete"] * 9, [])
 
 
+@pytest.mark.parametrize("overheard", [False, True])
+def test_verdicts_from_after_the_clocks_were_set_back_outlive_a_restart(overheard):
+    """If `overheard`, another station holds the last round from before."""
+    stations = idle()
+    judge(stations, "a", 0, 1000)
+    for name in "abc":
+        stations.isolate(name)
+    stations.run(4)
+    if overheard:
+        judge(stations, "a", 1, 1030)
+    for number in range(1 + overheard, 6):
+        judge(stations, "c", number, 30 * number)
+    stations.kill("c")
+    stations.heal()
+    assert settles(stations)
+    assert (statuses(stations), kept(stations, "c")) == (["complete"] * 6, [])
+
+
 def judged_without_a_revision():
     """The pair has saved round 0 under revision 1, of which neither c nor its gateway has heard."""
     stations = idle()

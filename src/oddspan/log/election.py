@@ -52,6 +52,8 @@ class Election:
         self.gateways = 0
         self.fit = True
         self.frontier = 0
+        self.disputed = False
+        """A peer has shown a log that does not go with this station's."""
 
     def hear(self, peer: int, beat: Beat, now_s: float) -> None:
         self.beats[peer] = beat
@@ -168,8 +170,9 @@ class Election:
         if replica.role >= Role.CANDIDATE:
             proposal = replica.state.proposal
             return Duty(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))
-        # Any part of the log will do to judge by, as on an old disk. Only an empty one awaits a peer.
-        informed = bool(self._heard_s) or not replica.state.lost or replica.state.saved.size > 0
+        # Any part of the log will do to judge by, as on an old disk, unless it may be another log.
+        usable = replica.state.saved.size > 0 and not self.disputed
+        informed = bool(self._heard_s) or not replica.state.lost or usable
         settled = informed and self._now_s - self._started_s >= SILENCE_S
         present = self.present
         first = not self._near_leader and self._first_among({peer: present[peer] for peer in self.linked})

@@ -184,6 +184,7 @@ class Intake:
         Returns whether they go by another clock than its drafts did, and have left none of those pending.
         """
         entries: dict[int, Entry] = {}
+        before_ms = self._saved_ms
         for record in records:
             if isinstance(record, Note):
                 self._notes.pop(record.id, None)
@@ -203,8 +204,9 @@ class Intake:
         if not self._calendar.renumbers:
             self._parted_end = self.pending_end if renumbered else self._parted_end
             return False
-        if not (renumbered or continued):  # It need not hold the saved numbers.
-            renumbered = (after := self._first_dated(end - 1)) is not None and self._calendar.overtook(after)
+        # It need not hold the saved numbers. But a draft that precedes the log as it was went back knowingly.
+        if not (renumbered or continued) and before_ms is not None and (after := self._first_dated(end - 1)):
+            renumbered = before_ms <= after.time_ms and self._calendar.overtook(after)
         if renumbered:
             self._drop_earlier(end)
         return renumbered and self.pending_end == end
@@ -311,6 +313,8 @@ class Intake:
         unaware = clocked & {index for index, holder in enumerate(holders, 1) if holder.saved < first}
         parted = {index for index in clocked if offers[index].parted}
         revision, last_ms = self.revision, self._saved_ms
+        # Those that knew the log, and dated a round before its end, have had their clocks set back.
+        clocked -= {i for i in clocked - unaware if any(_precedes(d.body, last_ms) for d in offers[i].drafts)}
         for number in range(first, min(horizon, *(offer.end for offer in offers))):
             offered = {index: drafts[number] for index, drafts in enumerate(held) if number in drafts}
             fit = {index: draft for index, draft in offered.items() if revision_of(draft.body) >= revision}

@@ -394,6 +394,7 @@ class ReplicaNode:
             self._compare_disks(beat.disks)
         if fault := self._strangeness(peer, beat):
             self._strangers[peer] = fault
+            self._election.disputed |= beat.identity is not None
             self._election.beats.pop(peer, None)
             replica.answers.pop(peer, None)
             return
