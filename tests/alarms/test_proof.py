@@ -591,6 +591,18 @@ def test_an_alarm_that_an_earlier_version_raised_comes_under_the_present_rules(t
     assert Played(tmp_path / "old", rows, named=[SLACK], old=50).active == {}
 
 
+@pytest.mark.parametrize(
+    ("edit", "active"),
+    [(RENAMED, [SLACK]), ({"sensors": with_cells("zero", S8="-4500")}, [])],
+    ids=["a channel's new name", "its new zero"],
+)
+def test_a_revision_just_before_the_upgrade_ends_an_alarm_only_if_it_changed_that_sensor(
+    tmp_path, edit, active
+):
+    played = Played(tmp_path, hidden_in_the_deck(60), named=[SLACK], edits={30: edit}, old=35)
+    assert [*played.active] == active
+
+
 def test_an_operator_can_reset_a_hidden_alarm_and_no_other(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
         url, body = f"{cluster.urls[0]}/api", {"alarms": ["outlier-4-2"], "operator": "day shift"}

@@ -46,6 +46,8 @@ class FormerOutliers(Episodic, tag=3):
     """The last round, for its values."""
     evidence: Origins = field(default_factory=Origins)
     """Gathered for the present rules, to which earlier damage would else be a crowd that was always there."""
+    changed: set[int] = field(default_factory=set)
+    """Those in alarm whose values a revision has changed by the present rules too, unlike a new name."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         wrong = {} if has_former_rules(round.decision) else self._look(round, timed, judged)
@@ -124,7 +126,8 @@ class FormerOutliers(Episodic, tag=3):
 
     def carry_over(self, terms: Terms) -> None:
         self.origins, self.leapt_from, self.previous = {}, {}, None
-        self.evidence.revise(Terms(*terms.sites))
+        self.evidence.revise(present := Terms(*terms.sites))
+        self.changed.update(sensor for sensor in self.courses if sensor in present.moved)
 
     def revise(self, sensor: int, terms: Terms) -> Cause | None:
         if not (changes := terms.changes(sensor)):
@@ -138,13 +141,14 @@ class FormerOutliers(Episodic, tag=3):
         return changes[0]
 
     def confirm(self, sensor: int) -> None:
-        pass
+        self.changed.discard(sensor)
 
     def is_in_doubt(self, sensor: int) -> bool:
         return True
 
     def drop(self, sensor: int) -> Remarks:
         self.homes.pop(sensor, None)
+        self.changed.discard(sensor)
         return super().drop(sensor)
 
     def upgraded(self, site: Site, round: int, causes: Mapping[int, Cause]) -> Outliers:
@@ -159,6 +163,8 @@ class FormerOutliers(Episodic, tag=3):
             # Whom the last listing missed is not known, so it shows nobody to have moved.
             home = homes.Home.at(listed - shift, distance, [(0, site.sensors)], threshold)
             home.proved, home.cause = not remarks.uncertain, causes.get(sensor)
+            if home.cause in OWN_CAUSES and sensor not in self.changed:
+                home.cause = None
             home.grown = None
             if anchor := self.evidence.anchors.get(sensor):
                 anchor.torn |= anchor.left is not None
