@@ -8,15 +8,15 @@ had. An export of its backup had none.
 **Cause.** Version 0.2.0 counted these actions by the readings' interval, and saved it neither in them nor in the rounds' times.
 Without the file, they are counted by `round_seconds`.
 
-**What was mended.** An upgraded station saves that interval as a note. Its folder and later backups go by the first such note:
-`test_a_backup_made_after_the_upgrade_ends_them_in_the_same_rounds`. It costs one note, and a reading of all notes in each export of alarms.
-
 **Test.** `test_the_last_releases_actions_on_elapsed_times_are_the_same_without_the_readings`, a known issue.
 
-**Why it is open.**
+**Why it is open.** No fix is possible for a backup from before the upgrade. Two files with the same records, an hour and a minute apart, give the
+same rounds and notes, yet 0.2.0 ended their shelves in different rounds. Counting by `round_seconds` everywhere would make all agree,
+but would move events that 0.2.0 has delivered.
 
-- No fix is possible for a backup from before the upgrade. Two files with the same records, an hour and a minute apart, give the
-  same rounds and notes, yet 0.2.0 ended their shelves in different rounds. Counting by `round_seconds` everywhere would make all agree,
-  but would move events that 0.2.0 has delivered.
-- A running station still goes by its own file. Left to try: its index could look for the note before it takes round 0, and start
-  again if one with another interval arrives later.
+**An attempt that failed.** An upgraded station saved its file's interval as a note, and its folder and later backups went by the first such note.
+That mended them where the file had stayed the same. But the first file after the upgrade need not be the one that 0.2.0 played. Exports that had
+been right then went wrong for good, and an alarm lost its acknowledgement. It was undone.
+
+**Left to try.** Save the note only if the file's readings are shown to be those in the log, as `up` does to place a file, and read them under the
+revision of the old rounds. A running station's index would have to look for the note before it takes round 0.

@@ -13,9 +13,6 @@ from harness.web.helpers import answered, eventually, get, http, small_site, wit
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, EndWorks, Stamp, Works, decode_note, encode_note
 from oddspan.errors import DecodeError
-from oddspan.log.record import Identity
-from oddspan.log.replica import State
-from oddspan.log.store import Store, Write
 from oddspan.report.page import report
 from oddspan.results import Results
 from oddspan.site.history import History
@@ -324,7 +321,6 @@ def released_on_elapsed_hours(tmp_path, pin):
     (folder / "readings.csv").write_text("\n".join([f"time (s),{names}", *rows, ""]))
     with served(load_site(folder), tmp_path) as cluster:
         url, stamp = cluster.urls[0], Stamp(first_ms, None)
-        eventually(lambda: cluster.notes)
         cluster.save(outliers=[4], times=20)
         for action in (
             Act(b"1", (ALARM,), "", "", lasts_ms=36_000_000, stamp=stamp),
@@ -345,17 +341,6 @@ def released_on_elapsed_hours(tmp_path, pin):
 @pytest.mark.parametrize("pin", [False, True])
 def test_a_later_action_leaves_the_last_releases_shelves_and_works_their_rounds(tmp_path, pin):
     assert released_on_elapsed_hours(tmp_path, pin)[1] == [(29, "unshelved"), (39, "raised")]
-
-
-def test_a_backup_made_after_the_upgrade_ends_them_in_the_same_rounds(tmp_path):
-    cluster, changes = released_on_elapsed_hours(tmp_path, pin=False)
-    identity = Identity("log", int(START.timestamp()), cluster.site.fingerprint, ("a", "b", "c"))
-    with closing(Store(tmp_path / "backup")) as store:
-        store.open()
-        store.write(Write(identity, State(saved=cluster.tip), [*cluster.entries, *cluster.notes]))
-    (cluster.site.folder / "readings.csv").unlink()
-    events = list(Results(tmp_path / "backup", site=cluster.site.folder).events())
-    assert [(each.round, each.change) for each in events[3:]] == changes
 
 
 @known_issue("version 0.2.0 saved the interval of readings without dates nowhere")

@@ -62,8 +62,6 @@ class Schedule(Struct, omit_defaults=True):
     """The one that the last round made."""
     timed: bool = False
     """The last round has a time of its own."""
-    undated_interval_s: float | None = None
-    """What the log says of readings without dates, in place of the local file."""
     former_rounds: int = 0
     """Up to the last that an earlier version saved."""
 
@@ -95,8 +93,7 @@ class Schedule(Struct, omit_defaults=True):
         self.dated = self.dated or (0, first_round_ms)
         self.step_ms, self.clock_ms = (stamp.step_ms, stamp.now_ms) if stamp else (None, None)
         by_readings = len(set(self.gaps_ms)) == 1 and not (stamp and stamp.now_ms)
-        shown = site.start or self._interval_s(site) == site.round_seconds
-        if self.step_ms is None and by_readings and shown:
+        if self.step_ms is None and by_readings and (site.start or site.interval_s == site.round_seconds):
             self.step_ms = self.gaps_ms[0]
         elif self.step_ms is None and site.numbered:
             self.step_ms = 1000 * site.round_seconds
@@ -157,10 +154,7 @@ class Schedule(Struct, omit_defaults=True):
 
     def step(self, site: Site) -> float:
         """In milliseconds."""
-        return self.step_ms or 1000 * self._interval_s(site)
-
-    def _interval_s(self, site: Site) -> float:
-        return self.undated_interval_s or site.interval_s
+        return self.step_ms or 1000 * site.interval_s
 
 
 def works_name(works_id: int) -> str:

@@ -19,7 +19,7 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.alarms.webhook import Webhook
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
-from oddspan.api.downloads import Downloads, note_for
+from oddspan.api.downloads import Downloads, download_of, note_of
 from oddspan.api.models import Problem
 from oddspan.api.periods import Periods
 from oddspan.api.revisions import RevisionViews
@@ -190,9 +190,9 @@ class Service:
                 await self.watch.changed.wait()
                 continue
             with suppress(UserError):  # A file that cannot be read dates no round.
-                if (note := await asyncio.to_thread(note_for, site)) and note != saved:
-                    await self.backend.submit(note)
-                    saved = note
+                if (download := await asyncio.to_thread(download_of, site)) and download != saved:
+                    await self.backend.submit(note_of(download))
+                    saved = download
             done = site
 
     async def _sample_shares(self) -> None:
