@@ -7,7 +7,7 @@ import pytest
 
 import oddspan
 from harness.web.fake import served
-from harness.web.helpers import eventually, get, http, small_site
+from harness.web.helpers import eventually, get, http, small_site, with_sensor
 from oddspan.alarms.episodes import VALUE_BLOCK
 from oddspan.log.store import connect
 from oddspan.log.values import Value
@@ -139,3 +139,11 @@ def test_values_come_as_objects_and_as_a_frame(cluster):
         (4, "strain", "S4", 0.4, 5.0),
         (4, "vibration", "S3", 0.12, None),
     ]
+
+
+def test_a_pin_is_listed_before_the_revision_that_adds_its_sensor_is_in_force(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save()
+        cluster.edit(**with_sensor("NEW"))
+        listed = http.post(f"{cluster.urls[0]}/api/sensor/pin", json={"name": "NEW"}).json()
+        assert [each["place"]["name"] for each in listed if each["pin"]] == ["NEW"]

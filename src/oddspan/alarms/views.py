@@ -28,6 +28,7 @@ from oddspan.api.times import unix_ms
 from oddspan.api.views import NAMED, VIEW_RANGES, Views
 from oddspan.log.decision import Ranges, members
 from oddspan.mesh.battery import LOW_PARTS, PARTS
+from oddspan.site.model import Site
 from oddspan.site.nearest import nearest
 
 ALARM_RANGES: Final = 1_000
@@ -197,15 +198,22 @@ class AlarmViews(Views):
 
     def watched(self, index: AlarmIndex) -> list[models.Watched]:
         pins, alarmed = index.pins(), index.progress.tracker.outliers.courses
-        views = self.of(index.site)
+        views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
+
+        def lists(site: Site, sensor: int) -> bool:
+            return sensor < site.sensors and bool(site.in_use([sensor])[0])
+
+        # A pin may name a sensor whose revision is saved, but not yet in force.
+        coming = [each for each in pins if lists(latest._site, each) and not lists(index.site, each)]
         return [
             models.Watched(
                 place,
-                views.channel_name(place.number),
+                under.channel_name(place.number),
                 "pinned" if place.number in pins else "alarm" if place.number in alarmed else "neighbour",
                 self._signature(pins[place.number]) if place.number in pins else None,
             )
-            for place in views.places(index.wanted().sensors)
+            for under, sensors in ((latest, coming), (views, wanted))
+            for place in under.places(sensors)
         ]
 
     def works(self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None) -> list[models.Works]:
