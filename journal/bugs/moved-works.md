@@ -13,11 +13,13 @@
 The report went by the dates in the events, which never change. And an action saved the hourly step while the rounds were still 30 s apart.
 
 **Fix.** Every leap forward counts as time that has passed, and every step back moves the end. Works that only a leap had reached keep
-their dates if the times return into that leap. Works now have an `over_round`, by which the report selects them, and it shows both pairs of dates.
+their dates if a step back of the same size undoes it, less the time that they have served. Works now have an `over_round`, by which the report selects them, and it shows both pairs of dates.
 An action saves the readings' step only once the rounds have dates.
 
 **Cost.** If most clocks are wrong for a while and then set right, open shelves and works end early by the error. No rule can avoid both
 that and the bug, as the two logs are the same. An early end silences nothing.
 
 **Tests.** `tests/alarms/test_leaps.py`, where two cases of a clock that is set right now expect the early end, and
-`test_works_that_a_step_back_has_moved_are_in_no_period_after_their_end` with the test after it. No attempt failed.
+`test_works_that_a_step_back_has_moved_are_in_no_period_after_their_end` with the test after it.
+
+**An attempt that failed.** Keeping the dates after any step back into the leap let works that began between two downloads run twice.

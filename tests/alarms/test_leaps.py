@@ -159,12 +159,24 @@ def test_a_leap_past_their_ends_ends_them_for_good(cluster):
     assert changes(cluster) == [(3, "unshelved"), (9, "raised")]
 
 
-@pytest.mark.parametrize("stretches", [[(-DAY, 20)], [(DAY + 60, 1), (120, 20)]], ids=["back", "in and out"])
-def test_works_that_are_still_to_come_keep_their_dates(cluster, stretches):
+@pytest.mark.parametrize(
+    ("stretches", "served"),
+    [([(-DAY, 20)], 0), ([(DAY + 60, 1), (120, 20)], 30), ([(DAY + 60, 10), (390, 20)], 300)],
+    ids=["back", "in and out", "in for longer"],
+)
+def test_works_that_are_still_to_come_keep_their_dates(cluster, stretches, served):
+    """Less the time for which a wrong clock had put them in force."""
     plan(cluster, start="2027-03-03T08:30Z", seconds=600)
     for stretch in stretches:
         play(cluster, *stretch)
-    assert works(cluster) == ("planned", DAY + 600)
+    assert works(cluster) == ("planned", DAY + 600 - served)
+
+
+def test_works_that_began_in_a_standstill_do_not_begin_again_after_a_step_back_into_it(cluster):
+    plan(cluster, start="2027-03-03T08:30Z", seconds=600)
+    play(cluster, DAY + 60, 14)
+    play(cluster, DAY - 120, 1)
+    assert works(cluster) == ("active", DAY)
 
 
 def test_a_standstill_before_an_action_adds_nothing_to_its_length(tmp_path, monkeypatch):

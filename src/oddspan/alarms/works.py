@@ -28,16 +28,22 @@ class Booking(NamedTuple):
     sensors: Ranges
     """Those listed, and those in the region."""
     skipped_ms: int | None = None
-    """Where the leap forward began that passed over their start."""
+    reached_ms: int = 0
+    """Where the leap forward that passed over their start began, and where it ended."""
 
-    def after(self, leap: Leap) -> "Booking":
-        """Works that are still to come keep their dates. So do those that only a wrong clock had reached."""
+    def after(self, leap: Leap, step_ms: float) -> "Booking":
+        """Works that are still to come keep their dates.
+
+        So do those whose start a leap had passed, if this one undoes it. They lose the time that they served.
+        """
         if leap.from_ms < self.start_ms:
-            return self._replace(skipped_ms=leap.from_ms if self.start_ms <= leap.to_ms else None)
-        if self.skipped_ms is not None and self.skipped_ms <= leap.to_ms < self.start_ms:
-            return self._replace(skipped_ms=None)
+            passed = self.start_ms <= leap.to_ms
+            return self._replace(skipped_ms=leap.from_ms if passed else None, reached_ms=leap.to_ms)
         if not (back_ms := leap.back_ms):
             return self
+        undone = self.skipped_ms is not None and abs(self.reached_ms - self.skipped_ms - back_ms) <= step_ms
+        if undone and leap.to_ms < self.start_ms:
+            return self._replace(end_ms=self.end_ms - (leap.from_ms - self.reached_ms), skipped_ms=None)
         return self._replace(start_ms=self.start_ms - back_ms, end_ms=self.end_ms - back_ms, skipped_ms=None)
 
     def placed(self, site: Site) -> "Booking":
@@ -115,7 +121,8 @@ class Schedule(Struct, omit_defaults=True):
         if keeps_stated_ends(decision):
             self.former_rounds = decision.round + 1
         if self.leap:
-            self.bookings = {works_id: each.after(self.leap) for works_id, each in self.bookings.items()}
+            leap, step_ms = self.leap, self.step(site)
+            self.bookings = {works_id: each.after(leap, step_ms) for works_id, each in self.bookings.items()}
         if decision.time_ms is not None:
             if self.dated and self.dated[0] == decision.round - 1:
                 self.gaps_ms = [*self.gaps_ms[-1:], decision.time_ms - self.dated[1]]

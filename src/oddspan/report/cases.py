@@ -178,6 +178,7 @@ def works_in(events: Iterable[Event], listed: Iterable[Works], rounds: range, st
             lasted = now.state != "over" or seconds(dates.end) > start_s
         else:
             lasted = now.over_round > rounds.start
+        moved = planned.start != dates.start or (len(own) == 1 and planned != dates)
         if lasted or _lies_in(own[-1], rounds, start_s):
-            found.append(Booked(own, dates, planned if planned.start != dates.start else None))
+            found.append(Booked(own, dates, planned if moved else None))
     return found
