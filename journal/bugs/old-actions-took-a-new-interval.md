@@ -12,4 +12,7 @@ rounds has no such times, and still goes by the file.
 
 **Test.** `test_an_earlier_versions_action_keeps_its_step_whatever_interval_the_file_now_has`.
 
+A model testing the upgrade found the same where dated rounds were followed by a file without dates. Steps other than `round_seconds`
+now count whatever the file: `test_the_last_releases_works_on_dated_rounds_keep_their_step_when_the_next_file_has_no_dates`.
+
 **Attempts that failed.** None.

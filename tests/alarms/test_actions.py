@@ -212,6 +212,22 @@ def test_works_and_shelves_on_hourly_readings_are_the_same_without_the_readings(
     assert events[-1].deed.shelf.until_round == 25
 
 
+def test_the_last_releases_works_on_dated_rounds_keep_their_step_when_the_next_file_has_no_dates(tmp_path):
+    site = hourly_site(tmp_path)
+    with served(site, tmp_path) as cluster:
+        for round in range(24):
+            if round == 3:
+                works = {"sensors": ["S5"], "seconds": 4.5 * 3600}
+                http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
+            save_at(cluster, site.time_of(round).timestamp(), unreached=[(5, 6)] * (round >= 3))
+    as_released(cluster)
+    events = events_of(cluster, cluster.history)
+    names = ",".join(f"S{sensor}" for sensor in range(40))
+    rows = (f"{7200 * record}" + ",0" * 40 for record in range(60))
+    (site.folder / "readings.csv").write_text("\n".join([f"time (s),{names}", *rows, ""]))
+    assert events_of(cluster, History.begin(load_site(site.folder))) == events
+
+
 def test_an_action_on_an_alarm_that_other_delays_move_or_remove_is_still_shown(cluster):
     cluster.save_note(encode_note(Act(b"1", ("outlier-4-1",), "day shift", "moved")))
     cluster.save_note(encode_note(Act(b"2", ("outlier-7-1", "unreached-2"), "day shift", "removed")))

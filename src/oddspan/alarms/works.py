@@ -99,7 +99,10 @@ class Schedule(Struct, omit_defaults=True):
         self.dated = self.dated or (0, first_round_ms)
         self.step_ms, self.clock_ms = (stamp.step_ms, stamp.now_ms) if stamp else (None, None)
         by_readings = len(set(self.gaps_ms)) == 1 and not (stamp and stamp.now_ms)
-        if self.step_ms is None and by_readings and (site.start or site.interval_s == site.round_seconds):
+        # Rounds that are `round_seconds` apart may hide the interval of readings without dates.
+        undated = not site.start and site.interval_s != site.round_seconds
+        hidden = undated and self.gaps_ms[:1] == [round(1000 * site.round_seconds)]
+        if self.step_ms is None and by_readings and not hidden:
             self.step_ms = self.gaps_ms[0]
         elif self.step_ms is None and site.numbered:
             self.step_ms = 1000 * site.round_seconds
