@@ -113,6 +113,14 @@ def test_a_gateway_that_is_put_back_has_its_old_row_though_a_lower_one_is_free(t
     assert [history.site.gateway_in(row) for row in range(3)] == [None, 1, 2]
 
 
+def test_a_gateway_that_is_renamed_to_a_retired_name_keeps_its_own_row(site):
+    history = History.begin(site)
+    for rename in renaming(G0="G1"), renaming(G1="G0"):
+        files = files_of(site, gateways=lambda rows, rename=rename: rename(rows[1:]), links=rename)
+        history = history.then(history.draft(files))
+    assert [history.site.gateway_in(row) for row in range(2)] == [None, 0]
+
+
 def test_a_gateway_that_has_no_process_is_a_warning(site):
     assert "G1 cannot connect" in tended(site, Cluster("", STATIONS, gateways=1)).warning
     assert tended(site, Cluster("", STATIONS, gateways=3)).warning is None

@@ -9,7 +9,7 @@ A Numbering holds only what is new since the one before, so a long history takes
 """
 
 from functools import cached_property
-from itertools import count, filterfalse
+from itertools import count, filterfalse, product
 from math import dist
 from typing import Self
 
@@ -89,20 +89,19 @@ class Numbering:
         return np.where(np.isin(addresses, self._gateways), self.sensors + gateways, addresses)
 
     def _rows(self, previous: Site, listed: Site, numbers: Ints) -> list[int]:
-        """A gateway takes its old row, or that of the nearest that leaves, or the first that is free."""
-        rows = [*previous.rows, *range(previous.gateways, self.gateways)]
-        was = np.flatnonzero(previous.in_use(previous.sensors + np.arange(previous.gateways))).tolist()
+        """One that comes takes the row of the nearest that leaves, its own old row, or a free one."""
+        old_rows = [*previous.rows, *range(previous.gateways, self.gateways)]
+        nodes = previous.sensors + np.arange(previous.gateways)
+        was, old_places = np.flatnonzero(previous.in_use(nodes)).tolist(), previous.positions(nodes)
         own = np.arange(listed.sensors, len(numbers))
         places = dict(zip((numbers[own] - self.sensors).tolist(), listed.positions(own), strict=True))
         coming, leaving = places.keys() - was, set(was) - places.keys()
-        for back in sorted(coming):
-            if back < previous.gateways and all(rows[back] != rows[each] for each in places.keys() - coming):
-                coming, leaving = coming - {back}, {old for old in leaving if rows[old] != rows[back]}
-        left = {gateway: previous.positions([previous.sensors + gateway])[0] for gateway in leaving}
-        for _, new, old in sorted((dist(places[new], left[old]), new, old) for new in coming for old in left):
-            if new in coming and old in leaving:
-                rows[new], coming, leaving = rows[old], coming - {new}, leaving - {old}
-        vacant = filterfalse({rows[gateway] for gateway in places.keys() - coming}.__contains__, count())
+        rows, taken = [*old_rows], {old_rows[gateway] for gateway in places.keys() - coming}
+        pairs = [*product(coming, leaving), *((back, back) for back in coming if back < previous.gateways)]
+        for *_, new, old in sorted((dist(places[a], old_places[b]), a == b, a, b) for a, b in pairs):
+            if new in coming and old_rows[old] not in taken:
+                rows[new], coming, taken = old_rows[old], coming - {new}, taken | {old_rows[old]}
+        vacant = filterfalse(taken.__contains__, count())
         for gateway in sorted(coming):
             rows[gateway] = next(vacant)
         return rows
