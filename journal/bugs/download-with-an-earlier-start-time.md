@@ -24,4 +24,5 @@ revision's `site.toml` loses its comments if it differs from the folder's in any
 `test_a_file_that_fills_an_earlier_gap_is_known_by_the_rounds_after_that`.
 
 **Attempts that failed.** The first fix brought back only `start_time`. A model testing the operator's tools had meanwhile shown
-the same with `headings`, where `complete` rounds flagged the wrong sensor.
+the same with `headings`, where `complete` rounds flagged the wrong sensor. And a new file's other interval was at first taken for a jump,
+so one equal round could skip its first records. The rounds after a jump must now go by the file's interval.

@@ -11,4 +11,7 @@ The second download's records were saved twice, and the log's time went back.
 
 **Cost.** After such an edit, `up` reads the file by the old settings too.
 
-**Test.** `test_a_setting_that_dates_nothing_plays_no_record_again` and `test_a_site_without_top_knows_its_file_by_the_threshold_outliers`. No attempt failed.
+**Test.** `test_a_setting_that_dates_nothing_plays_no_record_again` and `test_a_site_without_top_knows_its_file_by_the_threshold_outliers`.
+
+**Attempts that failed.** At first only rounds with outliers were counted, so one equal reading made a new download the old file, and its first
+records were skipped. A model testing the fix found that. The file must now bear out most of all judged rounds.

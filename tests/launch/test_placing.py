@@ -5,6 +5,7 @@ from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from harness.sites import random_site
 from oddspan.launch.placing import compare, outlived, place
@@ -199,3 +200,28 @@ def test_a_site_without_top_knows_its_file_by_the_threshold_outliers(tmp_path):
     life.count, life.start = 9, DAY + timedelta(hours=1)
     life.up()
     assert life.judged() == list(range(9))
+
+
+def test_one_equal_outlier_among_rounds_without_any_does_not_make_it_the_same_file(tmp_path):
+    life = Life(tmp_path, "time (s)")
+    life.ranked = False
+    life.up()
+    for number, body in enumerate(life.bodies[1:], 1):
+        life.bodies[number] = replace(
+            Decision.decode(body), channels=[ChannelVerdict(False, [], [])]
+        ).encode()
+    life.next_download(9)
+    life.start += timedelta(days=1)
+    life.up()
+    assert life.judged() == list(range(9))
+
+
+def test_another_interval_is_no_jump_in_the_logs_times(tmp_path):
+    """So a last round that agrees by chance does not outweigh the others."""
+    life = Life(tmp_path, "time (s)")
+    life.up()
+    readings = tmp_path / "readings.csv"
+    head, *rows = readings.read_text().splitlines()
+    cells = [",".join(["7"] * SENSORS)] * 5 + [rows[-1].partition(",")[2]]
+    readings.write_text("\n".join([head, *(f"{600 * row},{each}" for row, each in enumerate(cells))]) + "\n")
+    assert not compare(life.history(), life, 0).same

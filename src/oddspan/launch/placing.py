@@ -54,7 +54,7 @@ class _Top(NamedTuple):
 
 
 def _tops(history: History, reader: Reader, first: int) -> Iterator[_Top]:
-    """Of some rounds from `first` on."""
+    """Of some judged rounds from `first` on. One that lists nobody bears no file out."""
     rounds = range(max(first, 0), reader.head()[1].saved.rounds)
     for number in sorted({*rounds[:: len(rounds) // _COMPARED + 1], *rounds[-_COMPARED:]}):
         with suppress(StoreError, DecodeError):
@@ -65,7 +65,7 @@ def _tops(history: History, reader: Reader, first: int) -> Iterator[_Top]:
                     for channel in decision.channels
                     for each in channel.top or channel.threshold[:_COMPARED]
                 ]
-                if top and decision.revision <= history.site.revision:
+                if decision.status != "refused" and decision.revision <= history.site.revision:
                     yield _Top(number, decision.time_ms, history.sites[decision.revision], top)
 
 
@@ -76,6 +76,12 @@ def _parted(earlier: _Top, later: _Top, interval_s: float) -> bool:
     return abs(later.time_ms - earlier.time_ms - 1000 * interval_s * (later.round - earlier.round)) > 1
 
 
+def _jumps(after: _Top, tops: list[_Top], interval_s: float) -> bool:
+    """Whether they jump after this one, and then go on by this interval."""
+    parted = [_parted(top, tops[-1], interval_s) for top in tops[:-1] if top.round >= after.round]
+    return parted[0] and not all(parted)
+
+
 def compare(history: History, reader: Reader, kept: int) -> Likeness:
     """A reading that the file lacks says nothing, as it may have been listed as `missing` since.
 
@@ -83,10 +89,11 @@ def compare(history: History, reader: Reader, kept: int) -> Likeness:
     reaches back over a gap between two downloads has their records in other places.
     """
     site = history.site
-    if not (site.recording and (tops := list(_tops(history, reader, kept)))):
+    judged = list(_tops(history, reader, kept)) if site.recording else []
+    if not (tops := [top for top in judged if top.outliers]):
         return Likeness()
     wanted = np.unique([each.sensor for top in tops for each in top.outliers])
-    differences, reached, telling, seen = list[bool](), list[bool](), False, 0
+    differences, reached, telling, since = list[bool](), list[bool](), False, 0
     with suppress(NoScratchError):
         values = site.values(wanted)
         for top in reversed(tops):
@@ -95,13 +102,14 @@ def compare(history: History, reader: Reader, kept: int) -> Likeness:
             steps = to_steps(records, top.site.zeros(sensors), top.site.resolutions(sensors))
             errors = np.abs(steps - [each.value for each in top.outliers])
             differs = due >= site.rounds or bool((errors[0] > 0).any())
-            if differs and differences and not any(differences) and _parted(top, tops[-1], site.interval_s):
+            if differs and differences and not any(differences) and _jumps(top, tops, site.interval_s):
+                since = top.round + 1
                 break
-            seen += 1
             if differs or not np.isnan(errors[0]).all():
                 differences.append(differs)
                 reached += [differs] if due < site.rounds else []
                 telling |= bool((errors[1:, errors[0] == 0] > 0).any())
+    seen = sum(top.round >= since for top in judged)
     same = telling and len(differences) > seen / 2 and not any(differences)
     ends_otherwise = any(differences[:1])
     return Likeness(
