@@ -11,14 +11,14 @@ A download with its own dates, after one that needed a `start_time`, was not pla
 the log at one offset. The rounds before a gap that it fills never fit there, so it was not known again.
 
 **Fix.** Such a folder still undoes nothing else, but the `[readings]` that `up` saved from it go on following it. A setting from
-`oddspan revise` stays in force. If it has been played, and the file contradicts the last round and most others, `up` refuses and names the
+`oddspan revise` stays in force. If it has been played, and the file contradicts the last round and most others, or its own dates have moved, `up` refuses and names the
 setting. So it does if the setting cannot read the file. The comparison goes back from the last round, and ends at a difference before a
 jump in the log's times.
 
 **Cost.** An old copy of `site.toml` beside a later file brings back its `[readings]`, as in 0.2.0, and `up` prints that. Such a
 revision's `site.toml` loses its comments if it differs from the folder's in anything else.
 
-**What no rule can know.** If the log's readings are too few or too even to tell two files apart, a setting from `oddspan revise` stays in force, with a note.
+**What no rule can know.** If the log's readings are too few or too even to tell two files apart, and their dates do not, a setting from `oddspan revise` stays in force, with a note.
 
 **Test.** `test_a_download_that_begins_where_the_first_did_plays_no_record_again` and the six after it, and
 `test_a_file_that_fills_an_earlier_gap_is_known_by_the_rounds_after_that`.

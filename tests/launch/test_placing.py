@@ -3,12 +3,13 @@
 import random
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from harness.sites import random_site
-from oddspan.launch.placing import compare, outlived, place
+from oddspan.launch.placing import Likeness, compare, outlived, place
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -178,7 +179,7 @@ def test_a_revised_start_time_holds_for_a_stale_folder(tmp_path, file):
     history = History.begin(local, life.revisions[0]).then(life.revisions[1])
     likeness = compare(history, life, 0)
     assert likeness.ends_otherwise == (file != "appended") and history.restated() == {"start_time"}
-    assert not outlived(history, life.bodies[-1], likeness)
+    assert not outlived(history, (len(life.bodies) - 1, life.bodies[-1]), 0, likeness)
 
 
 def test_a_setting_that_dates_nothing_plays_no_record_again(tmp_path):
@@ -225,3 +226,22 @@ def test_another_interval_is_no_jump_in_the_logs_times(tmp_path):
     cells = [",".join(["7"] * SENSORS)] * 5 + [rows[-1].partition(",")[2]]
     readings.write_text("\n".join([head, *(f"{600 * row},{each}" for row, each in enumerate(cells))]) + "\n")
     assert not compare(life.history(), life, 0).same
+
+
+@pytest.mark.parametrize(("skipped", "keys"), [(0, []), (3, ["encoding"]), (100, ["encoding"])])
+def test_its_own_dates_show_that_a_file_is_not_the_one_that_a_setting_was_revised_for(
+    tmp_path, skipped, keys
+):
+    life = Life(tmp_path, "time", stuck=True)
+    life.start = None
+    life.up()
+    life.count = 9
+    life.write()
+    with (tmp_path / "site.toml").open("a") as file:
+        file.write('\nencoding = "latin-1"')
+    with patch.object(life, "write"):
+        life.up()
+    life.skipped, life.count = skipped, 12
+    life.write()
+    history = History.begin(load_site(tmp_path), life.revisions[0]).then(life.revisions[1])
+    assert outlived(history, (8, life.bodies[8]), 0, Likeness()) == keys

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.errors import DecodeError
+from oddspan.log.calendar import readings_ms
 from oddspan.log.decision import Decision, Outlier, revision_of, time_of
 from oddspan.log.store import Reader, StoreError
 from oddspan.site.formats.cache import NoScratchError
@@ -117,7 +118,7 @@ def compare(history: History, reader: Reader, kept: int) -> Likeness:
     )
 
 
-def outlived(history: History, last_body: bytes, likeness: Likeness) -> list[str]:
+def outlived(history: History, last_round: tuple[int, bytes], kept: int, likeness: Likeness) -> list[str]:
     """The keys of `[readings]` that the folder states otherwise, and that were revised for another file.
 
     A marker of no value is taken to hold for every file.
@@ -127,9 +128,14 @@ def outlived(history: History, last_body: bytes, likeness: Likeness) -> list[str
         return []
     if not site.recording.has_read(site.reads_by):
         return keys
-    if not (last_body and likeness.other):
+    number, body = last_round
+    if not body:
         return []
-    return [key for key in keys if getattr(_under(history, last_body), key) == getattr(site.reads_by, key)]
+    own_ms = None if site.reads_by.start_time else readings_ms(site, number - kept + site.first_round)
+    moved = own_ms and time_of(body) not in (None, own_ms) and not likeness.same
+    if not (likeness.other or moved):
+        return []
+    return [key for key in keys if getattr(_under(history, body), key) == getattr(site.reads_by, key)]
 
 
 def _under(history: History, body: bytes) -> ReadingsSettings:

@@ -26,7 +26,7 @@ def first_round(history: History, folder: Path, earlier: Cluster, tell: Callable
             readers[reader.head()[1].saved.rounds] = reader
     kept = earlier.first_round or max(placements).first_round
     likeness = compare(history, readers[max(readers)], kept) if readers else Likeness()
-    if keys := outlived(history, max(rounds)[1], likeness):
+    if keys := outlived(history, max(rounds), kept, likeness):
         raise UserError(
             f"{history.local.folder} has a new readings file, and it and revision {history.site.revision}"
             f" differ in [readings] {', '.join(keys)}. If the revision is right for this file, bring the"
