@@ -62,6 +62,9 @@ async def serve(port: Port) -> None:
             lines = {name: arrived.pop(name) for name in list(arrived)}
             readings = {name: value for name, (time_s, value) in lines.items() if time_s >= oldest_s}
             port.tell(port.answer(round, readings))
+            if old := len(lines) - len(readings):
+                why = "their lines may be old, after a pause or from a logger that writes without a break"
+                print(f"left out {old} of {len(lines)} sensors: {why}", file=sys.stderr)
             if unknown := sorted(readings.keys() - port.sensors.keys()):
                 print(f"left out {', '.join(map(repr, unknown))}: no such sensor", file=sys.stderr)
             while isinstance(word := await port.hear(round), Ask):

@@ -11,3 +11,6 @@ twice as long where it warns and the list is long.
 
 **Test.** `test_but_not_in_a_mesh_so_small_that_the_list_costs_little`. It succeeds an expected failure which asked that the list cost 15% on that
 mesh. No promise says that a query must be dear, so that test could pass only if the mesh got worse. No attempt failed.
+
+A second model checked the successor, and found it as strict. It also found that one trial is noisy: the list's factor was 1.12, 0.96, 1.03 and 1.33 on
+300, 380, 400 and 420 sensors. At 048d035 the usual query on the test's mesh went from 364 to 519 µC. Whether that was chance is not known.

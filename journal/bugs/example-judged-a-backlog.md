@@ -9,6 +9,7 @@ later that line was saved as a `certain` outlier.
 
 **Fix and cost.** Only a look that finds nothing counts, and a line is dated by the earliest of the looks that fill a twentieth of a round. Lines that
 come within that time of the start, or of a pause's end, are left out. The example looks 100 times a second. Lines carry no time, so one that a logger holds back for longer
-while the pipe is empty still passes for new.
+while the pipe is empty still passes for new. A logger that never lets the pipe run empty looks like an endless backlog, and its rounds are `refused`. A model
+testing the fix found that this happened in silence, so the example now says how many sensors it leaves out, and why.
 
 **Test.** `test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one`, behind a full pipe, and `test_nor_is_one_that_waited_for_the_gateway_to_start`. No attempt failed.

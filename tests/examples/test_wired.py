@@ -269,7 +269,7 @@ def test_a_gateway_opens_each_round_with_the_last_plan(cluster):
     assert port.answer(1, {"H1": 600}).queries == [plan]
 
 
-def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch):
+def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch, capsys):
     example, told = runpy.run_path(str(EXAMPLE / "gateway.py")), []
 
     class Waited(nullcontext):
@@ -287,6 +287,7 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch):
     monkeypatch.setitem(example["serve"].__globals__, "threading", SimpleNamespace(Thread=arrive))
     asyncio.run(example["serve"](Waited()))
     assert told == [{"H2": 2.0}]
+    assert "left out 1 of 2 sensors" in capsys.readouterr().err
 
 
 def start_reader():

@@ -30,7 +30,7 @@ _MOST_READINGS: Final = 600_000
 _LONG_LIST: Final = 200
 """Naming so many readings can cost the relays more than all else that they carry."""
 _DEARER: Final = 1.15
-"""A list is blamed for a cost that it raises by this factor, which is beyond a trial's noise."""
+"""A list is blamed for a cost that it raises by this factor."""
 
 
 @dataclass(frozen=True)
