@@ -26,6 +26,8 @@ The anchor replaces the kept and the disputed values of [the earlier fix](unlist
 | `WideSite`, 150 | 1 | 1 | 0 | 0 |
 
 On the same saved rounds, the active alarms went from 87 to 93 after 311 rounds of `steady`, from 49 to 56 after 242 of `drift`, and stayed at 5 on the bridge.
+In fresh runs of 480 rounds, with the fixes for resets and for [hangers that go slack](slack-hanger-not-raised-again.md) too, they went from 88 to 103 on `steady`
+and from 85 to 106 on `drift`. Those that ask for a reset went from 7 to 18, and from 16 to 39.
 
 **Tests.** `test_a_hanger_that_began_slack_among_the_cables_and_was_mended_has_no_home_there`, the next, and the seeds of `StraySite`, in
 `tests/alarms/test_proof.py`. The test of a hanger that fails under a lorry had loaded that hanger alone, which is case 2 with other numbers.

@@ -833,6 +833,24 @@ def test_a_hanger_that_leaves_no_crowd_behind_has_no_home_where_it_went(tmp_path
     assert Played(tmp_path, rows, pins=[0]).active[0] == "torn"
 
 
+@pytest.mark.parametrize(("stays", "active"), [(0, {}), (50, {SLACK: "aside"})], ids=["a jam", "they stay"])
+def test_a_long_move_that_its_neighbours_share_leaves_one_home_if_they_return_too(tmp_path, stays, active):
+    rows, beside = wide_crowd(90), [SLACK - 2, SLACK - 1, SLACK + 1, SLACK + 2]
+    rows[10:20, SLACK] += 450
+    rows[10 : 20 + stays, beside] += 450
+    rows[40:50, SLACK] -= 2000
+    assert Played(tmp_path, rows, named=range(61)).active == active
+
+
+def test_a_gauge_may_be_listed_under_a_higher_threshold_just_after_a_load_has_swayed(tmp_path):
+    rows = wide_crowd(40)
+    rows[20:, SLACK - 2 : SLACK + 3] += 450
+    rows[21, SLACK - 2 : SLACK + 3] += 300
+    rows[23:, SLACK] = 9000
+    edits = {23: {"toml": {"threshold = 200": "threshold = 300"}}}
+    assert Played(tmp_path, rows, named=range(61), edits=edits).rises == [(25, SLACK)]
+
+
 def test_a_value_from_hours_before_shows_that_a_hanger_which_an_outage_lists_is_no_deck_gauge(tmp_path):
     rows = bridge(300)
     rows[5:250, SLACK], rows[250:, SLACK] = np.nan, 1550
@@ -909,22 +927,41 @@ def test_a_reset_ends_an_alarm_though_its_neighbours_feel_the_days_heat_more(tmp
     assert SLACK in Played(tmp_path, rows, named=[SLACK], resets=[(reset, SLACK)]).cleared
 
 
-def retired_and_put_back(folder, rows, **zero):
-    roster = []
+def retired_and_put_back(folder, rows, times=((30, 40),), old=0, **zero):
+    whole = {}
 
-    def retire(sensors):
-        roster.extend(sensors)
-        return [each for each in sensors if each["sensor"] != f"S{SLACK}"]
+    def retire(table):
+        return lambda rows: [
+            each for each in whole.setdefault(table, rows) if f"S{SLACK}" not in each.values()
+        ]
 
-    links = []
+    out = {table: retire(table) for table in ("sensors", "links")}
+    back = {
+        "sensors": lambda _: with_cells("zero", **zero)(whole["sensors"]),
+        "links": lambda _: whole["links"],
+    }
+    edits = {}
+    for first, stop in times:
+        rows[first:stop, SLACK] = np.nan
+        edits |= {first: out, stop: back}
+    return Played(folder, rows, named=[SLACK], edits=edits, old=old, unreached_rounds=20)
 
-    def unlink(all_links):
-        links.extend(all_links)
-        return [each for each in all_links if f"S{SLACK}" not in each.values()]
 
-    back = {"sensors": lambda _: with_cells("zero", **zero)(roster), "links": lambda _: links}
-    rows[30:40, SLACK] = np.nan
-    return Played(folder, rows, named=[SLACK], edits={30: {"sensors": retire, "links": unlink}, 40: back})
+@pytest.mark.parametrize("upset", ["a lorry", "a listing", "retired again", "the upgrade", "a later upgrade"])
+def test_nothing_that_meets_it_as_it_is_put_back_keeps_that_alarm_from_rising(tmp_path, upset):
+    rows = hidden_in_the_deck(80)
+    rows[41] += 450 * (upset == "a lorry")
+    rows[40:42, SLACK] += 1000 * (upset == "a listing")
+    times = [(30, 40), (42, 50)][: 1 + (upset == "retired again")]
+    old = {"the upgrade": 35, "a later upgrade": 50}.get(upset, 0)
+    assert [*retired_and_put_back(tmp_path, rows, times, old).active] == [SLACK]
+
+
+def test_a_home_that_may_be_unseen_damage_is_no_better_once_its_sensor_is_put_back(tmp_path):
+    rows = with_unseen_damage()
+    rows[:12, SLACK] = np.nan
+    rows[15:20, SLACK] -= 1000
+    assert [*retired_and_put_back(tmp_path, rows).active] == [SLACK]
 
 
 def test_a_slack_hanger_that_is_retired_and_put_back_alarms_again(tmp_path):

@@ -31,7 +31,7 @@ class Anchor(Struct, array_like=True):
     left: int | None = None
     """The round since which that has been a leap or more."""
     torn: bool = False
-    """It was away for longer than a load takes to pass, or was listed from there."""
+    """It was away without its neighbours for longer than a passing load, or was listed from there."""
 
     def place(self, now: Outline, k: int, threshold: int) -> float | None:
         """Moved as its crowd has moved. None if that is not known."""
@@ -53,11 +53,16 @@ class Anchor(Struct, array_like=True):
         elif now.crowds and (self.outline is None or round - self.told > _UNTOLD_ROUNDS):
             self.value, self.outline, self.told = value - self.off, now, round
         if abs(self.off) < LEAP * threshold:
-            self.left, self.lasting = None, self.lasting or round - self.first >= LOAD_ROUNDS
+            self.lasting |= round - self.first >= LOAD_ROUNDS
         elif self.left is None:
             self.left = round
-        elif self.told == round:
-            self.torn |= round - self.left >= LOAD_ROUNDS
+
+    def compare(self, beside: float, round: int, threshold: int) -> None:
+        """While it is away, and as it returns. `beside` is how far most neighbours are from their anchors."""
+        if self.left is not None and self.told == round and round - self.left >= LOAD_ROUNDS:
+            self.torn |= abs(self.off - beside) >= LEAP * threshold
+        if abs(self.off) < LEAP * threshold:
+            self.left = None
 
     def gainsays(self, value: int, now: Outline, k: int, threshold: int) -> bool:
         """Whether that value may be damage, whatever the sensor's later values say."""

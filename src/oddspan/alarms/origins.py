@@ -1,7 +1,9 @@
 """The evidence on which homes rest: sensors' earlier values, and their channels' crowds."""
 
 from collections.abc import Callable, Collection, Container, Iterator, Set
+from copy import copy
 from functools import cache
+from statistics import median
 from typing import Final, NamedTuple
 
 from msgspec import Struct, field
@@ -91,9 +93,13 @@ class Origins(Struct, omit_defaults=True):
                 for sensor, each in self.anchors.items()
                 if each.told >= number - _ANCHOR_ROUNDS or each.torn or each.left or sensor in suspect
             }
-        for sensor, known in round.values.items():
-            if sensor not in suspect:
-                self._note(sensor, known.value, number, views(round.channel(sensor)).outline, round)
+        noted = {sensor: known.value for sensor, known in round.values.items() if sensor not in suspect}
+        for sensor, value in noted.items():
+            self._note(sensor, value, number, views(round.channel(sensor)).outline, round)
+        for sensor in noted:
+            if (anchor := self.anchors[sensor]).left is not None:
+                beside = [self.anchors[each].off for each in nearest(round.site, sensor) if each in noted]
+                anchor.compare(median(beside or [0]), number, round.threshold(sensor))
         if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
@@ -130,6 +136,7 @@ class Origins(Struct, omit_defaults=True):
             if sensor not in suspect:
                 then = self._outline_at(seen, sensor, round) or Outline([], 0, [])
                 self._note(sensor, value, seen, then, round)
+                self.anchors[sensor].compare(0, seen, round.threshold(sensor))
 
     def is_torn(self, sensor: int, round: Judged, now: Outline) -> bool:
         """As it is first listed: whether it has two possible homes. A load's value is taken off record."""
@@ -147,7 +154,7 @@ class Origins(Struct, omit_defaults=True):
             return False
         (seen, value), (_, origin) = self.recent[sensor], self.leapt_from[sensor]
         leap, threshold = value - origin, round.threshold(sensor)
-        if abs(self.anchors[sensor].off - leap) >= LEAP * threshold:
+        if not leap or abs(self.anchors[sensor].off - leap) >= LEAP * threshold:
             return False
         if (then := self._outline_at(seen, sensor, round)) and _has_passed(value, sensor, then, now, round):
             return True
@@ -211,10 +218,14 @@ class Origins(Struct, omit_defaults=True):
         self.recent[sensor], self.anchors[sensor] = (seen, value), Anchor(value, outline, seen, seen)
         self.leapt_from.pop(sensor, None)
 
-    def put_back(self, sensor: int, anchor: Anchor, round: Judged, now: Outline) -> None:
-        self.anchors[sensor] = anchor
-        if (place := anchor.place(now, round.k(sensor), round.threshold(sensor))) is not None:
-            self.recent[sensor] = round.decision.round, place
+    def put_back(self, sensor: int, anchor: Anchor | None, round: Judged, now: Outline) -> None:
+        """Only the anchor that it had before it was retired counts."""
+        for each in self.recent, self.leapt_from, self.anchors:
+            each.pop(sensor, None)
+        if anchor:
+            self.anchors[sensor] = copy(anchor)
+            if (place := anchor.place(now, round.k(sensor), round.threshold(sensor))) is not None:
+                self.recent[sensor] = round.decision.round, place
 
     def before_at_present_warmth(self, sensor: int, round: Judged, now: Outline) -> float | None:
         """`before`, moved as its crowd has moved since. Else another crowd may have taken its place."""

@@ -1,7 +1,7 @@
 """What is remembered of each outlier alarm besides its timer, and what a round does to that."""
 
 from collections.abc import Collection, Container, Iterator
-from typing import Final, NamedTuple, get_args
+from typing import Final, NamedTuple, Self, get_args
 
 from msgspec import Struct, field
 
@@ -48,6 +48,10 @@ class Retired(NamedTuple):
     home: Home
     anchor: Anchor | None
 
+    @classmethod
+    def of(cls, sensor: int, site: Site, home: Home, origins: Origins) -> Self:
+        return cls(*_terms_of(sensor, site), home, origins.anchors.get(sensor))
+
 
 class Episodic(Struct, omit_defaults=True, tag_field="v"):
     """What the rules of every version keep of an active alarm, by sensor."""
@@ -89,7 +93,7 @@ class Outliers(Episodic, tag=4):
     spared: dict[int, int] = field(default_factory=dict)
     """By sensor, the round in which its alarm ended. No earlier listing shows that it has come anywhere."""
     retired: dict[int, Retired] = field(default_factory=dict)
-    """Until they are put back, and a round has their values."""
+    """Until they are put back, and are then back at home or in alarm again."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
@@ -132,9 +136,10 @@ class Outliers(Episodic, tag=4):
             if wrong[sensor] is False and sensor in self.courses:
                 self._spare(sensor, round)
         for known, was in restored:
-            if accused := self._accuse(known, was, round, view(round.channel(known.sensor))):
-                self.homes[known.sensor].restored = True
-                wrong |= accused
+            if (sensor := known.sensor) not in round.listed:
+                wrong |= self._accuse(known, was, round, view(round.channel(sensor)), restored=True)
+                if not self.homes[sensor].away:
+                    del self.retired[sensor]
         self.spared = {
             s: since for s, since in self.spared.items() if self._could_be_accused(s, since, round)
         }
@@ -211,8 +216,7 @@ class Outliers(Episodic, tag=4):
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
         for sensor in self.courses:
             if not terms.keeps(sensor) and (home := self.homes.get(sensor)) and home.away is not False:
-                anchor = self.origins.anchors.get(sensor)
-                self.retired[sensor] = Retired(*_terms_of(sensor, terms.sites[0]), home, anchor)
+                self.retired[sensor] = Retired.of(sensor, terms.sites[0], home, self.origins)
         self.origins.revise(terms)
         for sensor, home in list(self.homes.items()):
             if sensor in self.courses and terms.keeps(sensor):
@@ -282,11 +286,14 @@ class Outliers(Episodic, tag=4):
     def _restore(self, round: Judged, view: Views) -> Iterator[tuple[Value, Home]]:
         """The retired sensors that are heard again with the zero that they had, and their former homes."""
         for sensor in [each for each in self.retired if each in round.values and round.has_verdict]:
-            was, (zero, resolution) = self.retired.pop(sensor), _terms_of(sensor, round.site)
-            if was.zero == zero:
-                if was.anchor and was.resolution == resolution:
-                    self.origins.put_back(sensor, was.anchor, round, view(round.channel(sensor)).outline)
-                yield round.values[sensor], was.home
+            was, (zero, resolution) = self.retired[sensor], _terms_of(sensor, round.site)
+            if was.zero != zero or sensor in self.courses:
+                del self.retired[sensor]
+                continue
+            if sensor not in self.homes:
+                anchor = was.anchor if was.resolution == resolution else None
+                self.origins.put_back(sensor, anchor, round, view(round.channel(sensor)).outline)
+            yield round.values[sensor], was.home
 
     def _spare(self, sensor: int, round: Judged) -> None:
         """Its alarm is ending where it lies, so only a later move is held against it."""
@@ -347,7 +354,9 @@ class Outliers(Episodic, tag=4):
         if excusable and belongs and grown is False and not torn:
             home.vouched = home.first.place
         there = home.holds(known.value, crowds, lone, threshold)
-        doubted = home.warmth.doubted or (sensor in self.courses and home.is_in_question(grown))
+        doubted = home.warmth.doubted or (
+            (sensor in self.courses or home.restored) and home.is_in_question(grown)
+        )
         home.away = not (self._is_let_off(sensor, round) or (there and not doubted and not torn))
         hiding: Hiding = "unknown" if excusable else "joined" if come else home.why_hidden(lone, threshold)
         if torn and (there or not home.span) and not come:
@@ -379,7 +388,9 @@ class Outliers(Episodic, tag=4):
             unspared = (each for each in near if self.spared.get(each.sensor, -1) <= home.sighted)
             yield from (each for each in unspared if home.has_come(each, threshold))
 
-    def _accuse(self, hider: Value, hidden: Home, round: Judged, view: View) -> dict[int, bool]:
+    def _accuse(
+        self, hider: Value, hidden: Home, round: Judged, view: View, restored: bool = False
+    ) -> dict[int, bool]:
         sensor, home = hider.sensor, self.homes.get(hider.sensor)
         if sensor in round.listed or sensor in self.courses or (home and home.hider):
             return {}
@@ -387,6 +398,8 @@ class Outliers(Episodic, tag=4):
         home = home or self._find_home(first, round, view, hidden.proved)
         home.see_listed(first, round, True)
         home.hider, home.proved, home.unlisted = True, hidden.proved, 1
+        if restored:
+            home.restored, home.grown = True, hidden.grown
         self._see_value(hider, round, view)
         return {sensor: bool(home.away)}
 
@@ -408,11 +421,8 @@ class Outliers(Episodic, tag=4):
     def _is_wrong(self, sensor: int, round: Judged) -> bool | None:
         home, watching = self.homes[sensor], self.valued and round.site.alarms.watched_sensors > 0
         if sensor not in self.courses:
-            hides = (
-                home.away
-                and home.hiding != "unsure"
-                and home.is_near(home.last.place, round.threshold(sensor))
-            )
+            stayed = home.is_near(home.last.place, round.threshold(sensor))
+            hides = home.away and (home.restored or (home.hiding != "unsure" and stayed))
             return bool(hides) if sensor in round.values or not watching else None
         if not watching and home.hiding in ("unknown", "unsure"):
             home.away = False

@@ -9,7 +9,7 @@ from oddspan.alarms.former import former_course, has_former_rules
 from oddspan.alarms.former.homes import LEAP, Home
 from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.origins import Origins
-from oddspan.alarms.outliers import Episodic, Outliers, Reading, Remarks
+from oddspan.alarms.outliers import Episodic, Outliers, Reading, Remarks, Retired
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import Warmth, Witness
@@ -48,6 +48,8 @@ class FormerOutliers(Episodic, tag=3):
     """Gathered for the present rules, to which earlier damage would else be a crowd that was always there."""
     changed: set[int] = field(default_factory=set)
     """Those in alarm whose values a revision has changed by the present rules too, unlike a new name."""
+    retired: dict[int, Retired] = field(default_factory=dict)
+    """Only the present rules use it."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         wrong = {} if has_former_rules(round.decision) else self._look(round, timed, judged)
@@ -126,6 +128,13 @@ class FormerOutliers(Episodic, tag=3):
 
     def carry_over(self, terms: Terms) -> None:
         self.origins, self.leapt_from, self.previous = {}, {}, None
+        site = terms.sites[0]
+        for sensor, course in self.courses.items():
+            if not terms.keeps(sensor):
+                threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
+                home = homes.Home.at(course.value, course.distance, [], threshold)
+                home.proved, home.grown = not self.remarks[sensor].uncertain, None
+                self.retired[sensor] = Retired.of(sensor, site, home, self.evidence)
         self.evidence.revise(present := Terms(*terms.sites))
         self.changed.update(sensor for sensor in self.courses if sensor in present.moved)
 
@@ -153,7 +162,9 @@ class FormerOutliers(Episodic, tag=3):
 
     def upgraded(self, site: Site, round: int, causes: Mapping[int, Cause]) -> Outliers:
         """A home that was guessed becomes unknown. `site` is under the last round's revision."""
-        present = Outliers(self.courses, self.remarks, self.returns, origins=self.evidence)
+        present = Outliers(
+            self.courses, self.remarks, self.returns, origins=self.evidence, retired=self.retired
+        )
         present.valued = bool(self.previous and self.previous.values)
         for sensor, course in self.courses.items():
             threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
