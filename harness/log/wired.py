@@ -48,6 +48,7 @@ class Wired:
         """The station, and the Decision, of each verdict."""
         self.errors_s = {}
         """How far ahead the wall clock of a station, or of a gateway, is."""
+        self._unread = {name: deque() for name in names}
         self.ports, self.desks, self._machine = {}, {}, None
         self._programs, self._beat_s, self._links, self._replies = {}, {}, set(), deque()
         for row in self.reach:
@@ -94,6 +95,7 @@ class Wired:
             node = machine.replica_node
             if name in self.desks and self.desks[name]._pair.replica_node is not node:
                 del self.desks[name]
+                self._unread[name].clear()
                 self._connect()
             if node and name not in self.desks:
                 pair = SimpleNamespace(replica_node=node, subscribers=[], busy_s=0, wake=lambda: None)
@@ -114,6 +116,7 @@ class Wired:
                 for _ in range(2):
                     self._programs[row].send(None)
         for name in stations.running():
+            self._read(name)
             with self._at(name):
                 self._step(name)
 
@@ -153,8 +156,14 @@ class Wired:
     def _send(self, row, report):
         for name in self.stations.names:
             if (row, name) in self._links:
-                with self._at(name):
-                    self.desks[name].handler.message(self.cluster.peer_names[row], report)
+                self._unread[name].append((self.cluster.peer_names[row], report))
+                self._read(name)
+
+    def _read(self, name):
+        """A station that is paused gets its reports afterwards."""
+        while self._unread[name] and not self.stations.machines[name].paused:
+            with self._at(name):
+                self.desks[name].handler.message(*self._unread[name].popleft())
 
     async def _program(self, port):
         first, *others = (self.site.names[each] for each in self.site.members(port.row))

@@ -8,12 +8,11 @@ At the heal, 9 to 28 were saved as `refused`, and a crack that had been paged wa
 **Cause.** Drafts that were older than the log's last round were late, so that readings stay in order. But a host plays record N in round N, and one that
 is ahead is followed. Those numbers never got new readings.
 
-**Fix.** With hosts, no draft is late for its time. The leader gives an earlier one the time of the round before. A holder that has seen such a round saved
-says so in its offers, since after a fast play time rightly goes back.
+**Fix.** With hosts, no draft is late for its time. The leader gives an earlier one the time of the round before. A holder that sees such a round saved
+moves its own drafts likewise, as the leader cannot tell them from a time that rightly goes back after a fast play.
 
-**Cost.** Those rounds share one time, as the refusals did. A host that is behind is moved on to the holder's numbers, which reboots its nodes. If the holder
-restarts while the pair's own pending rounds are being saved, its rounds keep their times, and the log's time goes back.
+**Cost.** Those rounds share one time, as the refusals did. A host that is behind is moved on to the holder's numbers, which reboots its nodes.
 
-**Test.** `test_with_hosts_such_verdicts_are_saved_with_the_time_before`.
+**Test.** `test_with_hosts_such_verdicts_are_saved_with_the_time_before`, and the next.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The holder at first only said so in its offers. A restart forgot that, and the log's time went back.

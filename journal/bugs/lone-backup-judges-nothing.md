@@ -16,4 +16,4 @@ caught up, and gateways prefer any leader to it.
 **Test.** `test_a_station_that_starts_alone_on_a_backup_decides_rounds`. Both fault simulations of the stations passed the seeds 710000 to 710499
 with every roll-back made one to a backup, most of them cut off. The promise check passed `disks`, `partitions` and `restore`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first [a rejected backup conducted too](rejected-backup-conducted.md).

@@ -8,6 +8,7 @@ and said that the others had saved other rounds.
 **Cause.** Only a disk that knew of its loss, as a backup does, took a peer's placeholders for its last records.
 
 **Fix and cost.** Any station that is catching up does. It keeps its own part of the run in the table `damaged`, as a backup does.
+It also does if that part is damaged, as a second tester found that it did not: the record before the run then shows that the logs agree.
 
 **Test.** `test_a_backup_that_ends_among_placeholders_catches_up`, with `snapshot`.
 

@@ -330,7 +330,7 @@ def test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair(cluster, t
 
 
 @pytest.mark.parametrize("chains", [["round"], ["note"], ["round", "note"]], ids="+".join)
-@pytest.mark.parametrize("snapshot", [False, True])
+@pytest.mark.parametrize("snapshot", [False, True, "damaged"])
 def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, monkeypatch, chains, snapshot):
     monkeypatch.setattr("oddspan.log.transfer.PATCH_RECORDS", 1)
     stations, rounds = cluster("abc")
@@ -339,6 +339,10 @@ def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, mon
     copy = Reader(tmp_path / "copy")
     ends = {chain: copy.head()[1].saved.length(chain) for chain in chains}
     originals = {each.body for chain, end in ends.items() for each in copy.records(chain, end - 2, 2)}
+    if snapshot == "damaged":
+        originals = set()
+        for chain, end in ends.items():
+            execute(tmp_path / "copy", f"UPDATE {chain}s SET body = x'00' WHERE number >= {end - 2}")
     for number in range(3):
         stations.submit("a", f"later{number}")
     stations.run(10, rounds)

@@ -318,6 +318,26 @@ def test_with_hosts_such_verdicts_are_saved_with_the_time_before(holder, other, 
     assert times_s(stations) == [0, *range(630, 901, 30), *(max(30 * n, 900) for n in range(11, last + 1))]
 
 
+def test_they_keep_that_time_though_their_holder_restarts_before_they_are_saved():
+    stations = with_calendars(lambda _: Calendar(replayed=True))
+    judge(stations, "a", 0, 0)
+    stations.isolate("a")
+    stations.run(4)
+    for number in range(1, 9):
+        judge(stations, "a", number, 30 * number)
+    judge(stations, "b", 1, 630)
+    stations.kill("a", "c")
+    stations.run(3)
+    stations.cuts = set()
+    stations.start("a")
+    assert stations.run_until(lambda: stations.status("a").rounds == 2, 5) is not None
+    stations.kill("a")
+    stations.run(3)
+    stations.heal()
+    assert settles(stations)
+    assert (statuses(stations), times_s(stations)) == (["complete"] * 9, [0, *[630] * 8])
+
+
 @pytest.mark.parametrize("pair_has_the_readings", [True, False])
 @pytest.mark.parametrize("lone", "ac")
 def test_no_verdict_is_late_for_a_time_that_the_readings_give(pair_has_the_readings, lone):

@@ -142,3 +142,20 @@ def test_one_slow_clock_makes_no_verdict_late_after_a_standstill(tmp_path, slow,
         judged = [cluster.moments(each) for _, each in cluster.judged[before:]]
         saved = [*map(cluster.moments, healed(cluster))]
         assert len(judged) > 10 and all(each in saved for each in judged)
+
+
+def test_a_pause_does_not_make_the_first_round_after_a_standstill_late(tmp_path):
+    with wired(tmp_path, 1, 10) as cluster:
+        cluster.run(20)
+        cluster.stations.kill("b", "c")
+        cluster.stop(0)
+        cluster.run(20)
+        cluster.start(0)
+        station, taken = cluster.stations.machines["a"], len(cluster.taken)
+        assert cluster.stations.run_until(lambda: cluster.desks["a"].desk._start, 60, cluster)
+        station.paused = True
+        cluster.run(7)
+        station.paused = False
+        cluster.run(10)
+        _, number, moment = cluster.taken[taken]
+        assert abs(healed(cluster)[number].time_ms / 1000 - cluster.stations.identity.start_s - moment) <= 2

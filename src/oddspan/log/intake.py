@@ -108,8 +108,6 @@ class Intake:
         self._dated: Sighting | None = None
         self.pending_end = 0
         self._last_ms: int | None = None
-        self._parted_end = 0
-        """The drafts before this round were played before rounds that are saved."""
         self._find_end(store.pending_end())
 
     @property
@@ -195,14 +193,16 @@ class Intake:
                 self.revision = revision_of(record.body)
         if not entries:
             return False
-        renumbered, continued, end = False, False, max(entries) + 1
+        renumbered, continued, earlier, end = False, False, False, max(entries) + 1
         for draft in list(self._drafts(min(entries), end)):
             self.add_belated(draft, [entries[draft.round]])
             self._unstored.pop(draft.round, None)
             renumbered |= _renumbered(draft, entries[draft.round].body)
+            earlier |= _precedes(draft.body, time_of(entries[draft.round].body))
             continued = draft.round + 1 == end and time_of(draft.body) is not None
         if not self._calendar.renumbers:
-            self._parted_end = self.pending_end if renumbered else self._parted_end
+            if earlier and self._calendar.clocked:
+                self._move_earlier(end)
             return False
         # It need not hold the saved numbers. But a draft that precedes the log as it was went back knowingly.
         if not (renumbered or continued) and before_ms is not None and (after := self._first_dated(end - 1)):
@@ -210,6 +210,13 @@ class Intake:
         if renumbered:
             self._drop_earlier(end)
         return renumbered and self.pending_end == end
+
+    def _move_earlier(self, first: int) -> None:
+        for draft in list(self._drafts(first, self.pending_end)):
+            if _precedes(draft.body, self._saved_ms):
+                self._unstored[draft.round] = _moved(draft, self._saved_ms)
+        self._find_end(self.pending_end)
+        self._dated = None
 
     def _drop_earlier(self, first: int) -> None:
         end, needless = first, self._outruns(self.pending_end, self.pending_ms)
@@ -257,7 +264,7 @@ class Intake:
         drafts = tuple(bounded(self._drafts(first, first + BATCH_ROUNDS)))
         full = sum(len(draft.body) for draft in drafts) >= MESSAGE_BYTES
         end = drafts[-1].round + 1 if full else first + BATCH_ROUNDS
-        return Offer(first, end, drafts, self._calendar.clocked, first < self._parted_end)
+        return Offer(first, end, drafts, self._calendar.clocked)
 
     def choose(
         self, tip: Tip, present: Iterable[Standing], patience: Patience, start_ms: int
@@ -311,16 +318,16 @@ class Intake:
         clocked = {index for index, offer in enumerate(offers) if offer.clocked and offers[0].clocked}
         # The holders that have yet to see the record before, and give up what is older.
         unaware = clocked & {index for index, holder in enumerate(holders, 1) if holder.saved < first}
-        parted = {index for index in clocked if offers[index].parted}
         revision, last_ms = self.revision, self._saved_ms
         # Those that knew the log, and dated a round before its end, have had their clocks set back.
         clocked -= {i for i in clocked - unaware if any(_precedes(d.body, last_ms) for d in offers[i].drafts)}
         for number in range(first, min(horizon, *(offer.end for offer in offers))):
             offered = {index: drafts[number] for index, drafts in enumerate(held) if number in drafts}
             fit = {index: draft for index, draft in offered.items() if revision_of(draft.body) >= revision}
-            early = {i for i in (unaware | parted) & fit.keys() if _precedes(fit[i].body, last_ms)}
+            early = {i for i in unaware & fit.keys() if _precedes(fit[i].body, last_ms)}
             drafts = [draft for index, draft in fit.items() if index not in early]
-            drafts.sort(key=lambda draft: time_of(draft.body) or 0)
+            # The earliest goes first, unless it was moved to the time of the round before.
+            drafts.sort(key=lambda draft: ((time_ms := time_of(draft.body) or 0) == last_ms, time_ms))
             drafts += (_moved(fit[index], last_ms) for index in early if self._calendar.replayed)
             best = max(drafts, key=lambda draft: draft.merit, default=None)
             best = best or Draft(number, (0, 0), self._refusal(number, revision))

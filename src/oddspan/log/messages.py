@@ -37,8 +37,6 @@ class Offer(Struct, frozen=True, array_like=True):
     drafts: tuple[Draft, ...]
     clocked: bool = True
     """Their times are by the clocks. The readings' own say nothing of which came first."""
-    parted: bool = False
-    """It knows that the log has rounds which hosts played later than these."""
 
 
 class Standing(Struct, frozen=True, array_like=True):

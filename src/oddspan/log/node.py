@@ -373,7 +373,7 @@ class ReplicaNode:
         elif message.records and message.after == self._replica.state.saved:
             # First, or the rounds would run on past the place of a note that does not fit yet.
             theirs = self._gaps_of.get(peer, ()) if self._replica.role is Role.RECOVERING else ()
-            if mend := self._placeholders.request(message.after, self._gaps, theirs):
+            if mend := self._placeholders.request(message.after, theirs):
                 return mend
             self._replica.learn(message.records)
             if message.after == self._replica.state.saved and peer in self._election.beats:

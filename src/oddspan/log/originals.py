@@ -56,11 +56,11 @@ class Placeholders:
         self._part: Gap | None = None
         self._got: list[LogRecord] = []
 
-    def request(self, tip: Tip, own: Sequence[Gap], theirs: Iterable[Gap]) -> Mend | None:
+    def request(self, tip: Tip, theirs: Iterable[Gap]) -> Mend | None:
         """None unless this log ends within one of the peer's runs, and is the same up to that."""
         within = (gap for gap in theirs if gap.first < tip.length(gap.chain) < gap.stop)
         parts = (gap._replace(stop=tip.length(gap.chain)) for gap in within)
-        if (part := next((each for each in parts if each not in own), None)) != self._part:
+        if (part := next((each for each in parts if not self._taken(each, tip)), None)) != self._part:
             self._part, self._got = part, []
         if part is None or (self._got and not self._joins(self._got[0])):
             return None
@@ -76,9 +76,18 @@ class Placeholders:
         run, self._part, self._got = self._got, None, []
         return run if _linked(run) else []
 
+    def _taken(self, part: Gap, tip: Tip) -> bool:
+        """A repair of damaged rows brings placeholders too, but leaves the tip as it was."""
+        digest = tip.round_digest if part.chain == "round" else tip.note_digest
+        last = self._transfer.check(Span(part.chain, part.stop - 1, 1))
+        return any(is_placeholder(each) and each.digest == digest for each in last)
+
     def _joins(self, first: LogRecord) -> bool:
-        own = self._transfer.check(Span(chain_of(first), first.number, 1))
-        return [each.previous for each in own] == [first.previous]
+        """Its own record may be damaged too. The first of a chain follows from the log's identity."""
+        for own in self._transfer.check(Span(chain_of(first), first.number, 1)):
+            return own.previous == first.previous
+        before = self._transfer.check(Span(chain_of(first), first.number - 1, 1)) if first.number else ()
+        return not first.number or [each.digest for each in before] == [first.previous]
 
 
 def _next(gap: Gap, got: Sequence[LogRecord], records: Iterable[LogRecord]) -> Iterator[LogRecord]:

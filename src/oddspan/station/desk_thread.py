@@ -1,5 +1,6 @@
 """A station's desk on its own thread, between the gateway port and the replica node."""
 
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from time import time as wall_s
 from typing import Final
 
 from oddspan.errors import DecodeError
-from oddspan.log.calendar import Sighting
+from oddspan.log.calendar import AGREEMENT_MS, Sighting
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.port import GatewayToStation, StationToGateway, stage
 from oddspan.net.transport import Endpoint, Handler, stretch
@@ -44,6 +45,8 @@ class DeskThread(Worker):
         self._stage = (0, -1, False)
         self._epoch_s = 0.0
         """The wall clock's lead over the monotonic one, at the last sighting."""
+        self._stepped_s = self._resumed_s = -math.inf
+        """When it last took a step, and when it last did after a pause."""
         self._term: int | None = None
         self._recounts = 0
         self._reports: deque[tuple[int, GatewayToStation | None, float, float]] = deque()
@@ -67,7 +70,9 @@ class DeskThread(Worker):
         if report.began and (self.desk.rewinds, *reached) > self._stage:
             self._stage, (age_ms, peers_ms) = (self.desk.rewinds, *reached), report.began
             self._epoch_s = wall_s() - time.monotonic()
-            times_ms = round(1000 * arrived_wall_s) - age_ms, peers_ms, round(1000 * arrived_s) - age_ms
+            times_ms = [round(1000 * arrived_wall_s) - age_ms, peers_ms]
+            if arrived_s - self._resumed_s > FRESH_S:  # Or the report may have waited through the pause.
+                times_ms.append(round(1000 * arrived_s) - age_ms)
             self._pair.replica_node.sighted = tuple(Sighting(reached[0], each) for each in times_ms)
             self._pair.wake()
 
@@ -94,6 +99,10 @@ class DeskThread(Worker):
         return True
 
     def _step(self) -> Callable[[Endpoint], None] | None:
+        now_s = time.monotonic()
+        if math.inf > now_s - self._stepped_s > AGREEMENT_MS / 1000:
+            self._resumed_s = now_s
+        self._stepped_s = now_s
         if not self._follow_revisions():
             if not self._cluster.lockstep:  # There, no report is ever repeated.
                 self._reports.clear()
