@@ -851,6 +851,14 @@ def test_a_gauge_may_be_listed_under_a_higher_threshold_just_after_a_load_has_sw
     assert Played(tmp_path, rows, named=range(61), edits=edits).rises == [(25, SLACK)]
 
 
+@pytest.mark.parametrize("missing", [1, 100], ids=["for a round", "for good"])
+def test_an_old_anchor_is_not_moved_onto_damage_while_others_are_missing(tmp_path, missing):
+    rows = bridge(240)
+    rows[10:140, SLACK], rows[140:, SLACK], rows[210:220, SLACK] = np.nan, 1550, 500
+    rows[140 : 140 + missing, 15:HANGERS] = np.nan
+    assert Played(tmp_path, rows, named=[SLACK]).active == {SLACK: "torn"}
+
+
 def test_a_value_from_hours_before_shows_that_a_hanger_which_an_outage_lists_is_no_deck_gauge(tmp_path):
     rows = bridge(300)
     rows[5:250, SLACK], rows[250:, SLACK] = np.nan, 1550

@@ -32,6 +32,10 @@ class Anchor(Struct, array_like=True):
     """The round since which that has been a leap or more."""
     torn: bool = False
     """It was away without its neighbours for longer than a passing load, or was listed from there."""
+    untold: int = 0
+    """How many of its values have been saved since `told`."""
+    lapsed: bool = False
+    """One of those came after a long gap, in which it may have moved by any amount."""
 
     def place(self, now: Outline, k: int, threshold: int) -> float | None:
         """Moved as its crowd has moved. None if that is not known."""
@@ -48,10 +52,14 @@ class Anchor(Struct, array_like=True):
             self.off, self.told = value - place, round
         elif last is not None and abs(value - last) >= LEAP * threshold:
             self.off += value - last
+        elif last is None and self.outline:
+            self.lapsed = True
         if abs(self.off) >= LEAP * threshold and self._was_a_load(value - self.off, now, k, threshold):
             self.value, self.off, self.outline, self.first, self.told = value, 0, now, round, round
-        elif now.crowds and (self.outline is None or round - self.told > _UNTOLD_ROUNDS):
+        elif place is None and now.crowds and (self.outline is None or self.untold >= _UNTOLD_ROUNDS):
             self.value, self.outline, self.told = value - self.off, now, round
+            self.torn |= self.lapsed
+        self.untold, self.lapsed = (0, False) if self.told == round else (self.untold + 1, self.lapsed)
         if abs(self.off) < LEAP * threshold:
             self.lasting |= round - self.first >= LOAD_ROUNDS
         elif self.left is None:
