@@ -16,4 +16,6 @@ caught up, and gateways prefer any leader to it.
 **Test.** `test_a_station_that_starts_alone_on_a_backup_decides_rounds`. Both fault simulations of the stations passed the seeds 710000 to 710499
 with every roll-back made one to a backup, most of them cut off. The promise check passed `disks`, `partitions` and `restore`.
 
-**Attempts that failed.** At first [a rejected backup conducted too](rejected-backup-conducted.md).
+**Attempts that failed.** At first [a rejected backup conducted too](rejected-backup-conducted.md). A backup also started hosts that had restarted. If it
+lacked a revision, that used up 42 rounds, which were saved as `refused`. It now leaves their time standing until it hears a peer, as before
+(`test_a_station_that_is_alone_on_a_backup_starts_no_host`).

@@ -405,6 +405,7 @@ def test_a_station_that_starts_alone_on_a_backup_decides_rounds():
     stations.run(1)  # No beat is still on its way.
     stations.start("c")
     assert stations.run_until(lambda: stations.duty("c"), 30, rounds) is not None
+    assert stations.status("c").outdated
 
 
 def test_a_backup_that_the_others_reject_decides_nothing():

@@ -212,3 +212,10 @@ def test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys(site
     host._hear_station("b", StationToHost(7, clock=5 * ROUND, pace=5 * ROUND))
     host._hear_station("a", StationToHost(0, clock=22 * ROUND, pace=22 * ROUND))
     assert (host._clock(), paces) == (5 * ROUND, [5 * ROUND])
+
+
+@pytest.mark.parametrize("outdated", [False, True])
+def test_a_station_that_is_alone_on_a_backup_starts_no_host(site, outdated):
+    desk = desk_for(site, 1)
+    desk.era = Era(outdated=outdated)
+    assert (tell(desk, 0, 0, 0, running=False)[0][0].clock is None) == outdated

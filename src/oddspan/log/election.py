@@ -162,6 +162,11 @@ class Election:
         return max(self.frontier, self._ever_saved, *(each.frontier for each in self.present.values()))
 
     @property
+    def outdated(self) -> bool:
+        """It knows that it has lost data, and has heard nobody who could tell what."""
+        return self._replica.state.lost and not self._heard_s
+
+    @property
     def duty(self) -> Duty | None:
         replica = self._replica
         # It would move the gateways on to numbers that it may be about to give up.
@@ -172,8 +177,7 @@ class Election:
             return Duty(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))
         # Any part of the log will do to judge by, as on an old disk, unless it may be another log.
         usable = replica.state.saved.size > 0 and not self.disputed
-        informed = bool(self._heard_s) or not replica.state.lost or usable
-        settled = informed and self._now_s - self._started_s >= SILENCE_S
+        settled = (usable or not self.outdated) and self._now_s - self._started_s >= SILENCE_S
         present = self.present
         first = not self._near_leader and self._first_among({peer: present[peer] for peer in self.linked})
         # One that alone reaches the gateways may have no vote, and so no way to take the lead.

@@ -705,6 +705,7 @@ class ReplicaNode:
             reason=reason,
             revision=self._intake.revision,
             absent=bool(election.absent),
+            outdated=election.outdated,
             holding_back=election.patience.long,
             late=self._late,
             recounts=self._recounts,

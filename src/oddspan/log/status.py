@@ -41,6 +41,8 @@ class Status(Struct, frozen=True):
     """How often the log has given the numbers of its pending rounds to later readings, and kept none."""
     given_up: int = 0
     """The last pending round, when that last happened."""
+    outdated: bool = False
+    """It is on a backup or an empty disk, and has heard no peer."""
 
     @property
     def last_saved(self) -> int | None:

@@ -54,6 +54,8 @@ class Era(NamedTuple):
     age_s: float = 0.0
     skips: Callable[[GatewayToStation], bool] = lambda report: False
     """Whether a clock is further ahead of the last saved round than the time since then explains."""
+    outdated: bool = False
+    """This station's copy is known to lack an unknown part."""
 
 
 Report = TypeVar("Report", bound=GatewayToStation)

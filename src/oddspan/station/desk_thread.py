@@ -111,7 +111,9 @@ class DeskThread(Worker):
         desk, replica_node = self.desk, self._pair.replica_node
         status = replica_node.status
         if identity := status.identity:
-            desk.era = Era(identity.log, status.rounds, wall_s() - identity.start_s, self._skips)
+            desk.era = Era(
+                identity.log, status.rounds, wall_s() - identity.start_s, self._skips, status.outdated
+            )
         if status.recounts > self._recounts:
             self._recounts, self._term = status.recounts, None
             desk.lead(None, 0)

@@ -121,6 +121,10 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         behind = report.slot // self._round_slots < self._clock // self._round_slots - 1
         return behind and not self._running and (self._term is None or self._stands_in)
 
+    def _start_slot(self, now_s: float) -> int | None:
+        """Hosts' readings can wait, and a backup may lack a revision that they have forgotten too."""
+        return None if self.era.outdated else super()._start_slot(now_s)
+
     def _rewind(self, slot: int) -> None:
         super()._rewind(slot)
         self._pace, self._grant, self._heard = (0, 0.0), (0, 0.0), 0
