@@ -9,6 +9,7 @@
 
 **Open.** Its disk and the gateways' reports are the same whether the missed rounds were saved or never judged. Holding back the
 alarms that show from its first round on would silence a crack that opened while all stations were down. A later delivery could take
-such an id back. That needs a new kind of change, and a record on disk of what went ahead. Neither was built.
+such an id back. That was built, as a new kind of change for each id that the log lacks, and not kept. The log also lacks the id of a real crack
+whose rounds were saved as `refused`, and that page would have been closed too.
 
 **Test.** `test_a_station_that_missed_an_alarm_s_rise_tells_of_it_under_no_id_that_is_never_raised`, a known issue.
