@@ -14,4 +14,5 @@ The second download's records were saved twice, and the log's time went back.
 **Test.** `test_a_setting_that_dates_nothing_plays_no_record_again` and `test_a_site_without_top_knows_its_file_by_the_threshold_outliers`.
 
 **Attempts that failed.** At first only rounds with outliers were counted, so one equal reading made a new download the old file, and its first
-records were skipped. A model testing the fix found that. The file must now bear out most of all judged rounds.
+records were skipped. A model testing the fix found that. The file must now bear out most of all judged rounds. Likewise, one mended
+spike made a file that was dated anew pass for another, and an hour of its records was skipped: `test_nor_does_one_mended_outlier_make_it_another_file_when_it_is_dated_anew`.

@@ -217,6 +217,20 @@ def test_one_equal_outlier_among_rounds_without_any_does_not_make_it_the_same_fi
     assert life.judged() == list(range(9))
 
 
+def test_nor_does_one_mended_outlier_make_it_another_file_when_it_is_dated_anew(tmp_path):
+    life = Life(tmp_path, "time (s)")
+    life.ranked = False
+    life.up()
+    for number, body in enumerate(life.bodies):
+        spike = [Outlier(0, 77_777, 1, True)] * (number == 2)
+        life.bodies[number] = replace(
+            Decision.decode(body), channels=[ChannelVerdict(False, spike, [])]
+        ).encode()
+    life.count, life.start = 20, DAY - timedelta(minutes=5)
+    life.up()
+    assert life.judged() == list(range(20))
+
+
 def test_another_interval_is_no_jump_in_the_logs_times(tmp_path):
     """So a last round that agrees by chance does not outweigh the others."""
     life = Life(tmp_path, "time (s)")

@@ -41,9 +41,9 @@ class Likeness(NamedTuple):
     """The file bears out most rounds, contradicts none, and would not do so if it were moved by a record."""
     differs: bool = False
     ends_otherwise: bool = False
-    """The last round that can be compared differs."""
+    """Most rounds can be compared, and the last of those differs."""
     other: bool = False
-    """So do most of those that the file reaches. It is no mended or shorter copy."""
+    """The last differs, and so do most that the file reaches. It is no mended or shorter copy."""
 
 
 class _Top(NamedTuple):
@@ -110,12 +110,10 @@ def compare(history: History, reader: Reader, kept: int) -> Likeness:
                 differences.append(differs)
                 reached += [differs] if due < site.rounds else []
                 telling |= bool((errors[1:, errors[0] == 0] > 0).any())
-    seen = sum(top.round >= since for top in judged)
-    same = telling and len(differences) > seen / 2 and not any(differences)
-    ends_otherwise = any(differences[:1])
-    return Likeness(
-        same, any(differences), ends_otherwise, ends_otherwise and sum(reached) > len(reached) / 2
-    )
+    most = len(differences) > sum(top.round >= since for top in judged) / 2
+    same, last_differs = telling and most and not any(differences), any(differences[:1])
+    other = last_differs and sum(reached) > len(reached) / 2
+    return Likeness(same, any(differences), most and last_differs, other)
 
 
 def outlived(history: History, last_round: tuple[int, bytes], kept: int, likeness: Likeness) -> list[str]:
