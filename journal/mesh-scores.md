@@ -30,3 +30,18 @@ like those measured for [the further beacons](bugs/one-working-link-slow-to-rejo
 
 These are the fixes for [added sensors](bugs/many-added-sensors-join-slowly.md) and for [a mesh that was long blind](bugs/long-blind-planned-mesh-woke-slowly-open.md).
 `steel-fades` gives 0.949, 35.7% and 1.3 years. `field-fades` was not played to its end. In the other 13 runs, `radio.csv` is the same to the byte.
+
+## After the takeover
+
+[That fix](bugs/planned-standby-never-took-over-open.md) changes only the planned mesh. A first form also sent a sensor straight to its only gateway, after it had overheard
+a hail over a link that the planner leaves out. That form scored as follows.
+
+| site, seed | first form | rounds not exact |
+|---|---|---|
+| `steel`, 1 | 0.9999, 17.1%, 3.5 | 0 |
+| `steel`, 2 | 0.986, 16.8%, 2.4 | 1 |
+| `steel`, 3 | 0.9997, 14.4%, 2.8 | 0 |
+| `steel-fades`, 1 | 0.920, 38.8%, 1.1 | 3 |
+
+Two rows were worse, so the rule now needs a second gateway, and no new rule applies to a site with one and no revision. The full rows were not played again.
+The first 50 rounds of `steel-fades` give the same bytes and coverage as before the fix.

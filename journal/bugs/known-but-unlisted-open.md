@@ -19,6 +19,9 @@
 **Not seen again.** A gateway's sensors were all back 10 rounds after its 30 away, in 16 seeds of 16. Seed 50740 of the fault simulation passes with the
 cluster's faults too.
 
-**Cause and fix.** No cause was traced and no fix was tried here. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
+**The disc of 24,000.** Round 27 is the first of a grown tree. That is 59 hops deep on a survey of 38, and its nine spines end far from most of the rim.
+Losses begin in ring 26, where forwarders' slots run down to 0, and pass half from ring 43 on. Every sensor had joined, and nothing overflows. No fix was tried.
+
+**Cause and fix.** No other cause was traced and no fix was tried here. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
 
 **Test.** `tests/mesh/test_costly_sites.py` and `tests/mesh/planned/test_rough.py`, expected to fail while they are open.
