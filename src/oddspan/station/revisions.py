@@ -15,7 +15,7 @@ from oddspan.log.revisions import notes_of, read_revisions
 from oddspan.log.store import StoreError
 from oddspan.net.config import Cluster
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import History, Revision
+from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
 
@@ -23,7 +23,6 @@ log = logging.getLogger(__name__)
 
 SCRIPT_LEAD_ROUNDS: Final = 4
 """A `revisions/ROUND/` is proposed this early, so that every host has it in time."""
-AT_A_START: Final = "saved by `oddspan up`"
 
 
 class Revisions:
