@@ -124,6 +124,9 @@ class FakeStore:
     def gaps(self):
         return ()
 
+    def unfinished(self):
+        return False
+
     def remains(self):
         return None, []
 

@@ -1,6 +1,7 @@
 """`replace-station` beside damaged survivors, and the disks that it has replaced."""
 
 import shutil
+from contextlib import closing
 
 import pytest
 from msgspec import structs
@@ -138,6 +139,25 @@ def test_a_repeat_names_what_an_interrupted_try_has_given_up(cluster, tmp_path, 
         "every copy of rounds 5 to 6 is damaged",
         "every copy of round 9 is damaged",
     ]
+
+
+@pytest.mark.parametrize("table", ["rounds", "notes"])
+def test_no_station_starts_on_what_an_interrupted_try_has_given_up(cluster, tmp_path, monkeypatch, table):
+    stations, _ = cluster("ab")
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", f"DELETE FROM {table} WHERE number = 3")
+
+    def start():
+        with closing(ReplicaNode(Store(tmp_path / "b"), "b", "ab", site="")) as node:
+            node.step(0)
+
+    interrupted(stations, tmp_path, monkeypatch)
+    with pytest.raises(UserError, match="--accept-loss"):
+        replace(stations, tmp_path, "b")
+    with pytest.raises(UserError, match=r"replace-station.* did not finish"):
+        start()
+    assert replace(stations, tmp_path, "b", accept_loss=True)
+    start()
 
 
 def test_a_repeat_gives_up_no_revision(cluster, tmp_path, monkeypatch):

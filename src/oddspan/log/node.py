@@ -53,6 +53,7 @@ NOBODY_DECIDED: Final = "no station that could be reached had decided this round
 _STALLING: Final = "this station takes no part, and keeps trying"
 _REPLACING: Final = "it will be set aside, and the log copied from the other stations"
 _REOPENING: Final = "this station starts again from what is in its folder"
+_UNFINISHED: Final = "is from a `replace-station --accept-loss` that did not finish: repeat that command"
 _REPLACED: Final = (
     "is from before `oddspan replace-station` gave this station another disk, and may hold other rounds."
     " Leave this station stopped. If it is to take the place of its replacement, give it an empty folder"
@@ -173,6 +174,8 @@ class ReplicaNode:
 
     def _start(self, now_s: float) -> None:
         identity, state = self._head()
+        if self._store.unfinished():
+            raise UserError(f"{self._store.path.parent} {_UNFINISHED}")
         self._disks = disks = self._store.disks()
         # A log that has its revision 0, or may yet copy one, needs no folder to say what its site is.
         site = None if state.lost or disks.own or self._store.has_note(revision_id(0)) else self._site

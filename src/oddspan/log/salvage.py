@@ -77,7 +77,8 @@ class Salvage:
                 self._keep((due,))
             tip = self.state.saved
             record = tip.next_round(body) if chain == "round" else tip.next_note(f"lost-{number}", body)
-            self._keep((placeholder(record, joint if number == numbers[-1] else record.digest),))
+            digest = joint if number == numbers[-1] else record.digest
+            self._keep((placeholder(record, digest),), unfinished=True)
         self.gaps.append((chain, numbers))
 
     def _due_note(self) -> Note | None:
@@ -109,7 +110,7 @@ class Salvage:
     def _first(self, request: Fetch | Mend) -> tuple[LogRecord, ...]:
         return next(filter(None, (self._ask(name, request) for name in self._names)), ())
 
-    def _keep(self, records: tuple[LogRecord, ...]) -> None:
+    def _keep(self, records: tuple[LogRecord, ...], unfinished: bool | None = None) -> None:
         tip, proposal = self.state.saved, self.state.proposal
         for record in records:
             if not tip.precedes(record):
@@ -120,4 +121,4 @@ class Salvage:
                 )
             tip = tip.after((record,))
         self.state = structs.replace(self.state, saved=tip, proposal=proposal and proposal.beyond(tip))
-        self._store.write(Write(self._identity, self.state, records))
+        self._store.write(Write(self._identity, self.state, records, unfinished=unfinished))

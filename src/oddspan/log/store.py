@@ -109,6 +109,8 @@ class Write:
     """If they have changed."""
     originals: Sequence[LogRecord] = ()
     """The records that one whole `Gap` stands for. Or placeholders, and then the records are kept apart."""
+    unfinished: bool | None = None
+    """As `Reader.unfinished`, if that changes."""
 
 
 class Span(NamedTuple):
@@ -140,6 +142,11 @@ class Reader:
     def gaps(self) -> tuple[Gap, ...]:
         with self._connection() as db:
             return _gaps(db)
+
+    def unfinished(self) -> bool:
+        """Whether it has placeholders from a replacement that has yet to check and report them."""
+        with self._connection() as db:
+            return _meta(db, "unfinished", bool, absent=False)
 
     def rounds(self, first: int, limit: int) -> list[Entry]:
         """Up to `limit` consecutive saved rounds."""
@@ -384,6 +391,8 @@ class Store(Reader):
             set_head(db, write.identity, write.state)
             if write.disks is not None:
                 _set_meta(db, "disks", write.disks)
+            if write.unfinished is not None:
+                _set_meta(db, "unfinished", write.unfinished)
             for draft in write.late:
                 row = (_LATE, draft.round, b"", digest_of(_LATE, draft.body), draft.body)
                 db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", row)

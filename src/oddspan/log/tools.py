@@ -197,7 +197,8 @@ def prepare_replacement(
             )
         state = state if own else State(saved=Tip.origin(identity), lost=True)
         tips = {name: beat.report.state.saved for name, beat in survivors.items() if beat.identity}
-        if ask and tips and sum(beat.sound for beat in survivors.values() if not beat.report.state.lost) < 2:
+        sound = sum(beat.sound for beat in survivors.values() if not beat.report.state.lost)
+        if ask and tips and (sound < 2 or store.unfinished()):
             store.write(Write(identity, state, disks=disks))  # Or half a copy could look like an old backup.
             salvage = Salvage(store, identity, state, tips, ask)
             found += _salvaged(salvage, store, accept_loss)
@@ -206,7 +207,8 @@ def prepare_replacement(
         kept = max(each.size for each in (state.saved, *tips.values())) if lost else None
         disks = disks.replacing(name, *lost, kept=kept).adopted_by(name).claimed_by(name, 0)
         disks = disks.sparing({each: survivors[each].report.start for each in lost})
-        store.write(Write(identity, structs.replace(state, lost=not lost), disks=disks))
+        state, unfinished = structs.replace(state, lost=not lost), False if store.unfinished() else None
+        store.write(Write(identity, state, disks=disks, unfinished=unfinished))
         return found
 
 
