@@ -379,6 +379,24 @@ def test_verdicts_from_after_the_clocks_were_set_back_outlive_a_restart(overhear
     assert (statuses(stations), kept(stations, "c")) == (["complete"] * 6, [])
 
 
+@pytest.mark.parametrize(
+    "missed", [0, pytest.param(2, marks=known_issue("its verdicts look older than the missed rounds"))]
+)
+def test_verdicts_from_after_the_clocks_were_set_back_are_saved_though_their_station_missed_rounds(missed):
+    stations = idle()
+    judge(stations, "a", 0, 1000)
+    stations.isolate("c")
+    stations.run(4)
+    for number in range(1, 1 + missed):
+        judge(stations, "a", number, 1000 + 30 * number)
+    stations.kill("a", "b")
+    for number in range(1, 9):
+        judge(stations, "c", number, 30 * number)
+    stations.heal()
+    assert settles(stations)
+    assert statuses(stations) == ["complete"] * 9
+
+
 def judged_without_a_revision():
     """The pair has saved round 0 under revision 1, of which neither c nor its gateway has heard."""
     stations = idle()
