@@ -4,7 +4,7 @@ from contextlib import nullcontext
 
 import pytest
 
-from harness.sites import random_site
+from harness.sites import edit_site, random_site
 from oddspan.errors import DecodeError
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.hostlink import HostToStation
@@ -61,3 +61,28 @@ def test_a_station_without_readings_holds_each_host_against_those_that_are_conne
         connect(1, 2)
     desk.peer_down(0)
     assert connect(1, 2) and connect(0, 2)
+
+
+@pytest.mark.parametrize("day", [1, 2])
+def test_a_host_that_lacks_a_revision_gets_no_clock_until_its_file_has_been_checked(tmp_path, day):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10, data=str(tmp_path))
+    site = download(tmp_path / "a/site", 1, 5)
+    edited = edit_site(site.folder, tmp_path / "edited", toml={"k = 3": "k = 2"})
+    history = History.begin(site)
+    history = history.then(history.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
+    desk = gateway_desk(cluster, site)
+    desk.follow(history, 1)
+    desk.lead(1, 0)
+    desk.receive(0, HostToStation(5, revision=1, digest=history.digests[1]), 0)
+    host = PacedHost(cluster, download(tmp_path / "b/site", day, 9), 1, tmp_path)
+
+    def ask():
+        desk.receive(1, host._stamped(HostToStation(0, running=False)), 0)
+        return dict(desk.drain(0)[0])[1]
+
+    replies = ask(), ask()
+    assert [reply.clock for reply in replies] == [None, None]
+    host._follower.take(replies[0])
+    host._history = host._follower.history
+    with nullcontext() if day == 1 else pytest.raises(DecodeError, match="2027-03-02"):
+        assert ask().clock == 5

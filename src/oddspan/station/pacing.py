@@ -87,10 +87,13 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         self._heard = 0
         self._dated: dict[int, tuple[bytes, str]] = {}
         """How each connected host's readings run, and under which revisions."""
+        self._unchecked: set[int] = set()
+        """The hosts that wait to start, but have yet to report under this log's revisions."""
 
     def peer_down(self, peer: int) -> None:
         super().peer_down(peer)
         self._dated.pop(peer, None)
+        self._unchecked.discard(peer)
 
     def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
         """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
@@ -113,6 +116,7 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
 
     def _receive(self, peer: int, report: HostToStation, now_s: float) -> None:
         super()._receive(peer, report, now_s)
+        (self._unchecked.discard if report.running or peer in self._ready else self._unchecked.add)(peer)
         if report.running and (report.pace > self._pace_at(now_s) or now_s - self._pace[1] > 2 * REPORT_S):
             self._pace = (report.pace, now_s)
 
@@ -150,6 +154,14 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
             reply.pace = max(self._latest, self._pace_at(now_s))
             reply.call = self._call()
         return reply
+
+    def _replies(self, words: Words, common: StationToHost) -> list[tuple[int, StationToHost]]:
+        """A host that is dropped for its file once it runs would still feed its neighbours."""
+        replies = super()._replies(words, common)
+        for peer, reply in replies:
+            if peer in self._unchecked:
+                reply.clock = None
+        return replies
 
     def _call(self) -> int:
         """A host's next report might come only after the round has ended."""
