@@ -173,6 +173,15 @@ def test_but_not_one_that_was_told_to_forget_it(history):
     assert report(desk, 0, 2, 0, running=False, digest=history.digests[0])[0].revisions == []
 
 
+def test_a_scripted_revision_that_is_given_back_is_still_due_in_its_own_round(history):
+    history = history.first(1).then(structs.replace(history.revisions[1], scripted=8))
+    desk, _, _ = borrowing(history)
+    desk.peer_down(0)
+    follower = Follower(history.sites[0])
+    follower.take(report(desk, 0, 2, 0, running=False, digest=history.digests[0])[0])
+    assert [follower.in_force(number).revision for number in (7, 8)] == [0, 1]
+
+
 @pytest.mark.parametrize("paired", [False, True])
 def test_a_station_goes_back_to_its_log_when_a_borrowed_revision_is_taken_back(history, paired):
     desk, stamp, _ = borrowing(history)

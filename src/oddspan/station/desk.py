@@ -297,7 +297,8 @@ class ClockDesk(Desk[Report, Reply]):
         if report.running or not self._loan.is_open or report.revision >= self._history.site.revision:
             self._relending.pop(peer, None)
         elif peer not in self._greeted:
-            self._relending[peer] = Dispatch(self._history)
+            self._relending[peer] = Dispatch(self._logged.first(self._judged + 1))
+            self._relending[peer].follow(self._history, 0)
         if peer not in self._relending:
             self._loan.hear(peer, report, now_s)
             self._follow_loan()
