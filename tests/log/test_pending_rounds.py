@@ -318,6 +318,25 @@ def test_with_hosts_such_verdicts_are_saved_with_the_time_before(holder, other, 
     assert times_s(stations) == [0, *range(630, 901, 30), *(max(30 * n, 900) for n in range(11, last + 1))]
 
 
+def test_they_get_that_time_though_their_holder_has_none_of_the_saved_rounds():
+    stations = with_calendars(lambda _: Calendar(replayed=True))
+    judge(stations, "a", 0, 0)
+    stations.isolate("a")
+    stations.run(4)
+    for number in range(3, 9):
+        judge(stations, "a", number, 30 * number)
+    for number in 1, 2:
+        judge(stations, "b", number, 600 + 30 * number)
+    stations.kill("a", "c")
+    stations.run(3)
+    stations.cuts = set()
+    stations.start("a")
+    assert stations.run_until(lambda: stations.status("a").rounds >= 3, 5) is not None
+    stations.heal()
+    assert settles(stations)
+    assert (statuses(stations), times_s(stations)) == (["complete"] * 9, [0, 630, *[660] * 7])
+
+
 def test_they_keep_that_time_though_their_holder_restarts_before_they_are_saved():
     stations = with_calendars(lambda _: Calendar(replayed=True))
     judge(stations, "a", 0, 0)

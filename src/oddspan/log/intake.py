@@ -200,13 +200,14 @@ class Intake:
             renumbered |= _renumbered(draft, entries[draft.round].body)
             earlier |= _precedes(draft.body, time_of(entries[draft.round].body))
             continued = draft.round + 1 == end and time_of(draft.body) is not None
+        # It need not hold the saved numbers. But a draft that precedes the log as it was went back knowingly.
+        if not (renumbered or continued) and before_ms is not None and (after := self._first_dated(end - 1)):
+            renumbered = before_ms <= after.time_ms and self._calendar.overtook(after)
+            earlier |= before_ms <= after.time_ms < (self._saved_ms or 0)
         if not self._calendar.renumbers:
             if earlier and self._calendar.clocked:
                 self._move_earlier(end)
             return False
-        # It need not hold the saved numbers. But a draft that precedes the log as it was went back knowingly.
-        if not (renumbered or continued) and before_ms is not None and (after := self._first_dated(end - 1)):
-            renumbered = before_ms <= after.time_ms and self._calendar.overtook(after)
         if renumbered:
             self._drop_earlier(end)
         return renumbered and self.pending_end == end
