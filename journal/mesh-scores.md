@@ -33,7 +33,7 @@ These are the fixes for [added sensors](bugs/many-added-sensors-join-slowly.md) 
 
 ## After the takeover
 
-[That fix](bugs/planned-standby-never-took-over-open.md) changes only the planned mesh. A first form also sent a sensor straight to its only gateway, after it had overheard
+[That fix](bugs/planned-standby-never-took-over-open.md) changed only the planned mesh, and was undone. A first form also sent a sensor straight to its only gateway, after it had overheard
 a hail over a link that the planner leaves out. That form scored as follows.
 
 | site, seed | first form | rounds not exact |
@@ -43,5 +43,5 @@ a hail over a link that the planner leaves out. That form scored as follows.
 | `steel`, 3 | 0.9997, 14.4%, 2.8 | 0 |
 | `steel-fades`, 1 | 0.920, 38.8%, 1.1 | 3 |
 
-Two rows were worse, so the rule now needs a second gateway, and no new rule applies to a site with one and no revision. The full rows were not played again.
+Two rows were worse, so the rule was made to need a second gateway, and no new rule applied to a site with one and no revision. The full rows were not played again.
 The first 50 rounds of `steel-fades` give the same bytes and coverage as before the fix.

@@ -24,8 +24,8 @@ The rule comes from runs of 120 to 160 rounds, one each, mostly without faults. 
 | 3,000, 10 | no hubs, 0 to 40% loss | 0.985, 18%, 2.0 | 1, 13%, 3.4 |
 | 6,000, 18 | losses vary | 0.59, 67%, 0.6 | 1, 8%, 5.3 |
 
-**Cost.** Only grown trees take over from a far gateway, so a shallow site with several keeps them, and their short life. Letters are slower
-on the planned mesh, and so is the return of the last sensors after heavy faults.
+**Cost.** Only grown trees take over from a dead gateway, so a shallow site with several keeps them, and their short life. Letters are slower
+on the planned mesh, and so is the return of the last sensors after heavy faults. A standby that a revision adds takes over nothing.
 
 **Tests.** `test_links_that_follow_distance_are_covered_for_under_a_fifth_of_raw` and `tests/sim/test_firmware.py`. No test holds the three years on such a site, as that takes an hour.
 

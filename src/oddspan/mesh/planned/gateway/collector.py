@@ -45,7 +45,6 @@ class Collector:
         self._call_stretch = EVEN
         self.spares_downlink = False
         """Whether passes must end in time for it, even if the verdict is then incomplete."""
-        self.listens = True
         self.overran = 0
         """How many rounds in a row have left no time for it."""
         self._sweeps, self._breaks = USUAL_SWEEPS, set[int]()
@@ -103,9 +102,7 @@ class Collector:
     def listen(self, until: int, enough: Callable[[], bool] = lambda: False) -> Steps[None]:
         """Mains power lets it listen in every slot."""
         link = self._link
-        while (
-            self.listens and not enough() and (messages := (yield from link.receive(range(link.now, until))))
-        ):
+        while not enough() and (messages := (yield from link.receive(range(link.now, until)))):
             self._unpack(messages)
 
     def _unpack(self, messages: list[Message]) -> None:

@@ -34,8 +34,6 @@ from oddspan.mesh.planned.routes import (
 from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
 from oddspan.mesh.post.editions import Edition
 
-NO_GRAPH: Final = -1
-"""In place of a fingerprint: a new schedule is due at once."""
 _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
 UPDATES_A_ROUND: Final = 200
@@ -88,7 +86,7 @@ class Schedule(Struct, array_like=True):
     @staticmethod
     def none(gateway: int) -> "Schedule":
         """That of a gateway which is installed in a running mesh."""
-        return Schedule(NO_SCHEDULE, 0, {gateway: Route(role=Role(gateway, 0, 0, 0, ()))}, {}, NO_GRAPH)
+        return Schedule(NO_SCHEDULE, 0, {gateway: Route(role=Role(gateway, 0, 0, 0, ()))}, {}, -1)
 
     def harm(self, lacking: Iterable[int]) -> int:
         """How many sensors would have no usual way, if these lacked their routes."""
@@ -123,12 +121,6 @@ class Ledger(Struct, array_like=True):
     """The displaced sensors that are known to hold their ranks."""
     strays: dict[int, int] = {}
     """Each with how often it has been sent its route."""
-    wards: tuple[int, ...] = ()
-    """The rows of the other gateways whose sensors it serves."""
-    stands_by: bool = False
-    """Whether it has left its own to its heir."""
-    last_heard: int = 0
-    """The last round in which it had both sensors and a verdict. Kept only where it has an heir or is one."""
 
 
 def _record(rows: Floats) -> np.dtype[np.void]:

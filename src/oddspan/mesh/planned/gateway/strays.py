@@ -10,7 +10,7 @@ from typing import Final
 
 from oddspan.mesh.planned.gateway.shifts import Shifts
 
-DISPLACED_PART: Final = 4
+_DISPLACED_PART: Final = 4
 """Unless one in so many of a lost region is displaced, its old ways end near enough to serve."""
 _MOST_SENDINGS: Final = 8
 """Of its route. After so many a stray is sought like any missing sensor."""
@@ -24,7 +24,7 @@ def find(shifts: Shifts, lacking: Set[int], number: int) -> None:
     if not ledger.coming:
         return
     unseated = lacking - ledger.current.routes.keys()
-    if len(unseated & shifts.displaced) * DISPLACED_PART > len(unseated):
+    if len(unseated & shifts.displaced) * _DISPLACED_PART > len(unseated):
         ledger.strays = dict.fromkeys(sorted(unseated & ledger.owed), 0) | ledger.strays
         if len(unseated) == shifts.graph.size - 1:
             ledger.coming.start = min(ledger.coming.start, number + 1)
