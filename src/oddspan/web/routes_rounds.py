@@ -3,7 +3,6 @@
 import asyncio
 from dataclasses import replace
 from datetime import UTC, datetime
-from functools import cache
 from typing import Annotated, Any, Final
 
 from fastapi import APIRouter, Header, HTTPException, Query, Response
@@ -107,10 +106,9 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
 
     def render() -> list[bytes]:
         bodies: list[bytes] = []
-        size, by = 0, cache(lambda seal: (lent := station.backend.borrowed(seal)) and station.views.by(lent))
+        size = 0
         for decision in decisions:
-            views = by(decision.withheld.seal) if decision.withheld else None
-            bodies.append(views.pending(decision.opened()) if views else station.views.pending(decision))
+            bodies.append(station.views.pending(decision))
             if (size := size + len(bodies[-1])) >= PAGE_BYTES:
                 break
         return bodies
