@@ -12,4 +12,7 @@ gateways and no station cannot know, just as a replaced disk cannot.
 
 **Test.** `test_a_backup_that_the_others_reject_decides_nothing`.
 
+**Still open.** It knows this only in memory. If it and real gateways are the first back after a power cut, the log still skips to its numbers:
+`test_nor_does_it_when_it_is_the_first_back_after_a_power_cut`, a known issue. Saving the rejection in its folder is left to try.
+
 **Attempts that failed.** None.

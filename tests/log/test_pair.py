@@ -7,6 +7,7 @@ from itertools import permutations
 import msgspec
 import pytest
 
+from harness.known import known_issue
 from harness.log.disk import Image
 from harness.log.stations import Stations
 from harness.log.workload import SENSORS, Rounds, exact
@@ -408,7 +409,7 @@ def test_a_station_that_starts_alone_on_a_backup_decides_rounds():
     assert stations.status("c").outdated
 
 
-def test_a_backup_that_the_others_reject_decides_nothing():
+def with_a_rejected_backup():
     stations, rounds = saving()
     image, replace_in = stations.machines["c"].disk.synced, msgspec.structs.replace
     stations.restore(
@@ -418,8 +419,22 @@ def test_a_backup_that_the_others_reject_decides_nothing():
         ),
     )
     stations.start("c")
+    return stations, rounds
+
+
+def test_a_backup_that_the_others_reject_decides_nothing():
+    stations, rounds = with_a_rejected_backup()
     assert stations.run_until(lambda: stations.duty("c"), 10, rounds) is None
     assert "initialised apart" in stations.status("c").reason
+
+
+@known_issue("it knows only in memory that it was rejected")
+def test_nor_does_it_when_it_is_the_first_back_after_a_power_cut():
+    stations, rounds = with_a_rejected_backup()
+    stations.run_until(lambda: stations.duty("c"), 10, rounds)
+    stations.kill(*"abc")
+    stations.start("c")
+    assert stations.run_until(lambda: stations.duty("c"), 30, rounds) is None
 
 
 def test_empty_stations_never_make_a_log_of_their_own():
