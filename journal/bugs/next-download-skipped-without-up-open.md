@@ -3,7 +3,7 @@
 **Found by.** A model, after [the same loss in `up`](up-ignored-edits.md) was fixed.
 
 **How it shows.** Stations and hosts are started by their own commands on a logger's next download. They skip as many of its
-records as the log has rounds, and say nothing.
+records as the log has rounds, and say nothing. If the download begins earlier than the last, they play records again, and the log's time goes back.
 
 **Cause.** Only `up` works out `first_round`. Every other start takes it from the cluster file.
 
@@ -20,5 +20,13 @@ records as the log has rounds, and say nothing.
   3. A leader that still had the old file made no round.
   4. A mended `start_time` played a download twice.
   5. After a `revise`, a third download of elapsed times was never played.
+- Next, each station checked `first_round` by `up`'s rules. While it did not fit, no host could start, and the status named the value to set.
+  That was never merged, as a model testing it found false stops, with advice that did harm:
+  1. A corrected `time_zone`, or one that was revised under 0.2.0, stopped the hosts. The advice played records twice.
+  2. So did appended records from a clock that had stepped by 1 s.
+  3. After a station without the readings had led, one mended cell stopped them. The advice gave up the whole file.
+  4. A download that began earlier was still played again in silence, if the log held no outlier.
+
+  Those rules [only guess](same-file-taken-for-new-open.md) whether a file is the same, which is too little to stop a cluster on.
 
 A next attempt must have every host's report name its place, and every station check that, whether or not it has the file.

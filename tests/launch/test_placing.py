@@ -8,6 +8,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.launch.placing import Likeness, compare, outlived, place
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
@@ -259,3 +260,85 @@ def test_its_own_dates_show_that_a_file_is_not_the_one_that_a_setting_was_revise
     life.write()
     history = History.begin(load_site(tmp_path), life.revisions[0]).then(life.revisions[1])
     assert outlived(history, (8, life.bodies[8]), 0, Likeness()) == keys
+
+
+class Calm(Life):
+    """A site without `top`, whose file has local times. Only every `every`th round lists anybody."""
+
+    def __init__(self, folder, every=5):
+        super().__init__(folder, "time")
+        self.start, self.ranked, self.count, self.every = None, False, 40, every
+        self.zone, self.late = "+01:00", {}
+
+    def write(self):
+        super().write()
+        readings = self.folder / "readings.csv"
+        head, *rows = readings.read_text().splitlines()
+        for number, row in enumerate(rows):
+            time = DAY + timedelta(seconds=30 * number + self.late.get(number, 0))
+            rows[number] = f"{time:%F %T},{row.partition(',')[2]}"
+        readings.write_text("\n".join([head, *rows]) + "\n")
+        with (self.folder / "site.toml").open("a") as file:
+            file.write(f'\ntime_zone = "{self.zone}"')
+
+    def up(self, most=1000, by_clock=False):
+        notes = super().up(most, by_clock)
+        for number in range(len(self.bodies)):
+            if number % self.every:
+                self.restate(number, channels=[ChannelVerdict(False, [], [])])
+        return notes
+
+    def restate(self, number, **fields):
+        self.bodies[number] = replace(Decision.decode(self.bodies[number]), **fields).encode()
+
+
+def sparse(reason):
+    """Outliers in every round are the control."""
+    return pytest.mark.parametrize("every", [1, pytest.param(5, marks=known_issue(reason))])
+
+
+@sparse("a file is known only by the log's outliers")
+def test_a_corrected_time_zone_plays_no_record_again(tmp_path, every):
+    life = Calm(tmp_path, every)
+    life.up(30)
+    life.zone = "+00:00"
+    life.up()
+    assert life.judged() == list(range(40))
+
+
+@sparse("0.2.0 dated rounds by the old zone after a revision")
+def test_a_time_zone_that_was_revised_before_the_upgrade_does_not_make_the_file_new(tmp_path, every):
+    life = Calm(tmp_path, every)
+    life.count = 200
+    life.up(170)
+    life.zone = "+00:00"
+    life.write()
+    revision = life.history().revisions[1]
+    for number in range(4, 170):
+        life.restate(number, revision=1)  # With its old time, as 0.2.0 did.
+    life.zone = "+01:00"
+    life.write()
+    history = History.begin(load_site(tmp_path), life.revisions[0]).then(revision)
+    last, likeness = (169, life.bodies[169]), compare(history, life, 0)
+    assert not outlived(history, last, 0, likeness)
+    assert place(history, last, 0, likeness, [], str) == 0
+
+
+@sparse("the rounds' grid moves with most records")
+def test_appended_records_of_a_clock_that_stepped_by_a_second_play_none_again(tmp_path, every):
+    life = Calm(tmp_path, every)
+    life.count = 10
+    life.up()
+    life.count, life.late = 50, dict.fromkeys(range(10, 50), 1)
+    life.up()
+    assert life.judged() == list(range(50))
+
+
+def test_a_slower_download_that_follows_within_half_its_interval_is_played_whole(tmp_path):
+    life = Calm(tmp_path)
+    life.count = 10
+    life.up()
+    life.next_download(5)
+    life.late = {row: 300 + 570 * row for row in range(5)}
+    life.up()
+    assert life.judged() == list(range(5))
