@@ -45,3 +45,70 @@ a hail over a link that the planner leaves out. That form scored as follows.
 
 Two rows were worse, so the rule was made to need a second gateway, and no new rule applied to a site with one and no revision. The full rows were not played again.
 The first 50 rounds of `steel-fades` give the same bytes and coverage as before the fix.
+
+## Days on fresh seeds
+
+[The manual's table](../docs/measurements.md#reference-sites) and [that of `steel`](../docs/mesh-planned.md#figures) were played at 14f365e. Since then the
+firmware has changed only in how a revised `burst_slots` is installed. With that change, the short runs of `steady`, `faults` and `outage-2` score as above.
+Earlier days, before the fixes of beacons: `field` 0.996, 17.1%, 6.0 years; `steady` 1, 11.2%, 12.4; four of `steel` 0.995 to 0.9995, 15.6 to 17.2%, 3.8 to 4.4.
+
+## The reference sites at 0.2.0
+
+The share of `outage` here is not comparable with later ones, which are under half of it.
+
+Each run is `oddspan run SITE --out DIR --warmup N`, on a seed that nothing was tuned on. Coverage is of the sensors that
+had power and a path, and a round that is not exact counts as nothing. Only "whole run" and the count of `incomplete`
+rounds, summed over the seeds, include the warm-up. `packed` is the best rival: it ships every reading, tightly coded, over the same
+links and with the same shifts. It played the detector's first seed. A worst round is n/a where one covered almost nobody.
+
+### Long runs
+
+Relays work in [shifts](../docs/mesh.md), and the gateway's six neighbours take 576 rounds for one rotation. These runs are one,
+three or five rotations, after a warm-up of 20 rounds, or 40 on `field`. Only 2,880 rounds are a whole day. Shorter runs
+understate life: the same seed of `steady` gives 12.4 years over 1,748 rounds and 13.4 over the day.
+
+| site | seeds | rounds | worst-off life, years | coverage | `incomplete` | share of raw | worst round | p99, s |
+|---|---|---|---|---|---|---|---|---|
+| `field` | 2 | 1,768 | 4.3 to 5.4 | 0.990 to 0.991 | 19 | 19.2 to 20.5% | n/a | 27.7 to 28.9 |
+| `field` | 1 | 616 | 4.0 | 0.997 | 1 | 19.4% | 43.1% | 27.0 |
+| `field`, `packed` | 1 | 616 | 1.7 | 0.991 | 0 | 24.9% | 87.2% | 29.6 |
+| `steady` | 1 | 2,880 | 13.4 | 1 | 0 | 11.8% | 16.5% | 10.2 |
+| `steady` | 2 | 1,748 | 11.3 to 12.4 | 1 | 0 | 11.4 to 11.8% | 17.7% | 10.3 to 10.6 |
+| `drift` | 1 | 1,748 | 8.9 | 1 | 0 | 12.5% | 17.3% | 13.7 |
+| `drift`, `packed` | 1 | 1,748 | 5.0 | 0.99992 | 0 | 13.3% | 27.1% | 18.8 |
+| `faults` | 1 | 1,748 | 11.6 | 0.99998 | 0 | 12.0% | 25.7% | 15.8 |
+| `fades` | 1 | 1,748 | 5.2 | 0.998 | 2 | 15.7% | 30.8% | 24.1 |
+| `steady`, 24,000 sensors | 1 | 596 | 4.9 | 0.9997 | 0 | 11.7% | 18.0% | 14.6 |
+
+Under the detector the median sensor lasts 12 years on `field`, and 15 to 18 on the others.
+
+### Short runs
+
+| site | seeds | rounds, warm-up | coverage | whole run | `incomplete` | share of raw | worst round | p99, s |
+|---|---|---|---|---|---|---|---|---|
+| `field` | 10 | 120, 40 | 0.987 to 0.99999 | 0.972 to 0.99993 | 6 | 15.2 to 20.0% | 29.6% | 16.5 to 25.7 |
+| `field`, `packed` | 1 | 120, 40 | 0.99998 | 0.991 | 0 | 18.9% | 22.7% | 19.4 |
+| `steady` | 5 | 120, 20 | 1 | 1 | 0 | 11.2 to 11.9% | 16.1% | 9.2 to 10.0 |
+| `steady`, `packed` | 1 | 120, 20 | 1 | 1 | 0 | 13.8% | 24.5% | 8.4 |
+| `drift` | 5 | 120, 20 | 1 | 1 | 0 | 12.5 to 13.1% | 17.1% | 11.3 to 13.8 |
+| `drift`, `packed` | 1 | 120, 20 | 1 | 1 | 0 | 13.7% | 24.6% | 8.0 |
+| `faults` | 10 | 120, 20 | 0.979 to 0.99999 | 0.983 to 0.99999 | 2 | 13.1 to 15.0% | 32.0% | 15.7 to 28.7 |
+| `fades` | 5 | 120, 20 | 0.9994 to 0.9996 | 0.991 to 0.9996 | 1 | 14.5 to 15.2% | 20.0% | 19.6 to 22.2 |
+| `decay` | 5 | 360, 130 | 1 | 0.9994 to 0.99996 | 0 | 11.7 to 12.6% | 17.9% | 10.0 to 11.0 |
+| `outage` | 4 | 360, 20 | 0.979 to 0.989 | 0.983 to 0.991 | 2 | 34.6 to 36.2% | n/a | 30.0 |
+| `outage`, two gateways | 4 | 240, 20 | 0.993 to 0.995 | 0.993 to 0.995 | 3 | 14.4 to 14.9% | 53.8% | 18.2 to 20.1 |
+
+On one seed each of `field`, `steady`, `drift`, `faults` and `fades`, every use of a radio was audited too, from `--trace`.
+
+### What is missed
+
+- **On `field`, both ten years and a coverage of 99.99% are missed.** Eight short runs in ten reach that coverage, but the long ones
+  lose 0.9% of their readings. Several times a day thousands of sensors go unreached, and the worst such spell took 19 rounds to mend.
+  The worst-off sensors are not the gateway's neighbours, which last over 8 years in those runs.
+- **`field` has no margin under 20% of raw.** One of its two long runs passed it, and so did a third of their rounds.
+- **`drift`** lasts 1.8 times as long as under `packed`. The aim was twice, and 9 years.
+- **`fades`** aimed at 6 years and a coverage of 0.999. Its long run missed both. Fades together with a wrong survey leave most of the mesh unreached.
+- **`faults`** aimed at 0.9995 with no `incomplete` round. Nine short runs in ten met that. On **`decay`** two in four reached 0.9995 over the whole run.
+- **`outage`** aimed at 6 years. Its 360 rounds give 4.8 to 5.1.
+- **24,000 sensors on one gateway** aimed at 9 years. One rotation gives 4.9, which `run` projects to 9.0 over a day. A change
+  of shift leaves up to 1,300 sensors unreached for a round.
