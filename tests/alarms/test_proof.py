@@ -935,7 +935,7 @@ def test_a_reset_ends_an_alarm_though_its_neighbours_feel_the_days_heat_more(tmp
     assert SLACK in Played(tmp_path, rows, named=[SLACK], resets=[(reset, SLACK)]).cleared
 
 
-def retired_and_put_back(folder, rows, times=((30, 40),), old=0, **zero):
+def retired_and_put_back(folder, rows, times=((30, 40),), old=0, edits=None, **zero):
     whole = {}
 
     def retire(table):
@@ -948,7 +948,7 @@ def retired_and_put_back(folder, rows, times=((30, 40),), old=0, **zero):
         "sensors": lambda _: with_cells("zero", **zero)(whole["sensors"]),
         "links": lambda _: whole["links"],
     }
-    edits = {}
+    edits = dict(edits or {})
     for first, stop in times:
         rows[first:stop, SLACK] = np.nan
         edits |= {first: out, stop: back}
@@ -1002,3 +1002,84 @@ def test_a_hanger_that_steps_unlisted_to_beside_a_near_crowd_does_not_clear_in_i
     if (22, SLACK) not in played.rises:
         pytest.fail("it raised no alarm")
     assert SLACK not in played.cleared
+
+
+@pytest.mark.parametrize("upset", ["an outage", "a revision"])
+def test_an_old_anchor_that_cannot_be_placed_lets_no_alarm_clear(tmp_path, upset):
+    rows, edits = bridge(185), {}
+    rows[10:140, SLACK], rows[140:, SLACK], rows[150:160, SLACK] = np.nan, 1550, 500
+    if upset == "an outage":
+        rows[140:, 15:HANGERS] = np.nan
+    else:
+        edits[100] = {"sensors": with_cells("zero", **{f"S{each}": "-150" for each in range(20, 26)})}
+    assert Played(tmp_path, rows, named=[SLACK], edits=edits).active == {SLACK: "torn"}
+
+
+@pytest.mark.parametrize("at_home", [[29], [40, 41], range(40, 49)], ids=["before", "after", "nine rounds"])
+def test_a_few_values_at_home_beside_its_retirement_do_not_end_a_slack_hangers_alarm(tmp_path, at_home):
+    rows = hidden_in_the_deck(70)
+    rows[at_home, SLACK] = 6056
+    assert [*retired_and_put_back(tmp_path, rows).active] == [SLACK]
+
+
+def test_a_sensor_that_is_put_back_is_forgotten_after_off_rounds_at_home(tmp_path):
+    rows = hidden_in_the_deck(50)
+    rows[40:, SLACK] = 6056
+    assert retired_and_put_back(tmp_path, rows).tracker.outliers.retired == {}
+
+
+@pytest.mark.parametrize("mended", [False, True])
+def test_a_new_resolution_while_it_is_retired_changes_nothing(tmp_path, mended):
+    def sizes(folder, scale, edit):
+        rows = hidden_in_the_deck(70)
+        rows[40:, SLACK] = 6056 if mended else 1550
+        rows[35:] *= scale
+        courses = retired_and_put_back(folder, rows, edits=edit).tracker.outliers.courses
+        return [each.size / scale for each in courses.values()]
+
+    finer = {35: {"toml": {"resolution = 1": "resolution = 0.1"}}}
+    assert sizes(tmp_path / "finer", 10, finer) == sizes(tmp_path / "same", 1, {})
+
+
+def test_an_alarm_that_awaits_its_value_cannot_be_reset(tmp_path):
+    rows = bridge(20 + STARVED_ROUNDS, deck=0)
+    rows[5:15, SLACK] = 5000
+    played = Played(tmp_path, rows, pins=[0, 1], watched_sensors=2)
+    assert (played.active, played.tracker.hidden()) == ({SLACK: "unwatched"}, {})
+
+
+def test_a_reset_alarm_does_not_clear_without_its_value(tmp_path):
+    pins, no_room = [0], {30: {"toml": {"watched_sensors = 9": "watched_sensors = 1"}}}
+    rows = hidden_in_the_deck(70)
+    played = Played(tmp_path, rows, pins=pins, edits=no_room, resets=[(40, SLACK)], watched_sensors=9)
+    assert [*played.active] == [SLACK]
+
+
+def test_gauges_that_a_revision_adds_clear_once_the_rest_of_their_kind_report(tmp_path):
+    rows, first = np.column_stack([bridge(70), np.tile(3300.0 + np.arange(12), (70, 1))]), HANGERS + DECK
+    rows[:30, first:], rows[:40, first + 4 :] = np.nan, np.nan
+    channels, tracker, raised = {"strain": {"k": 5, "threshold": 200}}, Tracker(), []
+    before, after = (
+        write_site(tmp_path / str(n) / "site", rows[:1, :n], [(s, n) for s in range(n)], channels=channels)
+        for n in (first, first + 12)
+    )
+    log = Log(before)
+    for number, row in enumerate(np.insert(rows, first, np.nan, axis=1)):  # The gateway keeps its number.
+        if number == 20:
+            log.revise(after.files)
+        site, row = log.site, row[: log.site.sensors]
+        decision = as_watched(site, decide_exactly(site, number, row), row, wanted(site, tracker, ()).sensors)
+        step = tracker.take(structs.replace(decision, revision=site.revision), site)
+        raised += [rise.alarm.sensor for rise in step.raised if rise.reading]
+    assert (raised, tracker.outliers.courses) == ([*range(first + 1, first + 5)], {})
+
+
+@known_issue("with no saved value of its neighbours, a jam reads like a move of its own")
+def test_a_jam_leaves_one_home_though_no_neighbour_was_saved(tmp_path):
+    rows = wide_crowd(90)
+    rows[10:15, SLACK - 2 : SLACK + 3] += 450
+    rows[40:50, SLACK] -= 2000
+    played = Played(tmp_path, rows, named=[SLACK])
+    if played.rises[0] != (42, SLACK):
+        pytest.fail("it raised no alarm")
+    assert played.active == {}

@@ -52,7 +52,7 @@ class Anchor(Struct, array_like=True):
             self.off, self.told = value - place, round
         elif last is not None and abs(value - last) >= LEAP * threshold:
             self.off += value - last
-        elif last is None and self.outline:
+        elif last is None:
             self.lapsed = True
         if abs(self.off) >= LEAP * threshold and self._was_a_load(value - self.off, now, k, threshold):
             self.value, self.off, self.outline, self.first, self.told = value, 0, now, round, round
@@ -75,7 +75,9 @@ class Anchor(Struct, array_like=True):
     def gainsays(self, value: int, now: Outline, k: int, threshold: int) -> bool:
         """Whether that value may be damage, whatever the sensor's later values say."""
         place = self.place(now, k, threshold)
-        if place is None or abs(value - place) < LEAP * threshold:
+        if place is None:
+            return self.torn or self.lapsed
+        if abs(value - place) < LEAP * threshold:
             return self.torn
         return self.torn or not self._was_a_load(place, now, k, threshold)
 

@@ -93,10 +93,11 @@ class Census(Struct):
     def unplace(self, sensor: int) -> None:
         self.unplaced = ranges([sensor], self.unplaced)
 
-    def revised(self, scale: float, displaced: Ranges) -> "Census":
+    def revised(self, scale: float, displaced: Ranges, added: Ranges) -> "Census":
         uncounted, unplaced = (ranges((), [*each, *displaced]) for each in (self.uncounted, self.unplaced))
         gap, width = self.gap * scale, self.width * scale
-        return Census(self.groups, gap, uncounted, unplaced, self.unheard, width, self.parted)
+        unheard = ranges((), [*self.unheard, *added])
+        return Census(self.groups, gap, uncounted, unplaced, unheard, width, self.parted)
 
 
 def count_crowds(round: Judged, channel: int, proved: Container[int], gap: float) -> int:

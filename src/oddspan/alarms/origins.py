@@ -347,7 +347,7 @@ class Origins(Struct, omit_defaults=True):
             anchor.scale(terms.scale(sensor), terms.keeps_crowds(sensor))
         # If most sensors are displaced, it is the others that have changed places.
         self.censuses = {
-            each.after.name: census.revised(each.scale, each.displaced)
+            each.after.name: census.revised(each.scale, each.displaced, terms.added)
             for each in terms.successions
             if (census := self.censuses.get(each.before.name))
             and each.stayed > sum(stop - start for start, stop in each.displaced)

@@ -9,12 +9,12 @@ from oddspan.alarms.anchors import Anchor
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among
 from oddspan.alarms.origins import Origins, View, Views
-from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
+from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms, scale_between
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, ranges
 from oddspan.log.values import Value
-from oddspan.site.model import Site
+from oddspan.site.model import Channel, Site
 
 STARVED_ROUNDS: Final = 60
 """An alarm that has awaited its value for so many rounds says so. The watch list has then had two turns."""
@@ -40,17 +40,26 @@ class Remarks(NamedTuple):
     hiders: tuple[int, ...] = ()
 
 
-class Retired(NamedTuple):
+class Retired(Struct):
     """A sensor that a revision has taken out while it was in alarm, and the terms that it had then."""
 
     zero: float
-    resolution: float
+    channel: Channel
     home: Home
     anchor: Anchor | None
+    back: int = 0
+    """How many of its values running have been at home since it was put back."""
 
     @classmethod
     def of(cls, sensor: int, site: Site, home: Home, origins: Origins) -> Self:
         return cls(*_terms_of(sensor, site), home, origins.anchors.get(sensor))
+
+    def convert(self, channel: Channel) -> None:
+        """To that channel's steps."""
+        scale, self.channel = scale_between(self.channel, channel), channel
+        self.home.scale(scale)
+        if self.anchor:
+            self.anchor.scale(scale, True)
 
 
 class Episodic(Struct, omit_defaults=True, tag_field="v"):
@@ -93,7 +102,7 @@ class Outliers(Episodic, tag=4):
     spared: dict[int, int] = field(default_factory=dict)
     """By sensor, the round in which its alarm ended. No earlier listing shows that it has come anywhere."""
     retired: dict[int, Retired] = field(default_factory=dict)
-    """Until they are put back, and are then back at home or in alarm again."""
+    """Until they are put back, and then stay at home for `off_rounds` or are in alarm again."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
@@ -137,9 +146,10 @@ class Outliers(Episodic, tag=4):
                 self._spare(sensor, round)
         for known, was in restored:
             if (sensor := known.sensor) not in round.listed:
-                wrong |= self._accuse(known, was, round, view(round.channel(sensor)), restored=True)
-                if not self.homes[sensor].away:
-                    del self.retired[sensor]
+                wrong |= self._accuse(known, was.home, round, view(round.channel(sensor)), restored=True)
+            was.back = 0 if sensor in round.listed or self.homes[sensor].away else was.back + 1
+            if was.back >= round.site.alarms.off_rounds:
+                del self.retired[sensor]
         self.spared = {
             s: since for s, since in self.spared.items() if self._could_be_accused(s, since, round)
         }
@@ -215,7 +225,7 @@ class Outliers(Episodic, tag=4):
     def carry_over(self, terms: Terms) -> None:
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
         for sensor in self.courses:
-            if not terms.keeps(sensor) and (home := self.homes.get(sensor)) and home.away is not False:
+            if not terms.keeps(sensor) and (home := self.homes.get(sensor)):
                 self.retired[sensor] = Retired.of(sensor, terms.sites[0], home, self.origins)
         self.origins.revise(terms)
         for sensor, home in list(self.homes.items()):
@@ -283,17 +293,17 @@ class Outliers(Episodic, tag=4):
             home.company = self.origins.company(sensor, round)
         return home
 
-    def _restore(self, round: Judged, view: Views) -> Iterator[tuple[Value, Home]]:
-        """The retired sensors that are heard again with the zero that they had, and their former homes."""
+    def _restore(self, round: Judged, view: Views) -> Iterator[tuple[Value, Retired]]:
+        """The retired sensors that are heard again with the zero that they had, in the round's steps."""
         for sensor in [each for each in self.retired if each in round.values and round.has_verdict]:
-            was, (zero, resolution) = self.retired[sensor], _terms_of(sensor, round.site)
+            was, (zero, channel) = self.retired[sensor], _terms_of(sensor, round.site)
             if was.zero != zero or sensor in self.courses:
                 del self.retired[sensor]
                 continue
+            was.convert(channel)
             if sensor not in self.homes:
-                anchor = was.anchor if was.resolution == resolution else None
-                self.origins.put_back(sensor, anchor, round, view(round.channel(sensor)).outline)
-            yield round.values[sensor], was.home
+                self.origins.put_back(sensor, was.anchor, round, view(round.channel(sensor)).outline)
+            yield round.values[sensor], was
 
     def _spare(self, sensor: int, round: Judged) -> None:
         """Its alarm is ending where it lies, so only a later move is held against it."""
@@ -404,11 +414,11 @@ class Outliers(Episodic, tag=4):
         return {sensor: bool(home.away)}
 
     def _is_let_off(self, sensor: int, round: Judged) -> bool:
-        """Whether a revision has changed it, or its place is vouched for, or the new query would pass it."""
+        """Whether a revision has changed it, or its value is vouched for, or the new query would pass it."""
         home, threshold = self.homes[sensor], round.site.channels[round.channel(sensor)].threshold_steps
         if threshold is None or home.cause in OWN_CAUSES:
             return True
-        if home.vouched is not None and home.is_near(home.vouched, threshold):
+        if sensor in round.values and home.vouched is not None and home.is_near(home.vouched, threshold):
             return True
         if home.declared and self.origins.is_anchored(sensor, round, home.warmth.latest):
             return True  # Its neighbours may feel temperature otherwise than the crowd in which it now lies.
@@ -468,5 +478,5 @@ class Outliers(Episodic, tag=4):
         return raised
 
 
-def _terms_of(sensor: int, site: Site) -> tuple[float, float]:
-    return site.zeros([sensor]).item(), site.resolutions([sensor]).item()
+def _terms_of(sensor: int, site: Site) -> tuple[float, Channel]:
+    return site.zeros([sensor]).item(), site.channels[site.channels_of([sensor])[0]]

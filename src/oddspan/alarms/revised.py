@@ -83,6 +83,7 @@ class Terms:
 
     def __init__(self, old: Site, new: Site) -> None:
         self.sites = old, new
+        self.added = [(old.sensors, new.sensors)] if new.sensors > old.sensors else []
         self.larger_batteries = new.battery.capacity_mah > old.battery.capacity_mah
         self._has_other_peers = cache(self._compare_peers)
 
@@ -130,9 +131,7 @@ class Terms:
         return scale and before * scale - after
 
     def scale(self, sensor: int) -> float:
-        """How many new steps make an old one. If that is not known, the thresholds stand for each other."""
-        before, after = self._channels(sensor)
-        return _scale(before, after) or (after.threshold_steps or 1) / (before.threshold_steps or 1)
+        return scale_between(*self._channels(sensor))
 
     def kept_channels(self) -> Iterator[tuple[str, str]]:
         """The old and the new name of each channel that has gained no sensor, and has the same k and d."""
@@ -214,6 +213,11 @@ class Terms:
 
         old, new = self.sites
         return not np.array_equal(peers(old), peers(new))
+
+
+def scale_between(before: Channel, after: Channel) -> float:
+    """How many new steps make an old one. If that is not known, the thresholds stand for each other."""
+    return _scale(before, after) or (after.threshold_steps or 1) / (before.threshold_steps or 1)
 
 
 def _members(site: Site, channel: int) -> np.ndarray:

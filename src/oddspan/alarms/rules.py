@@ -205,12 +205,13 @@ class Tracker(Struct, omit_defaults=True):
         ]
 
     def hidden(self) -> dict[str, int]:
-        """By id, the sensor of each alarm that stands though it is no outlier, and says so."""
+        """By id, the sensor of each alarm that stands though it is no outlier, and gives its value as why."""
         unlisted, alarms = set(self.outliers.awaiting()), _members(self.timers.get("outlier", ()))
         return {
             str(alarm): alarm.sensor
             for alarm in alarms
-            if alarm.sensor in unlisted and self.outliers.remarks[alarm.sensor].hiding
+            if alarm.sensor in unlisted
+            and self.outliers.remarks[alarm.sensor].hiding not in (None, "unwatched")
         }
 
     def reset(self, sensor: int, site: Site) -> None:
