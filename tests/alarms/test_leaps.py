@@ -1,6 +1,6 @@
 """Shelves and works where the rounds' times leap. Times are in seconds from round 0, and a round takes 30."""
 
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -123,6 +123,23 @@ def test_a_leap_that_may_be_a_standstill_counts_though_another_undoes_it(cluster
     assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
 
 
+def test_clocks_that_go_a_day_back_and_forward_again_end_them_with_the_leap_forward(cluster):
+    silence(cluster)
+    play(cluster, -DAY, 5)
+    play(cluster, 241, 35)
+    assert changes(cluster) == [(8, "unshelved"), (14, "raised")]
+    assert works(cluster) == ("over", 570 - DAY)
+
+
+def test_clocks_that_go_ahead_and_back_again_end_them_early_by_their_error(cluster):
+    """They were 250 s ahead, which is eight rounds and a third."""
+    silence(cluster)
+    for stretch in (90, 2), (400, 2), (210, 36):
+        play(cluster, *stretch)
+    assert changes(cluster) == [(number - 8, change) for number, change in ON_TIME]
+    assert works(cluster) == ("over", 410)
+
+
 def test_works_that_began_in_a_standstill_move_with_a_step_back_beyond_it(cluster):
     plan(cluster, start="2027-03-03T08:30Z", seconds=600)
     play(cluster, DAY + 60, 2)
@@ -161,11 +178,11 @@ def test_a_leap_past_their_ends_ends_them_for_good(cluster):
 
 @pytest.mark.parametrize(
     ("stretches", "served"),
-    [([(-DAY, 20)], 0), ([(DAY + 60, 1), (120, 20)], 30), ([(DAY + 60, 10), (390, 20)], 300)],
+    [([(-DAY, 20)], 0), ([(DAY + 60, 1), (120, 20)], 90), ([(DAY + 60, 10), (390, 20)], 360)],
     ids=["back", "in and out", "in for longer"],
 )
 def test_works_that_are_still_to_come_keep_their_dates(cluster, stretches, served):
-    """Less the time for which a wrong clock had put them in force."""
+    """Less the time by which a wrong clock had passed their start."""
     plan(cluster, start="2027-03-03T08:30Z", seconds=600)
     for stretch in stretches:
         play(cluster, *stretch)
@@ -177,6 +194,15 @@ def test_works_that_began_in_a_standstill_do_not_begin_again_after_a_step_back_i
     play(cluster, DAY + 60, 14)
     play(cluster, DAY - 120, 1)
     assert works(cluster) == ("active", DAY)
+
+
+@pytest.mark.parametrize("left", [0, 3])
+def test_a_step_back_as_long_as_the_gap_that_works_began_in_gives_no_time_back(cluster, left):
+    plan(cluster, start=(START + timedelta(seconds=390)).isoformat(), seconds=600)
+    play(cluster, 790, 7 - left)
+    play(cluster, 300 - 30 * left, 1)
+    # The next round was due at 1000 s, less those that were left.
+    assert works(cluster) == (("planned", 390 + 80) if left else ("over", 990))
 
 
 def test_a_standstill_before_an_action_adds_nothing_to_its_length(tmp_path, monkeypatch):

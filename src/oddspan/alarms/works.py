@@ -34,7 +34,7 @@ class Booking(NamedTuple):
     def after(self, leap: Leap, step_ms: float) -> "Booking":
         """Works that are still to come keep their dates.
 
-        So do those whose start a leap had passed, if this one undoes it. They lose the time that they served.
+        So do those whose start a leap had passed, if this one undoes it. They lose the time by which it had.
         """
         if leap.from_ms < self.start_ms:
             passed = self.start_ms <= leap.to_ms
@@ -42,8 +42,8 @@ class Booking(NamedTuple):
         if not (back_ms := leap.back_ms):
             return self
         undone = self.skipped_ms is not None and abs(self.reached_ms - self.skipped_ms - back_ms) <= step_ms
-        if undone and leap.to_ms < self.start_ms:
-            return self._replace(end_ms=self.end_ms - (leap.from_ms - self.reached_ms), skipped_ms=None)
+        if undone and leap.to_ms < self.start_ms and leap.from_ms < self.end_ms:
+            return self._replace(end_ms=self.end_ms - (leap.from_ms - self.start_ms), skipped_ms=None)
         return self._replace(start_ms=self.start_ms - back_ms, end_ms=self.end_ms - back_ms, skipped_ms=None)
 
     def placed(self, site: Site) -> "Booking":
