@@ -156,6 +156,23 @@ def test_a_sensor_that_is_put_back_has_its_pin_again_only_if_that_ousts_no_other
     assert pin(url, "S9").status_code == (422 if later else 200)
 
 
+@known_issue("until that revision is in force, its pin passes for that of a retired sensor")
+@pytest.mark.parametrize("between", [False, True], ids=["at once", "while another revision takes force"])
+def test_a_pin_of_a_sensor_that_is_being_put_back_keeps_its_place(cluster, between):
+    url, files = cluster.urls[0], cluster.history.revisions[-1].files
+    pin(url, "S10").raise_for_status()
+    cluster.edit(**without("S9"))
+    if not between:
+        cluster.save()
+    cluster.revise(files)
+    pin(url, "S9").raise_for_status()
+    if between:
+        cluster.save(replace(decide(cluster.site, cluster.tip.rounds), revision=1))
+    assert pin(url, "S11").status_code == 422
+    cluster.save()
+    assert {each["place"]["name"] for each in answered(f"{url}/api/watched")} == {"S9", "S10"}
+
+
 def test_a_station_that_restarts_and_cannot_catch_up_still_wants_the_pinned_sensors(cluster):
     pin(cluster.urls[0], "S9").raise_for_status()
     cluster.stop(0)
