@@ -10,6 +10,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from harness.promises.truth import EXACT
+
 MEMORY_ROUNDS = 120
 AWAITING_ROUNDS = 60
 """An alarm may wait so long for its value before it must say why it stands."""
@@ -17,6 +19,8 @@ LETTER_ROUNDS = 20
 """After a revision, so many rounds may lack sensors that await their letters."""
 NEAR = 2.5
 """In thresholds: the 1.5 that count as back, and one by which a histogram may blur a crowd's edge."""
+MENDED = 0.5
+"""In thresholds from its earlier value: home reaches to within one of that, and 1.5 from home is back."""
 
 
 @dataclass
@@ -34,6 +38,18 @@ class Case:
     hidden: bool = False
     excused: bool = False
     """A revision or an operator may have ended it."""
+    sound: int | None = None
+    """The round before it was first listed, if that began the case."""
+
+
+@dataclass
+class Retired:
+    """A sensor that was retired in alarm. When it is put back it may alarm once more, unlisted."""
+
+    zero: float
+    sound: int | None
+    heard: int = 0
+    """For how many rounds it has had a reading since."""
 
 
 class Claims:
@@ -44,8 +60,7 @@ class Claims:
             if event["alarm"].startswith("outlier"):
                 self.by_round[event["round"], event["change"]].add(int(event["alarm"].split("-")[1]))
         self.cases, self.revised = {}, -math.inf
-        self.retired = set()
-        """The sensors that were retired in alarm. Each may alarm once more, unlisted, when it is put back."""
+        self.retired = {}
         self.calm = True
         """A mask of the sensors that have had no alarm. Their moves tell the temperature."""
 
@@ -54,8 +69,8 @@ class Claims:
         for sensor, case in self.cases.items():
             case.least, case.most = case.least * old.step[sensor] / new.step[sensor], math.inf
             case.excused = True
-            if case.raised is not None and not new.in_use[sensor]:
-                self.retired.add(sensor)
+            if case.raised is not None and old.in_use[sensor] and not new.in_use[sensor]:
+                self.retired[sensor] = Retired(old.zero[sensor], case.sound)
 
     def turns(self, round, truth, listed, up, streak, due):
         """The sensors whose alarms rise or clear in this round. `due` are those that the verdicts imply."""
@@ -65,10 +80,11 @@ class Claims:
         self.calm = self.calm & ~up
         self.cases = {s: case for s, case in self.cases.items() if up[s] or streak[s]}
         for sensor, (_, distance, certain) in listed.items():
-            case = self.cases.setdefault(sensor, Case(number))
+            case = self.cases.setdefault(sensor, Case(number, sound=number - 1 if number else None))
             case.excused &= not certain
             if certain and not case.proved:
                 case.least, case.proved = min(case.least, distance), True
+        self._hear_retired(round, truth)
         raised, cleared = self.by_round[number, "raised"], self.by_round[number, "cleared"]
         for sensor in self.by_round[number - 1, "reset"] & self.cases.keys():
             self.cases[sensor].excused = True
@@ -86,14 +102,31 @@ class Claims:
                 waited = streak[sensor] - truth.alarms["off_rounds"]
                 turned[sensor] = not case.hidden and waited > AWAITING_ROUNDS
         for sensor in (each for each in raised if not (up[each] or due[each])):
-            turned[sensor] = sensor in self.retired or _hides(truth, sensor, number, up)
+            turned[sensor] = self._is_restored(truth, sensor, number) or _hides(truth, sensor, number, up)
             self.cases.setdefault(sensor, Case(number - truth.alarms["on_rounds"]))
         for sensor in np.flatnonzero(turned & ~up).tolist():
             case, (_, distance, certain) = self.cases[sensor], listed.get(sensor, (0, math.inf, False))
-            self.retired.discard(sensor)
+            self.retired.pop(sensor, None)
             case.raised, case.most, case.least = number, distance, distance if certain else truth.d(sensor)
             case.hidden, case.proved = sensor not in listed, case.proved or sensor not in listed
         return turned
+
+    def _hear_retired(self, round, truth):
+        """A new zero ends the case against one. So does the longest wait for its value."""
+        if self.retired and round["status"] in EXACT:
+            heard = truth.in_use & ~truth.mask(round["unreached"] + round["no_reading"])
+            for sensor, was in [(s, was) for s, was in self.retired.items() if heard[s]]:
+                was.heard += 1
+                if truth.zero[sensor] != was.zero or was.heard > truth.alarms["on_rounds"] + AWAITING_ROUNDS:
+                    del self.retired[sensor]
+
+    def _is_restored(self, truth, sensor, number):
+        """It has been put back for `on_rounds`, and is not plainly where it was while it was sound."""
+        was = self.retired.get(sensor)
+        if not was or not truth.in_use[sensor] or was.heard < truth.alarms["on_rounds"]:
+            return False
+        moved = math.nan if was.sound is None else _own_move(truth, sensor, was.sound, number, self.calm)[1]
+        return not moved <= MENDED * truth.d(sensor)
 
     def raised_again(self, round, truth, sensor, entry, implied):
         """For an active alarm. `implied` holds if its value's slow moves are all of temperature."""

@@ -709,6 +709,39 @@ def test_the_checker_grants_the_stations_alarms_only_what_the_values_bear_out(hi
     assert {"outlier-0-7", "outlier-3-32"} <= found.keys()
 
 
+@pytest.mark.parametrize(
+    ("value", "zero", "rise", "granted"),
+    [
+        pytest.param(1500, 0, 22, True, id="it reads like the deck"),
+        pytest.param(6000, 0, 22, False, id="it is mended"),
+        pytest.param(1500, 7, 22, False, id="it has a new zero"),
+        pytest.param(1500, 0, 17, False, id="it is still retired"),
+        pytest.param(1500, 0, 21, False, id="too soon"),
+        pytest.param(1500, 0, 90, False, id="much later"),
+    ],
+)
+def test_the_checker_grants_a_put_back_sensor_only_the_promised_alarm(tmp_path, value, zero, rise, granted):
+    """S0 goes slack in round 5, is retired in round 15, and is put back in round 20."""
+    rows = np.tile(np.repeat([6000.0, 1500.0], 20), (100, 1))
+    rows[5:, 0], rows[20:, 0] = 4000, value
+    site = write_site(tmp_path / "site", rows, [(0, 40)], channels={"strain": {"k": 2, "threshold": 200}})
+    truth, run = Truth(site.folder, revised=[site.folder] * 2), Run()
+    truth.under[1].in_use[0], truth.under[2].zero[0] = False, zero
+    slack = {"sensor": "S0", "value": 4000, "distance": 2000, "certain": True}
+    run.rounds = [
+        saved_round(number)
+        | {"revision": (number >= 15) + (number >= 20), "no_reading": []}
+        | {"channels": {"strain": {"too_few": False, "threshold": [slack] * (5 <= number < 15), "top": []}}}
+        for number in range(100)
+    ]
+    run.followed = run.served_s = range(100)
+    run.add(
+        "events", 100, events=[{"change": "raised", "alarm": f"outlier-0-{n}", "round": n} for n in (7, rise)]
+    )
+    found, _ = episodes(run.history(), truth)
+    assert list(found) == ["outlier-0-7"] + [f"outlier-0-{rise}"] * granted
+
+
 def test_a_host_that_stops_all_rounds_is_a_breach_also_where_deadlines_are_not_judged(truth):
     run = Run()
     run.served_s[4:7] = 206, 207, 208

@@ -14,6 +14,9 @@ import oddspan
 from harness.sites import edit_site, with_cells, write_site
 from harness.web.fake import START, decide, served
 from harness.web.helpers import http, small_site
+from oddspan.api.downloads import note_of
+from oddspan.api.models import Download
+from oddspan.api.times import unix_ms
 from oddspan.client import StationSource
 from oddspan.log.values import Value
 from oddspan.mesh.battery import PARTS
@@ -204,9 +207,12 @@ def test_works_and_a_revisions_author_and_ended_alarms_are_on_record(cluster, re
     assert rows(read("2027-03-02T08:39"), "#works") == []
 
 
-def test_hourly_records_have_no_standstill_between_them(cluster, read):
+@pytest.mark.parametrize("released", [False, True])
+def test_hourly_records_have_no_standstill_between_them(cluster, read, released):
+    if not released:
+        cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
     for hour in 0, 1, 2, 3, 5:
-        save_from(cluster, 60 * hour, 1, released=True)
+        save_from(cluster, 60 * hour, 1, released)
     assert [row[:3] for row in rows(read(), "#gaps")] == [
         ["2027-03-02 12:30:00", "2027-03-02 13:30:00", "60 min"]
     ]

@@ -25,10 +25,11 @@ def at(minute):
     return START + timedelta(minutes=float(minute))
 
 
-def download(cluster, minute, interval, records, refused=()):
+def download(cluster, minute, interval, records, refused=(), blind=()):
     cluster.save_note(note_of(Download(cluster.tip.rounds, unix_ms(at(minute)), 60.0 * interval)))
     for record in range(records):
-        save_from(cluster, minute + record * interval, 1, status="refused" if record in refused else None)
+        status, no_reading = "refused" if record in refused else None, [(20, 40)] * (record in blind)
+        save_from(cluster, minute + record * interval, 1, status=status, no_reading=no_reading)
 
 
 def availability(cluster, start=None, end=None):
@@ -50,6 +51,42 @@ def test_a_download_with_another_interval_hides_no_gap_before_it(cluster, interv
     download(cluster, 80, 10, 4)
     download(cluster, 120, interval, 4)
     assert "1 gap, 40 min in all" in words(cluster)
+
+
+@pytest.mark.parametrize(("slow", "fast", "gaps"), [([2], [], "1 gap, 60 min in all"), ([], [2], "0 gaps")])
+def test_whether_a_loss_lasted_goes_by_its_own_downloads_interval(cluster, slow, fast, gaps):
+    download(cluster, 0, 60, 5, blind=slow)
+    download(cluster, 300, 1, 5, blind=fast)
+    assert gaps in words(cluster)
+
+
+def test_one_round_of_slow_records_stands_for_their_interval(cluster):
+    download(cluster, 0, 720, 8)
+    for end in "2027-03-03T12:00", "2027-03-03":
+        assert "Availability 100% 0 gaps" in words(cluster, "2027-03-03", end)
+
+
+@pytest.mark.parametrize(
+    "period",
+    [(), (None, "2027-03-02T12:30"), ("2027-03-02T09:30", "2027-03-02T10:20"), ("2027-03-02T12:40",)],
+)
+def test_a_download_with_a_shorter_interval_makes_no_gaps_in_the_one_before(cluster, period):
+    download(cluster, 0, 60, 5)
+    download(cluster, 300, 10, 5)
+    text = words(cluster, *period)
+    assert "Availability 100% 0 gaps" in text and "The record begins later" not in text
+
+
+def test_a_period_that_begins_in_a_standstill_after_a_slow_record_has_a_gap(cluster):
+    download(cluster, 0, 60, 3)
+    download(cluster, 300, 10, 3)
+    assert "1 gap, 50 min in all" in words(cluster, "2027-03-02T12:40")
+
+
+def test_a_standstill_as_long_as_the_next_downloads_interval_is_a_gap(cluster):
+    download(cluster, 0, 10, 3)
+    download(cluster, 80, 60, 4, refused=[0])
+    assert "1 gap, 110 min in all" in words(cluster)
 
 
 def test_downloads_of_one_record_keep_their_intervals(cluster):
