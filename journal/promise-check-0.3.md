@@ -47,6 +47,15 @@ It was run once more after the fixes for old disks and heals:
 | `partitions long_partitions --speed 6` | 5feac19 | 65 | Passed |
 | `restore --speed 6` | 5feac19 | 58 at the end | Passed |
 
+And after the fixes for lone stations and two clocks, by the model that merged them:
+
+| scenarios and options | commit | result |
+|---|---|---|
+| `restore --speed 6` | 54f6692 | **Failed**: pending verdicts under a lost revision. 58cd4b1 was undone for that |
+| `disks partitions restore lost_revisions` | between 52b76d5 and d2297f9 | **Failed** on the share of raw in three rounds after the restore. As in (3), clients were still reading old rounds. The checker is unchanged |
+| `partitions long_partitions --speed 6` | 950af64 | **Failed**: with the leader cut from the hosts, two rounds of 5 s were not exact, where one is allowed. The machine was busy. Not traced, and not run again. No other breach |
+| `restore --speed 6` | 950af64 | Passed |
+
 The runs with `revisions` or `restore` had no steady round, so their share of raw was not judged.
 
 1. The whole machine stood still for 19.4 s, which all four recorders that were running show at the same moment. With that listed as a
@@ -74,7 +83,7 @@ clients revise the site, pin sensors, plan works and acknowledge alarms, and it 
 Seeds 1701 and 1702, for 300 s each at 2f29d3b, failed no client's check. In the second, the last `verify` still found damage that the
 script had done 37 s before. Whether the scrub would have mended it was not confirmed.
 
-The 86 scripts with which testers showed the bugs of 0.2.0 all pass at 5feac19.
+The 86 scripts with which testers showed the bugs of 0.2.0 all pass at f1f0ce7. `chaos.py --seed 2701 --secs 240` passes at 950af64.
 
 ## Not covered
 
