@@ -135,8 +135,8 @@ class Log:
         with self._lock:
             revision = replace(self.history.draft(files, comment), operator=operator)
             self.history = self.history.then(revision)
-            for _, body in notes_of(revision):
-                self.save_note(body)
+            for note_id, body in notes_of(revision):
+                self.save_note(body, note_id)
             return revision
 
     def edit(self, comment="", **edits):
@@ -160,9 +160,9 @@ class Log:
                 body = made.encode()
                 self._append(self.entries, self.tip.next_round(body))
 
-    def save_note(self, body):
+    def save_note(self, body, note_id=None):
         with self._lock:
-            self._append(self.notes, self.tip.next_note(str(self.tip.notes), body))
+            self._append(self.notes, self.tip.next_note(note_id or str(self.tip.notes), body))
 
     def wake(self):
         for loop, listener in list(self.listeners):

@@ -156,7 +156,6 @@ def test_a_sensor_that_is_put_back_has_its_pin_again_only_if_that_ousts_no_other
     assert pin(url, "S9").status_code == (422 if later else 200)
 
 
-@known_issue("until that revision is in force, its pin passes for that of a retired sensor")
 @pytest.mark.parametrize("between", [False, True], ids=["at once", "while another revision takes force"])
 def test_a_pin_of_a_sensor_that_is_being_put_back_keeps_its_place(cluster, between):
     url, files = cluster.urls[0], cluster.history.revisions[-1].files

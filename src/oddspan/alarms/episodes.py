@@ -218,6 +218,8 @@ class Progress(Struct):
     """How many rounds were incomplete or refused."""
     pins: dict[int, int] = field(default_factory=dict)
     """By sensor, the act that pinned it."""
+    saved_revision: int = 0
+    """The latest among the notes that have been taken. It may not be in force yet."""
 
 
 class Episodes:

@@ -49,15 +49,17 @@ from oddspan.api.models import ChangeKind, WorksKind
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Ranges
 from oddspan.log.record import Entry, Note
+from oddspan.log.revisions import revision_id
 from oddspan.log.values import sensors_with_values
 from oddspan.site.history import History
+from oddspan.site.model import Site
 
 T = TypeVar("T")
 
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 24
+_VERSION: Final = 25
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -233,6 +235,8 @@ class AlarmIndex(Episodes):
         self._record("raised", str(rise.alarm), round, escalation=msgspec.msgpack.encode(rise))
 
     def _take_note(self, note: Note) -> None:
+        if note.id == revision_id(self.progress.saved_revision + 1):
+            self.progress.saved_revision += 1
         try:
             content = decode_note(note.body)
         except DecodeError:
@@ -275,12 +279,18 @@ class AlarmIndex(Episodes):
         else:
             self.progress.pins.pop(act.sensor, None)
             if act.pinned:
-                self._make_room_for_a_pin()
+                self._make_room_for_a_pin(act)
                 self.progress.pins[act.sensor] = note.number
 
-    def _make_room_for_a_pin(self) -> None:
+    def _site_for(self, pin: Pin) -> Site:
+        """The latest that was saved before it, by which its station has judged it too."""
+        if has_former_actions(pin.stamp):
+            return self.site
+        return self._history.sites[max(self.progress.saved_revision, self.progress.tracker.revision)]
+
+    def _make_room_for_a_pin(self, pin: Pin) -> None:
         """A retired sensor's pin gives way. If the sensor were put back, it would oust a later one."""
-        site, pins = self.site, self.progress.pins
+        site, pins = self._site_for(pin), self.progress.pins
         retired = [sensor for sensor in pins if sensor < site.sensors and not site.in_use([sensor])[0]]
         for sensor in retired[: max(len(pins) + 1 - site.alarms.watched_sensors, 0)]:
             del pins[sensor]
@@ -309,7 +319,7 @@ class AlarmIndex(Episodes):
         if isinstance(act, Act):
             return self._unseen(act)
         if isinstance(act, Pin) and act.pinned:
-            site = self.site
+            site = self._site_for(act)
             pins = {s for s in (*self.progress.pins, act.sensor) if s >= site.sensors or site.in_use([s])[0]}
             if act.sensor not in pins and has_former_actions(act.stamp):
                 return "that sensor is retired"
