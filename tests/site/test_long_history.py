@@ -51,6 +51,28 @@ def test_only_a_few_revisions_hold_their_tables(history):
         assert sum("N" in site.names for site in alive(TableSite)) <= revised.OPEN_REVISIONS + 2
 
 
+def labels(site):
+    return site.names[1], site.channels_of([1]).tolist(), site.positions([1]).tolist()
+
+
+def test_labels_under_many_revisions_in_turn_read_each_one_s_tables_once(history, monkeypatch):
+    """As a page of events does. It took minutes, and the station's alarms stood still."""
+    opened, open_files = [], revised.open_files
+    monkeypatch.setattr(revised, "open_files", lambda files: opened.append(files) or open_files(files))
+    sites = history.sites[101:400:10]
+    for site in sites * 5:
+        assert labels(site) == labels(history.local)
+    assert len(opened) <= len(sites)
+
+
+def test_the_labels_that_are_held_are_bounded(history, monkeypatch):
+    monkeypatch.setattr(revised, "LABELLED_SENSORS", 200)
+    for site in history.sites[502:1000:5]:
+        assert labels(site) == labels(history.local)
+    holding = [site.sensors for site in history.sites[1:] if "_positions" in vars(site)]
+    assert sum(holding) <= 200 + (revised.OPEN_REVISIONS + 2) * history.site.sensors
+
+
 def test_a_sensor_that_was_retired_long_ago_is_still_known(history):
     site = history.site
     assert site.last_with(0) is history.local and site.number("S0") == 0

@@ -2,6 +2,7 @@
 
 Channels likewise keep their *lanes* in a query. What a revision changed is worked out once, and kept. Its
 tables are large, so only the few revisions that were last asked for hold them. The others read them again.
+Many more hold their nodes' names, channels and positions, as one list of alarms can span many revisions.
 """
 
 import logging
@@ -34,7 +35,10 @@ Ints = NDArray[np.int64]
 
 OPEN_REVISIONS: Final = 8
 """Beside the last two."""
-_TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "names", "order", "channel_of", "events"]
+LABELLED_SENSORS: Final = 2_000_000
+"""Summed over the revisions that hold their labels, at 36 bytes each."""
+_TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "order", "events"]
+_LABELS: Final = ["names", "channel_of", "_positions"]
 
 
 class _Effect(Struct, array_like=True):
@@ -69,12 +73,14 @@ class _Shelf:
         with self._lock:
             self._open.pop(site, None)
             self._open[site] = None
-            for each in [each for each in self._open if abs(self.latest - each.revision) > 1][
-                :-OPEN_REVISIONS
-            ]:
-                del self._open[each]
-                for name in _TABLES:
+            older = [each for each in self._open if abs(self.latest - each.revision) > 1]
+            room = LABELLED_SENSORS
+            for each in reversed(older[:-OPEN_REVISIONS]):
+                room -= each.sensors
+                for name in _TABLES + _LABELS * (room < 0):
                     vars(each).pop(name, None)
+                if room < 0:
+                    del self._open[each]
 
 
 class RevisedSite(Site):
@@ -324,10 +330,12 @@ class RevisedSite(Site):
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:
-        return self.channels_of(np.arange(self.sensors)) if self._numbering else self._listed.channel_of
+        if not self._numbering:
+            return self._listed.channel_of
+        return np.asarray(self._pick(self._listed.channels_of, np.arange(self.sensors), 0))
 
     def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
-        return np.asarray(self._pick(self._listed.channels_of, sensors, 0))
+        return self._listed.channels_of(sensors) if self._vast else super().channels_of(sensors)
 
     def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
         return np.asarray(self._pick(self._listed.zeros, sensors, 0))
@@ -367,10 +375,14 @@ class RevisedSite(Site):
             return int(self._own(np.array(self._listed.find(name))))
         return -1
 
-    def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
+    @cached_property
+    def _positions(self) -> NDArray[np.float64]:
         if not self._numbering:
-            return self._listed.positions(nodes)
-        return self._listing.positions[np.asarray(nodes, np.int64)]
+            return self._listed.positions(np.arange(self.sensors + self.gateways))
+        return self._listing.positions
+
+    def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
+        return self._listed.positions(nodes) if self._vast else self._positions[np.asarray(nodes, np.int64)]
 
     def links(self, nodes: ArrayLike) -> Links:
         if not self._numbering:
