@@ -215,3 +215,30 @@ def test_an_earlier_versions_action_keeps_its_step_whatever_interval_the_file_no
     schedule = Schedule()
     schedule.date(0, Stamp(0, None), numbered)
     assert (numbered.interval_s, schedule.step(numbered)) == (600, 30_000)
+
+
+def listing(*names):
+    return lambda rows: [*rows, *(NEW | {"sensor": name} for name in names)]
+
+
+def revised_to(folder, before, after, columns):
+    """Both are sensors beside S0 to S3."""
+    second = edit_site(folder, folder.parent / "after", sensors=listing(*after))
+    (edit_site(folder, folder, sensors=listing(*before)) / "readings.csv").write_text(
+        f"round,S0,S1,S2,S3,{','.join(columns)}\n0,0,1,2,3,{','.join(map(str, columns.values()))}\n"
+    )
+    history = History.begin(load_site(folder))
+    site = history.then(history.draft(files_of(second))).site
+    return site.readings([site.number(name) for name in after])(0)
+
+
+@pytest.mark.parametrize("retired", ["P1 (b)", "p1"])
+@pytest.mark.parametrize("own", [{}, {"P1": 7}])
+def test_a_retired_sensor_s_column_is_not_taken_for_its_namesake_s(folder, retired, own):
+    found = revised_to(folder, ["P1", retired], ["P1", "N"], own | {retired: 400})
+    assert_array_equal(found, [own.get("P1", np.nan), np.nan])
+
+
+@pytest.mark.parametrize("spelling", ["P1 (ue)", "p1"])
+def test_a_sensor_that_is_spelt_anew_keeps_its_column(folder, spelling):
+    assert_array_equal(revised_to(folder, [spelling], ["P1"], {spelling: 7}), [7])

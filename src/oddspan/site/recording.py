@@ -35,6 +35,8 @@ class Gauges(NamedTuple):
 
     settings: SiteSettings
     roster: Roster
+    retired: frozenset[str] = frozenset()
+    """Those whose readings, still in the file, would pass for a namesake's: as `P1 (b)` for `P1`."""
 
     @property
     def names(self) -> list[str]:
@@ -45,7 +47,7 @@ class Gauges(NamedTuple):
         return ascii(self.settings.readings)
 
     def read_by(self, stated: ReadingsSettings) -> "Gauges":
-        return Gauges(replace(self.settings, readings=stated), self.roster)
+        return self._replace(settings=replace(self.settings, readings=stated))
 
 
 class Copy:
@@ -57,9 +59,9 @@ class Copy:
     def __init__(
         self, path: Path, gauges: Gauges, passed_over: list[str] | None = None, within: Contents | None = None
     ) -> None:
-        (settings, roster), others = gauges, set(passed_over or ())
+        (settings, roster, retired), others = gauges, set(passed_over or ())
         sensors = Index(
-            gauges.names, "sensor", "sensors.csv", lambda name: passed_over is None or name in others
+            gauges.names, "sensor", "sensors.csv", lambda name: passed_over is None or name in others, retired
         )
 
         def source() -> Source:
@@ -78,10 +80,11 @@ class Copy:
             gauges.manner,
             steps,
             passed_over,
+            sorted(retired),
             within and (within.rounds, within.timeline),
         )
         tables = gauges.names, roster.zero.tobytes(), roster.channel_of.tobytes()
-        self.numbers = sensors.numbers
+        self.numbers, self._others = sensors.numbers, sensors.others
         self._made = partial(cached, [path], (key, tables), lambda file: writer(file).write())
         try:
             self.contents = self.spool.contents
@@ -93,6 +96,9 @@ class Copy:
     @cached_property
     def spool(self) -> Spool:
         return Spool(self._made(), len(self.numbers))
+
+    def serves(self, gauges: Gauges) -> bool:
+        return self.numbers.keys() >= {*gauges.names, *(gauges.retired - self._others)}
 
     def values(self, names: Sequence[str]) -> Readings:
         return self.spool.readings([self.numbers.get(name, len(self.numbers)) for name in names])
@@ -204,7 +210,7 @@ class Recording:
 
     def _copy(self, gauges: Gauges, anew: bool = False) -> Copy:
         contents, copy = self.contents(gauges.settings.readings), self._copies.get(gauges.manner)
-        if anew or not (copy and copy.numbers.keys() >= set(gauges.names)):
+        if anew or not (copy and copy.serves(gauges)):
             copy = Copy(self._path, gauges, within=contents)
             self._copies = dict(list(self._copies.items())[1 - KEPT_COPIES :]) | {gauges.manner: copy}
         return copy
@@ -217,8 +223,10 @@ def _rounds(contents: Contents) -> str:
 def _together(revisions: Iterable[Gauges]) -> Gauges:
     """Each sensor as it is first listed, so that one pass over the file serves them all."""
     channels, listed = dict[str, Channel](), dict[str, tuple[str, float]]()
+    gone = frozenset[str]()
     for gauges in revisions:
-        settings, roster = gauges
+        settings, roster, retired = gauges
+        gone |= retired
         channels = {channel.name: channel for channel in settings.channels} | channels
         for name, channel, zero in zip(gauges.names, roster.channel_of, roster.zero, strict=True):
             if name not in listed:
@@ -226,4 +234,4 @@ def _together(revisions: Iterable[Gauges]) -> Gauges:
     channel_of = np.array([list(channels).index(channel) for channel, _ in listed.values()], np.int32)
     zeros = np.array([zero for _, zero in listed.values()])
     roster = Roster(list(listed), channel_of, zeros, np.zeros((len(listed), 3)), [])
-    return Gauges(replace(settings, channels=list(channels.values())), roster)
+    return Gauges(replace(settings, channels=list(channels.values())), roster, gone)

@@ -21,7 +21,9 @@ from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
+from oddspan.site.formats.columns import sensor_and_unit
 from oddspan.site.formats.events import read_events
+from oddspan.site.formats.roster import Index
 from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import SPARE_HOPS, Event, Links, Readings, Site, edges_of, within
 from oddspan.site.numbering import Numbering, Turnover
@@ -37,7 +39,7 @@ OPEN_REVISIONS: Final = 8
 """Beside the last two."""
 LABELLED_SENSORS: Final = 2_000_000
 """Summed over the revisions that hold their labels, at 36 bytes each."""
-_TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "order", "events"]
+_TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "order", "events", "gauges"]
 _LABELS: Final = ["names", "channel_of", "_positions"]
 
 
@@ -206,9 +208,21 @@ class RevisedSite(Site):
         self._shelf.add(self)
         return cache(self._numbering.owners)
 
-    @property
+    @cached_property
     def gauges(self) -> Gauges | None:  # type: ignore[override]
-        return self._listed.gauges
+        if not (gauges := self._listed.gauges) or not self._numbering:
+            return gauges
+        listed = Index(gauges.names, "sensor", "sensors.csv")
+
+        def had_a_namesake(sensor: int) -> bool:
+            """One that came only after it may be the same gauge, spelt anew."""
+            if (row := sensor_and_unit(self.names[sensor], listed)[0]) is None:
+                return False
+            namesake, then = self._listing.numbers[row], self.last_with(sensor)
+            return bool(namesake < then.sensors and then.in_use([namesake])[0])
+
+        retired = np.flatnonzero(~self.in_use(np.arange(self.sensors))).tolist()
+        return gauges._replace(retired=frozenset(self.names[n] for n in retired if had_a_namesake(n)))
 
     def _pick(self, look_up: Any, nodes: ArrayLike, absent: float) -> Any:
         """Ask the listed site about those of the nodes that it has."""

@@ -37,9 +37,11 @@ def _names_and_units(cell: str) -> list[tuple[str, str]]:
     return [(cell, ""), *((cell[: e.start()].rstrip(), e["unit"] or e["after"] or "") for e in extras)]
 
 
-def _sensor_and_unit(cell: str, sensors: Index) -> tuple[int | None, str]:
-    found = ((sensors.get(name), unit) for name, unit in _names_and_units(cell))
-    return next((each for each in found if each[0] is not None), (None, ""))
+def sensor_and_unit(cell: str, sensors: Index) -> tuple[int | None, str]:
+    for name, unit in _names_and_units(cell):
+        if (sensor := sensors.get(name)) is not None or name in sensors.others:
+            return sensor, unit
+    return None, ""
 
 
 def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> Rank:
@@ -49,7 +51,7 @@ def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> R
     def kind(cell: str) -> str:
         if heading(cell) in ("round", "time") or cell.casefold() in asked:
             return "time"
-        if _sensor_and_unit(cell, sensors)[0] is not None:
+        if sensor_and_unit(cell, sensors)[0] is not None:
             return "sensor"
         if role(cell) in ("time", "date"):
             return "time"
@@ -95,7 +97,7 @@ class Columns:
         self.units: dict[int, str] = {}
         """By sensor."""
         self.round = self._only("round")
-        named = [(None, "") if self.long else _sensor_and_unit(cell, sensors) for cell in header]
+        named = [(None, "") if self.long else sensor_and_unit(cell, sensors) for cell in header]
         # A sensor may be called "T" or "Date", and even "time" beside a `round` or after a `time`.
         times = [column for column, cell in enumerate(header) if heading(cell) == "time"]
         clocks = [self.round, *times[: self.round is None or len(times) > 1]]

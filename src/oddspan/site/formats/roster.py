@@ -36,7 +36,7 @@ def some(names: Sequence[str], chosen: NDArray[np.bool_]) -> str:
 class Index:
     """Names and their numbers. Other letter case or spacing finds a name too, if only one fits.
 
-    `find` gives -1 for an unknown name that `passes_over` allows.
+    `find` gives -1 for an unknown name that `passes_over` allows. Those of `others` stand for none of these.
     """
 
     def __init__(
@@ -45,9 +45,11 @@ class Index:
         kind: str,
         listed_in: str,
         passes_over: Callable[[str], bool] = lambda name: False,
+        others: Iterable[str] = (),
     ) -> None:
         self.passes_over = passes_over
         self.numbers = {name: number for number, name in enumerate(names)}
+        self.others = set(others).difference(self.numbers)
         self._kind, self._listed_in = kind, listed_in
 
     @cached_property
@@ -60,7 +62,7 @@ class Index:
     def get(self, name: str) -> int | None:
         if name in self.numbers:
             return self.numbers[name]
-        fitting = self._loose.get(_loosely(name), [])
+        fitting = [] if name in self.others else self._loose.get(_loosely(name), [])
         return self.numbers[fitting[0]] if len(fitting) == 1 else None
 
     def find(self, name: str) -> int:
