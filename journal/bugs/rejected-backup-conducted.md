@@ -10,9 +10,9 @@ started them. The log skipped to its numbers, and saved 45 rounds that never too
 **Fix and cost.** A station that has lost data does not conduct alone once a peer has shown a log that does not go with its own. One that reaches the
 gateways and no station cannot know, just as a replaced disk cannot.
 
-**Test.** `test_a_backup_that_the_others_reject_decides_nothing`.
+It keeps the rejection in the record `disks` of its store, until a station accepts it. That is one more field there, and in each beat. A sound backup
+that has met only a wrong peer therefore waits too.
 
-**Still open.** It knows this only in memory. If it and real gateways are the first back after a power cut, the log still skips to its numbers:
-`test_nor_does_it_when_it_is_the_first_back_after_a_power_cut`, a known issue. Saving the rejection in its folder is left to try.
+**Test.** `test_a_backup_that_the_others_reject_decides_nothing`, and the two after it.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first fix kept the rejection in memory. The log still skipped if that station was the first back after a power cut, or if its disk was full.

@@ -7,7 +7,6 @@ from itertools import permutations
 import msgspec
 import pytest
 
-from harness.known import known_issue
 from harness.log.disk import Image
 from harness.log.stations import Stations
 from harness.log.workload import SENSORS, Rounds, exact
@@ -428,13 +427,32 @@ def test_a_backup_that_the_others_reject_decides_nothing():
     assert "initialised apart" in stations.status("c").reason
 
 
-@known_issue("it knows only in memory that it was rejected")
-def test_nor_does_it_when_it_is_the_first_back_after_a_power_cut():
+@pytest.mark.parametrize("full", [False, True])
+def test_nor_does_it_when_it_is_the_first_back_after_a_power_cut(full):
     stations, rounds = with_a_rejected_backup()
     stations.run_until(lambda: stations.duty("c"), 10, rounds)
     stations.kill(*"abc")
+    stations.machines["c"].disk.full = full
     stations.start("c")
     assert stations.run_until(lambda: stations.duty("c"), 30, rounds) is None
+
+
+def test_a_backup_decides_rounds_alone_again_once_a_station_has_accepted_it():
+    stations, _ = saving()
+    image, other = stations.machines["c"].disk.synced, stations.machines["a"].disk.synced
+    stations.kill(*"abc")
+    stations.run(1)
+    stations.restore("a", replace(other, identity=msgspec.structs.replace(other.identity, log="other")))
+    stations.restore("c", replace(image, state=msgspec.structs.replace(image.state, lost=True)))
+    stations.start("a")
+    stations.start("c")
+    assert stations.run_until(lambda: stations.duty("c"), 5) is None
+    stations.kill("a")
+    stations.start("b")
+    stations.run(2)
+    stations.kill("b", "c")
+    stations.start("c")
+    assert stations.run_until(lambda: stations.duty("c"), 5) is not None
 
 
 def test_empty_stations_never_make_a_log_of_their_own():

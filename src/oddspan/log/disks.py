@@ -47,6 +47,8 @@ class Disks(Struct, frozen=True, array_like=True):
     spared: dict[str, tuple[Count, int]] = {}
     """By station: a number, and the `renewed` of the disk it is for, which may catch up before it hears."""
     lineage: tuple[Replacement, ...] = ()
+    rejected: bool = False
+    """This disk has lost data, and the last stations that it met held a log that does not go with its own."""
 
     def parted_from(self, theirs: "Disks") -> bool:
         return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))

@@ -189,6 +189,7 @@ class ReplicaNode:
         self._stuck, self._stand_in = None, None
         self._replica = Replica(self._index, len(self._names), state, self._new_start())
         self._election = Election(self._replica, now_s, self._polls.renew)
+        self._election.disputed = disks.rejected
         self._intake = Intake(self._store, _refusal, self._calendar)
         self._transfer = Transfer(self._store)
         self._originals, self._gaps = Originals(self._transfer), self._store.gaps()
@@ -287,6 +288,7 @@ class ReplicaNode:
         election.fit = self.fit and self._transfer.broken is None
         election.frontier = max(replica.state.saved.rounds, intake.pending_end)
         election.tick(now_s)
+        self._disks = structs.replace(self._disks, rejected=election.disputed and election.outdated)
         if replica.can_propose:
             replica.propose(
                 intake.choose(
@@ -601,7 +603,7 @@ class ReplicaNode:
             self._take_decisions(now_s)
             self._held = self._intake.keep()
         frontier = max(self._replica.state.saved.rounds, self._intake.pending_end)
-        duty = stand_in.duty(self.gateways, frontier, now_s)
+        duty = None if self._disks.rejected else stand_in.duty(self.gateways, frontier, now_s)
         # Only the conductor tells of pending rounds, or each station would send the same alarms.
         pending = max(0, self._intake.pending_end - self.status.rounds) if duty else 0
         self.status = structs.replace(self.status, duty=duty, pending=pending)
