@@ -398,9 +398,7 @@ def test_verdicts_from_after_the_clocks_were_set_back_outlive_a_restart(overhear
     assert (statuses(stations), kept(stations, "c")) == (["complete"] * 6, [])
 
 
-@pytest.mark.parametrize(
-    "missed", [0, pytest.param(2, marks=known_issue("its verdicts look older than the missed rounds"))]
-)
+@pytest.mark.parametrize("missed", [0, 2])
 def test_verdicts_from_after_the_clocks_were_set_back_are_saved_though_their_station_missed_rounds(missed):
     stations = idle()
     judge(stations, "a", 0, 1000)
@@ -411,6 +409,47 @@ def test_verdicts_from_after_the_clocks_were_set_back_are_saved_though_their_sta
     stations.kill("a", "b")
     for number in range(1, 9):
         judge(stations, "c", number, 30 * number)
+    stations.heal()
+    assert settles(stations)
+    assert statuses(stations) == ["complete"] * 9
+
+
+def set_back_at_c(pair_s):
+    """The pair saves rounds at these times. Station c has missed them, and its clocks are behind the log."""
+    stations = idle()
+    judge(stations, "a", 0, 1000)
+    stations.isolate("c")
+    stations.run(4)
+    for number, began_s in enumerate(pair_s, 1):
+        judge(stations, "a", number, began_s)
+    for number in range(1, 9):
+        judge(stations, "c", number, 30 * number)
+    return stations
+
+
+def test_a_leader_does_not_refuse_them_while_their_station_is_behind():
+    stations = set_back_at_c([1030, 1060])
+    stations.machines["c"].disk.full = True
+    stations.cuts = set()
+    stations.run(1)
+    stations.decide("a", refused(3, "unheard"))
+    stations.run(5)
+    stations.heal()
+    assert settles(stations)
+    assert statuses(stations) == ["complete"] * 9
+
+
+@pytest.mark.parametrize("pair_s", [[300, 330], [1030, 300]])
+def test_they_stay_late_if_the_pair_has_judged_after_them(pair_s):
+    stations = set_back_at_c(pair_s)
+    stations.heal()
+    assert settles(stations)
+    assert (times_s(stations), kept(stations, "c")) == ([1000, *pair_s], list(range(1, 9)))
+
+
+@known_issue("the same disks result if the station judged first, on clocks that were wrong for a while")
+def test_they_are_saved_though_there_was_a_standstill_among_the_missed_rounds():
+    stations = set_back_at_c([1300, 1330])
     stations.heal()
     assert settles(stations)
     assert statuses(stations) == ["complete"] * 9

@@ -144,6 +144,25 @@ def test_one_slow_clock_makes_no_verdict_late_after_a_standstill(tmp_path, slow,
         assert len(judged) > 10 and all(each in saved for each in judged)
 
 
+@pytest.mark.parametrize("back_s", [50, 120])
+def test_a_station_that_missed_rounds_keeps_its_verdicts_though_all_clocks_were_set_back(tmp_path, back_s):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        stations = cluster.stations
+        cluster.run(4 * ROUND_S)
+        stations.kill("c")
+        cluster.run(3 * ROUND_S)
+        stations.kill("a", "b")
+        cluster.stop(0)
+        cluster.errors_s, taken = dict.fromkeys([*"abc", 0], -back_s), len(stations.rounds)
+        stations.start("c")
+        cluster.start(0)
+        before = len(cluster.judged)
+        assert stations.run_until(lambda: len(cluster.judged) >= before + 6, 60, cluster)
+        judged = [cluster.moments(each) for _, each in cluster.judged[before:] if each.round >= taken]
+        saved = [*map(cluster.moments, healed(cluster))]
+        assert judged and all(each in saved for each in judged)
+
+
 def test_a_pause_does_not_make_the_first_round_after_a_standstill_late(tmp_path):
     with wired(tmp_path, 1, 10) as cluster:
         cluster.run(20)

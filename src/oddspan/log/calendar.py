@@ -186,6 +186,18 @@ class Calendar:
         share_ms = max(after.time_ms - before.time_ms, 0) // (after.round - before.round)
         return before.time_ms + self._whole(share_ms * (round - before.round))
 
+    def even_ms(self, round: int) -> int | None:
+        """The time of a real gateway's round, if the log goes on with no standstill."""
+        return self._after(self.saved, round) if self.saved and self.renumbers else None
+
+    def leads_to(self, record: Sighting | None, round: int, even_ms: int | None) -> bool:
+        """Whether the record went on evenly from the log that gave a round its `even_ms`.
+
+        It then took its number at the first moment that anyone could. So that round is not older, whatever
+        the clocks said of it.
+        """
+        return record is not None and self._after(record, round) == even_ms
+
     def outruns(self, last: Sighting) -> bool:
         """Whether the last pending round is ahead of the log in its number, but hardly in its time."""
         return self.skips(last) or (

@@ -11,7 +11,8 @@ while the holder is away is given numbers that are taken. The holder's further d
 readings are late too, so that rounds stay in order. So are the rest if they end about where the log does, as
 it would skip to their numbers for no new time. Late drafts are kept apart, and never deleted. A time that the
 readings give makes no draft late, as their numbers are never given twice. Nor do hosts' readings change with
-the moment, so their earlier drafts are saved too, with the time of the round before.
+the moment, so their earlier drafts are saved too, with the time of the round before. No draft is older than
+rounds that went on evenly from the log that its holder knew: if it seems so, the clocks were set back.
 
 Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
 of a note until it is saved.
@@ -54,8 +55,8 @@ def bounded(items: Iterable[_Bodied]) -> Iterator[_Bodied]:
             return
 
 
-def draft_of(decision: Decision) -> Draft:
-    return Draft(decision.round, _merit(decision), decision.encode())
+def draft_of(decision: Decision, even_ms: int | None = None) -> Draft:
+    return Draft(decision.round, _merit(decision), decision.encode(), even_ms)
 
 
 def _merit(decision: Decision) -> tuple[int, int]:
@@ -107,6 +108,8 @@ class Intake:
         """The rounds whose stored drafts no longer count."""
         self._dated: Sighting | None = None
         self.pending_end = 0
+        self.pending_even_ms: int | None = None
+        """That of the last draft."""
         self._last_ms: int | None = None
         self._find_end(store.pending_end())
 
@@ -117,7 +120,13 @@ class Intake:
 
     def _find_end(self, end: int) -> None:
         self.pending_end = end
-        self._last_ms = next((time_of(draft.body) for draft in self._drafts(max(end - 1, 0), end)), None)
+        self._note_last(self._draft(end - 1) if end else None)
+
+    def _note_last(self, draft: Draft | None) -> None:
+        self._last_ms, self.pending_even_ms = (time_of(draft.body), draft.even_ms) if draft else (None, None)
+
+    def _follows(self, draft: Draft | None, record: Sighting | None) -> bool:
+        return draft is not None and self._calendar.leads_to(record, draft.round, draft.even_ms)
 
     def _drafts(self, first: int, end: int) -> Iterator[Draft]:
         """In order, stored or not."""
@@ -132,14 +141,18 @@ class Intake:
                     yield held
                 held = next(stored, None)
 
+    def _draft(self, number: int) -> Draft | None:
+        return next(self._drafts(number, number + 1), None)
+
     def add_draft(self, draft: Draft) -> None:
-        held = next(self._drafts(draft.round, draft.round + 1), None)
+        held = self._draft(draft.round)
         if held and _renumbered(held, draft.body) and self._calendar.renumbers:
             self._set_aside(draft if held.merit >= draft.merit else held)
         if held is None or held.merit < draft.merit:
             self._unstored[draft.round] = draft
             if draft.round + 1 >= self.pending_end:
-                self.pending_end, self._last_ms = draft.round + 1, time_of(draft.body)
+                self.pending_end = draft.round + 1
+                self._note_last(draft)
 
     def add_belated(self, draft: Draft, saved: Iterable[LogRecord]) -> None:
         """For a round that is saved already, with its record if that can be read."""
@@ -158,8 +171,8 @@ class Intake:
         with suppress(StoreError):
             notes = (self._saved_notes.get(each) or self._store.note(each) for each in ids)
             if seal_of(note.body for note in notes if note) == held.seal:
-                return draft_of(Decision.decode(dated(held.body, refusal.time_ms)))
-        return draft_of(structs.replace(refusal, withheld=None))
+                return draft_of(Decision.decode(dated(held.body, refusal.time_ms)), draft.even_ms)
+        return draft_of(structs.replace(refusal, withheld=None), draft.even_ms)
 
     def _set_aside(self, draft: Draft) -> None:
         if draft.merit[0] > _GRADES["refused"]:
@@ -195,14 +208,17 @@ class Intake:
             return False
         renumbered, continued, earlier, end = False, False, False, max(entries) + 1
         for draft in list(self._drafts(min(entries), end)):
-            self.add_belated(draft, [entries[draft.round]])
+            entry = entries[draft.round]
+            self.add_belated(draft, [entry])
             self._unstored.pop(draft.round, None)
-            renumbered |= _renumbered(draft, entries[draft.round].body)
-            earlier |= _precedes(draft.body, time_of(entries[draft.round].body))
+            follows = self._follows(draft, Sighting.of(entry.round, time_of(entry.body)))
+            renumbered |= _renumbered(draft, entry.body) and not follows
+            earlier |= _precedes(draft.body, time_of(entry.body))
             continued = draft.round + 1 == end and time_of(draft.body) is not None
         # It need not hold the saved numbers. But a draft that precedes the log as it was went back knowingly.
         if not (renumbered or continued) and before_ms is not None and (after := self._first_dated(end - 1)):
-            renumbered = before_ms <= after.time_ms and self._calendar.overtook(after)
+            follows = self._follows(self._draft(after.round), self._calendar.saved)
+            renumbered = before_ms <= after.time_ms and self._calendar.overtook(after) and not follows
             earlier |= before_ms <= after.time_ms < (self._saved_ms or 0)
         if not self._calendar.renumbers:
             if earlier and self._calendar.clocked:
@@ -220,7 +236,7 @@ class Intake:
         self._dated = None
 
     def _drop_earlier(self, first: int) -> None:
-        end, needless = first, self._outruns(self.pending_end, self.pending_ms)
+        end, needless = first, self._outruns(self.pending_end, self.pending_ms, self.pending_even_ms)
         drafts = list(self._drafts(first, self.pending_end))
         last = max((draft.round for draft in drafts if _precedes(draft.body, self._saved_ms)), default=-1)
         for draft in drafts:
@@ -234,8 +250,11 @@ class Intake:
         self._find_end(end)
         self._dated = None
 
-    def _outruns(self, frontier: int, time_ms: int | None) -> bool:
-        return time_ms is not None and self._calendar.outruns(Sighting(frontier - 1, time_ms))
+    def _outruns(self, frontier: int, time_ms: int | None, even_ms: int | None) -> bool:
+        calendar = self._calendar
+        if time_ms is None or calendar.leads_to(calendar.saved, frontier - 1, even_ms):
+            return False
+        return calendar.outruns(Sighting(frontier - 1, time_ms))
 
     @property
     def _saved_ms(self) -> int | None:
@@ -244,7 +263,7 @@ class Intake:
     def vetted(self, beat: Beat, saved: int) -> Beat:
         """Without a frontier that its sender will give up once it has caught up."""
         theirs = beat.report.state.saved.rounds
-        if theirs < saved and self._outruns(beat.frontier, beat.frontier_ms):
+        if theirs < saved and self._outruns(beat.frontier, beat.frontier_ms, beat.frontier_even_ms):
             return structs.replace(beat, frontier=theirs)
         return beat
 
@@ -319,13 +338,14 @@ class Intake:
         clocked = {index for index, offer in enumerate(offers) if offer.clocked and offers[0].clocked}
         # The holders that have yet to see the record before, and give up what is older.
         unaware = clocked & {index for index, holder in enumerate(holders, 1) if holder.saved < first}
-        revision, last_ms = self.revision, self._saved_ms
+        revision, last, last_ms = self.revision, self._calendar.saved, self._saved_ms
         # Those that knew the log, and dated a round before its end, have had their clocks set back.
         clocked -= {i for i in clocked - unaware if any(_precedes(d.body, last_ms) for d in offers[i].drafts)}
         for number in range(first, min(horizon, *(offer.end for offer in offers))):
             offered = {index: drafts[number] for index, drafts in enumerate(held) if number in drafts}
             fit = {index: draft for index, draft in offered.items() if revision_of(draft.body) >= revision}
             early = {i for i in unaware & fit.keys() if _precedes(fit[i].body, last_ms)}
+            early -= {i for i in early if self._follows(fit[i], last)}
             drafts = [draft for index, draft in fit.items() if index not in early]
             # The earliest goes first, unless it was moved to the time of the round before.
             drafts.sort(key=lambda draft: ((time_ms := time_of(draft.body) or 0) == last_ms, time_ms))
@@ -343,5 +363,6 @@ class Intake:
                     for index, draft in offered.items()
                     if time_of(draft.body) is not None and not _renumbered(draft, best.body)
                 }
-            revision, last_ms = revision_of(best.body), time_of(best.body) or last_ms
+            last = Sighting.of(number, time_of(best.body)) or last
+            revision, last_ms = revision_of(best.body), last.time_ms if last else None
             yield best

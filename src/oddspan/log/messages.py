@@ -27,6 +27,8 @@ class Draft(Struct, frozen=True, array_like=True):
     merit: tuple[Count, Count]
     """Of two drafts for a round, the one with the greater merit is saved."""
     body: bytes
+    even_ms: Milliseconds | None = None
+    """With real gateways: its time, had the log that its station knew gone on with no standstill."""
 
 
 class Offer(Struct, frozen=True, array_like=True):
@@ -89,6 +91,8 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     disks: Disks = Disks()
     gaps: tuple[Gap, ...] = ()
     """Where its log has placeholders."""
+    frontier_even_ms: Milliseconds | None = None
+    """The `even_ms` of its last pending round."""
 
     @property
     def standing(self) -> Standing | None:

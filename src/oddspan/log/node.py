@@ -342,7 +342,8 @@ class ReplicaNode:
                 if now_s - self._dating_s < SILENCE_S:
                     return
             time_ms = self._calendar.date(decision.round, self._start_ms, decision.revision)
-            self._add_draft(draft_of(structs.replace(decision, time_ms=time_ms)))
+            even_ms = self._calendar.even_ms(decision.round)
+            self._add_draft(draft_of(structs.replace(decision, time_ms=time_ms), even_ms))
             self._decisions.popleft()
         self._dating_s = float("inf")
 
@@ -593,6 +594,7 @@ class ReplicaNode:
                 offer=self._offer(theirs, beats),
                 poll_echo=(theirs.report.start, theirs.poll) if theirs else None,
                 frontier_ms=self._intake.pending_ms,
+                frontier_even_ms=self._intake.pending_even_ms,
             )
 
         return self._beats(beat, now_s) + sends
@@ -661,6 +663,7 @@ class ReplicaNode:
             third=self._third(peer),
             disks=self._disks,
             gaps=self._gaps,
+            frontier_even_ms=self._intake.pending_even_ms,
         )
 
     def _offer(self, theirs: Beat | None, beats: dict[int, Beat]) -> Offer | None:
