@@ -8,9 +8,19 @@ When the others returned, none of its 17 exact verdicts beyond the log's end was
 **Cause.** It gave the numbers of the missed rounds again, with earlier times. That is just how a station looks whose numbers were later given anew by a
 pair. So `Intake.saved` drops all its drafts that precede the log's end, to keep readings in order.
 
-**Open.** Its drafts also precede the last round that it had itself, which could tell the cases apart. But the leader passes over such drafts too, while their
-holder is behind. Both rules would have to change together.
+**Fix and cost.** A station that finds the clocks behind its log notes, in each draft, the time that the round would have had if the log had gone on evenly.
+Saved rounds that lie on that line took their numbers at the first moment that anyone could, so the draft is not older than they are. Holder and
+leader both go by that. It adds up to 9 bytes to a draft and to a beat. The log's time then goes back, even by less than a round and 10 s.
+Verdicts under the numbers that were given twice are still late, as the saved rounds never change.
 
-**Test.** `test_verdicts_from_after_the_clocks_were_set_back_are_saved_though_their_station_missed_rounds`, a known issue if any were missed.
+**Still open, if the missed rounds include a standstill.** Take two histories. In one, the pair saves rounds 1 and 2 after a standstill, the clocks are
+set back, and c judges rounds 1 to 8. In the other, c judges first, on clocks that are wrong for a while, and the pair follows once they are right. The gateways
+restart between the two sides. Every disk then holds the same bytes in both histories. Saving c's rounds is right in the first, and puts older
+readings after newer ones in the second. They are kept apart in both.
 
-**Attempts that failed.** None was made. [The last change](restart-dropped-rounds-after-clocks-went-back.md) to these rules mended a bug that the one before had caused.
+**Test.** `test_verdicts_from_after_the_clocks_were_set_back_are_saved_though_their_station_missed_rounds` and those after it, and
+`test_a_station_that_missed_rounds_keeps_its_verdicts_though_all_clocks_were_set_back`. The known issue is
+`test_they_are_saved_though_there_was_a_standstill_among_the_missed_rounds`.
+
+**Attempts that failed.** Noting that time in every draft. A gateway's clock that has run on through a standstill gives numbers ahead of the line too, and
+the log skipped to them: `test_numbers_that_are_ahead_of_their_time_are_not_taken_for_clocks_that_were_set_back`.

@@ -12,7 +12,7 @@ round made it drop just those drafts, so it noticed nothing when the other side'
 [hosts' rounds](hosts-verdicts-late-at-a-heal.md) are kept. The leader counts a holder as unaware of any record that it has no like draft for.
 It ends a batch before refusals that only such a holder's numbers call for.
 
-**Cost.** One more proposal at such a heal. Verdicts that a [slow clock has dated early](slow-clock-made-verdicts-late-open.md) are now always late. Before, a race decided between that and a step back in time.
+**Cost.** One more proposal at such a heal. Verdicts that a [slow clock has dated early](slow-clock-made-verdicts-late.md) are now always late. Before, a race decided between that and a step back in time.
 
 **Test.** `test_no_pending_round_follows_later_readings_that_were_pending_too`, `test_nor_does_one_whose_station_only_refused_the_saved_numbers`.
 

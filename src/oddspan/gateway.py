@@ -18,7 +18,7 @@ from oddspan.detect.watch import EARLIER
 from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
-from oddspan.net.port import GatewayToStation, StationToGateway
+from oddspan.net.port import GatewayToStation, Saved, StationToGateway
 from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import Handler
 from oddspan.net.uplink import Uplink
@@ -46,6 +46,7 @@ class Port:
         """The monotonic time of slot 0, once a station has told the clock."""
         self._next_round = 0
         self._log = ""
+        self._saved: Saved | None = None
         self._void = False
         """The round that it last yielded was counted by a clock that it has since forgotten."""
         self._told: list[Answer] = []
@@ -167,7 +168,7 @@ class Port:
             report.revision, report.digest = history.site.revision, history.digests[-1]
             if report.running:
                 age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
-                report.began = age_ms, round(1000 * time.time()) - age_ms
+                report.began, report.saved = (age_ms, round(1000 * time.time()) - age_ms), self._saved
             self._uplink.send(report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
@@ -183,6 +184,8 @@ class Port:
         elif reply.afresh and self._obeys(reply) and self.slot > (reply.clock or 0) + self.site.round_slots:
             self._forget_clock()
         self._log = reply.log or self._log
+        if reply.leads(len(self._cluster.station_names)):
+            self._saved = reply.saved
         if self._follower.take(reply):
             self._told = []
         if (revisions := lent(self._follower.history, reply)) or reply.revisions or reply.kept:

@@ -447,6 +447,38 @@ def test_they_stay_late_if_the_pair_has_judged_after_them(pair_s):
     assert (times_s(stations), kept(stations, "c")) == ([1000, *pair_s], list(range(1, 9)))
 
 
+def test_numbers_that_are_ahead_of_their_time_are_not_taken_for_clocks_that_were_set_back():
+    """Station c follows a gateway whose clock went on through an earlier standstill."""
+    stations = idle()
+    judge(stations, "a", 0, 0)
+    stations.isolate("c")
+    stations.run(4)
+    for number in range(1, 7):
+        judge(stations, "a", number, 30 * number)
+        judge(stations, "c", 20 + number, 30 * number)
+    stations.heal()
+    assert settles(stations)
+    assert (times_s(stations), kept(stations, "c")) == ([*range(0, 181, 30)], [*range(21, 27)])
+
+
+@pytest.mark.parametrize("restart_at", [2, 5])
+def test_they_are_saved_though_their_station_restarts_once_its_clocks_have_passed_its_own_log(restart_at):
+    stations = idle()
+    judge(stations, "a", 0, 1000)
+    stations.isolate("c")
+    stations.run(4)
+    for number in range(1, 7):
+        judge(stations, "a", number, 1000 + 30 * number)
+    for number in range(1, 9):
+        judge(stations, "c", number, 910 + 30 * number)
+        if number == restart_at:
+            stations.kill("c")
+            stations.start("c")
+    stations.heal()
+    assert settles(stations)
+    assert statuses(stations) == ["complete"] * 9
+
+
 @known_issue("the same disks result if the station judged first, on clocks that were wrong for a while")
 def test_they_are_saved_though_there_was_a_standstill_among_the_missed_rounds():
     stations = set_back_at_c([1300, 1330])

@@ -116,14 +116,7 @@ def test_after_a_long_power_cut_the_station_with_pending_rounds_starts_the_gatew
         assert all(each in saved for each in judged)
 
 
-@pytest.mark.parametrize(
-    ("slow", "restarted"),
-    [
-        ("c", False),
-        (0, False),
-        pytest.param("c", True, marks=known_issue("nothing says which of the two clocks is right")),
-    ],
-)
+@pytest.mark.parametrize(("slow", "restarted"), [("c", False), (0, False), ("c", True), (0, True)])
 def test_one_slow_clock_makes_no_verdict_late_after_a_standstill(tmp_path, slow, restarted):
     with wired(tmp_path, 1, ROUND_S) as cluster:
         cluster.run(4 * ROUND_S)
@@ -153,6 +146,7 @@ def test_a_station_that_missed_rounds_keeps_its_verdicts_though_all_clocks_were_
         cluster.run(3 * ROUND_S)
         stations.kill("a", "b")
         cluster.stop(0)
+        cluster.run(1)
         cluster.errors_s, taken = dict.fromkeys([*"abc", 0], -back_s), len(stations.rounds)
         stations.start("c")
         cluster.start(0)

@@ -3,7 +3,8 @@
 1. If the readings have times of their own, those count, as the round's revision reads them.
 2. In real time, each station and one host note by their own clocks when the round began. The middle one of
    these *sightings* counts, so one wrong clock is outvoted. Of two in the middle, one that continues
-   the log evenly counts, or else the one that has kept step with this station's monotonic clock.
+   the log evenly counts, or else the one that has kept step with this station's monotonic clock. A gateway
+   may know a later end of the log than this station does.
 3. A round that nobody saw begin follows the round before it. So does every round at another speed. If there
    are more such rounds than fit before the next that was seen, they share the time that there was.
 4. Time goes back only if the clocks say that the log is far ahead. Less is made up for by the next rounds.
@@ -70,6 +71,10 @@ class Calendar:
         """Of the true time over that clock, when it was last settled."""
         self.saved: Sighting | None = None
         """The last saved round, if that has a time."""
+        self.reported: Sighting | None = None
+        """The same, as a gateway has it from a leader. Any thread may set it."""
+        self.set_back_from: Sighting | None = None
+        """A round of the log as it went on, when this station found the clocks behind that."""
         self.errors_ms: dict[str, int] = {}
         """How far ahead each witness's clock is, if the others have outvoted it. Any thread may read it."""
 
@@ -109,7 +114,7 @@ class Calendar:
     def forget(self) -> None:
         """All but the log, whose next rounds will be other moments than those that were seen."""
         self._sightings.clear()
-        self._decided = Sighting(-1, 0)
+        self._decided, self.set_back_from = Sighting(-1, 0), None
 
     def _forget_after(self, witness: str, sighting: Sighting) -> None:
         """A witness that saw later rounds begin before this one has gone back to other numbers, at a heal."""
@@ -143,10 +148,13 @@ class Calendar:
         known = max(self.saved or Sighting(0, start_ms), self._decided)
         expected_ms = self._after(known, round)
         likely_ms = expected_ms if self._lead_ms is None else self._after(self._steady, round) + self._lead_ms
+        missed = each if (each := self.reported) and each > (self.saved or Sighting(-1, 0)) else None
 
-        def doubts(ms: int) -> tuple[bool, bool, int]:
+        def doubts(ms: int) -> tuple[bool, bool, bool, int]:
             """Time can have stood still, but not gone back. A pause makes both of a station's clocks late."""
-            return ms < expected_ms - AGREEMENT_MS, ms > expected_ms + AGREEMENT_MS, abs(ms - likely_ms)
+            uneven = missed is not None and abs(ms - self._after(missed, round)) > AGREEMENT_MS
+            early, late = ms < expected_ms - AGREEMENT_MS, ms > expected_ms + AGREEMENT_MS
+            return uneven, early, late, abs(ms - likely_ms)
 
         seen_ms = min(_middle(seen), key=doubts)
         if round == self._steady.round:
@@ -154,7 +162,11 @@ class Calendar:
         # By whole seconds, so that whole times stay whole.
         gap_ms = 0 if abs(seen_ms - expected_ms) <= AGREEMENT_MS else (seen_ms - expected_ms) // 1000 * 1000
         time_ms = expected_ms + gap_ms
-        if known.round < round and not self._far_before(time_ms, known):
+        far = self._far_before(time_ms, known)
+        # A number that skips others may be from a clock that has run ahead, and of a moment just past.
+        if known.round < round and time_ms < known.time_ms and (round == known.round + 1 or far):
+            self.set_back_from = self.saved
+        if known.round < round and not far:
             time_ms = max(time_ms, known.time_ms + self._whole(min(1000, self.round_ms // 2)))
         self._decided = Sighting(round, time_ms)
         return time_ms
@@ -187,8 +199,10 @@ class Calendar:
         return before.time_ms + self._whole(share_ms * (round - before.round))
 
     def even_ms(self, round: int) -> int | None:
-        """The time of a real gateway's round, if the log goes on with no standstill."""
-        return self._after(self.saved, round) if self.saved and self.renumbers else None
+        """A real gateway's round would have this time but for the clocks, if they were set back."""
+        if (before := self.set_back_from) and not (self.renumbers and self.leads_to(self.saved, *before)):
+            self.set_back_from = before = None
+        return self._after(before, round) if before else None
 
     def leads_to(self, record: Sighting | None, round: int, even_ms: int | None) -> bool:
         """Whether the record went on evenly from the log that gave a round its `even_ms`.

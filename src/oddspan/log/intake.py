@@ -11,8 +11,8 @@ while the holder is away is given numbers that are taken. The holder's further d
 readings are late too, so that rounds stay in order. So are the rest if they end about where the log does, as
 it would skip to their numbers for no new time. Late drafts are kept apart, and never deleted. A time that the
 readings give makes no draft late, as their numbers are never given twice. Nor do hosts' readings change with
-the moment, so their earlier drafts are saved too, with the time of the round before. No draft is older than
-rounds that went on evenly from the log that its holder knew: if it seems so, the clocks were set back.
+the moment, so their earlier drafts are saved too, with the time of the round before. A draft from after the
+clocks were set back is not older than rounds that went on evenly from the log that its holder knew.
 
 Notes wait in memory and spread from beat to beat, so they reach the leader by any path; nothing is promised
 of a note until it is saved.

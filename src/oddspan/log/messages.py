@@ -28,7 +28,7 @@ class Draft(Struct, frozen=True, array_like=True):
     """Of two drafts for a round, the one with the greater merit is saved."""
     body: bytes
     even_ms: Milliseconds | None = None
-    """With real gateways: its time, had the log that its station knew gone on with no standstill."""
+    """If the clocks were set back: its time, had the log that its station knew gone on evenly."""
 
 
 class Offer(Struct, frozen=True, array_like=True):

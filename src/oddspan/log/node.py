@@ -200,6 +200,7 @@ class ReplicaNode:
         self._intake.saved(self._last_round(state.saved.rounds))
         for draft in self._held:
             self._add_draft(draft)
+        self._calendar.set_back_from = Sighting.of(self._intake.pending_end - 1, self._intake.pending_even_ms)
         self._strangers: dict[int, str] = {}
         self._forked: set[tuple[int, int]] = set()
         self._mended: list[LogRecord] = []
@@ -714,6 +715,7 @@ class ReplicaNode:
             revision=self._intake.revision,
             absent=bool(election.absent),
             outdated=election.outdated,
+            last=self._calendar.saved,
             holding_back=election.patience.long,
             late=self._late,
             recounts=self._recounts,

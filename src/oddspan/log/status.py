@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+from oddspan.log.calendar import Sighting
 from oddspan.log.election import Duty, Election
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
@@ -43,6 +44,8 @@ class Status(Struct, frozen=True):
     """The last pending round, when that last happened."""
     outdated: bool = False
     """It is on a backup or an empty disk, and has heard no peer."""
+    last: Sighting | None = None
+    """The last saved round, if that has a time."""
 
     @property
     def last_saved(self) -> int | None:

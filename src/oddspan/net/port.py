@@ -21,6 +21,8 @@ Slot = Annotated[int, Meta(ge=0, le=NEVER)]
 """Counted from the start of round 0."""
 Milliseconds = Annotated[int, Meta(ge=-(2**45), le=2**47)]
 """In a message. The limits keep it within the years that a date can have."""
+Saved = tuple[Annotated[int, Meta(ge=0, le=2**40)], Milliseconds]
+"""The last round of a log, and its time."""
 Words = list[tuple[int, Slot, Ask | Finish]]
 """Each with its gateway's row, and the slot in which it was sent."""
 
@@ -49,6 +51,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """The log whose rounds its clock counts. A peer that leaves it empty vouches for that too."""
     revisions: list[Revision] = []
     """The first few of those that a station `wants`. A file that is as in the one before is left empty."""
+    saved: Saved | None = None
+    """As a leader last told it, for a station that is cut off from that."""
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""
@@ -80,6 +84,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """The id of the station's log."""
     afresh: bool = False
     """The peer's clock is ahead of the cluster's. It must forget it, and start as after a reboot."""
+    saved: Saved | None = None
+    """Only for a real gateway."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

@@ -21,7 +21,7 @@ from oddspan.log.revisions import notes_of, seal_of
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster
 from oddspan.net.health import HostHealth
-from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway, Words
+from oddspan.net.port import REPORT_S, GatewayToStation, Saved, StationToGateway, Words
 from oddspan.net.revisions import Dispatch, Loan
 from oddspan.net.transport import stretch
 from oddspan.site.history import History
@@ -56,6 +56,7 @@ class Era(NamedTuple):
     """Whether a clock is further ahead of the last saved round than the time since then explains."""
     outdated: bool = False
     """This station's copy is known to lack an unknown part."""
+    last: Saved | None = None
 
 
 Report = TypeVar("Report", bound=GatewayToStation)
@@ -622,7 +623,7 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
     def _replies(self, words: Words, common: StationToGateway) -> list[tuple[int, StationToGateway]]:
         replies, ahead, self._ahead = super()._replies(words, common), self._ahead, set()
         for peer, reply in replies:
-            reply.afresh = peer in ahead
+            reply.afresh, reply.saved = peer in ahead, self.era.last
         return replies
 
     def _reply(self, decided: bool, now_s: float) -> StationToGateway:

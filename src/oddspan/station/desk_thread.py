@@ -70,6 +70,7 @@ class DeskThread(Worker):
         if report.began and (self.desk.rewinds, *reached) > self._stage:
             self._stage, (age_ms, peers_ms) = (self.desk.rewinds, *reached), report.began
             self._epoch_s = wall_s() - time.monotonic()
+            self._pair.calendar.reported = Sighting(*report.saved) if report.saved else None
             times_ms = [round(1000 * arrived_wall_s) - age_ms, peers_ms]
             if arrived_s - self._resumed_s > FRESH_S:  # Or the report may have waited through the pause.
                 times_ms.append(round(1000 * arrived_s) - age_ms)
@@ -111,9 +112,8 @@ class DeskThread(Worker):
         desk, replica_node = self.desk, self._pair.replica_node
         status = replica_node.status
         if identity := status.identity:
-            desk.era = Era(
-                identity.log, status.rounds, wall_s() - identity.start_s, self._skips, status.outdated
-            )
+            age_s = wall_s() - identity.start_s
+            desk.era = Era(identity.log, status.rounds, age_s, self._skips, status.outdated, status.last)
         if status.recounts > self._recounts:
             self._recounts, self._term = status.recounts, None
             desk.lead(None, 0)

@@ -11,9 +11,11 @@ only c. Of its 30 verdicts, 19 were late, and the rest were dated 20 s early.
 gap still goes first, as a pause makes both of a station's own clocks late. For that reason a report that is read just after a pause is not timed by the
 monotonic clock. The first fix lacked that, and dated a round late by the pause (`test_a_pause_does_not_make_the_first_round_after_a_standstill_late`).
 
-**Open.** A station that restarts during the standstill has two clocks that disagree, and nothing to decide between them. Taking the later would
-date rounds in the future when a clock is fast. A clock that is slow by just the standstill's length, within 2 s, also wins. The verdicts could still be saved if
-each record named the slot clock that numbered it. That needs a new field on the port and in pending rounds, and was not built.
+A station that restarts during the standstill has no such lead. So a leader tells each real gateway its last saved round and that round's time, and the gateway
+repeats them in its reports. The clock that goes on evenly from there counts. That is about 20 bytes in each report and reply, and none on the air.
 
-**Test.** `test_the_monotonic_clock_decides_between_two_that_show_different_gaps`, and `test_one_slow_clock_makes_no_verdict_late_after_a_standstill`, whose
-restart is the known issue.
+A gateway that restarts again forgets this. What is left of the bug then is [the case that no station can tell](missed-rounds-and-clocks-set-back-open.md).
+
+**Test.** `test_the_monotonic_clock_decides_between_two_that_show_different_gaps`, `test_one_slow_clock_makes_no_verdict_late_after_a_standstill`.
+
+**Attempts that failed.** None. Taking the later of two clocks was weighed: it dates rounds in the future when one is fast.
