@@ -6,12 +6,17 @@
 revision 0. Once the others are back, those are saved as `refused`. Station c keeps them as late. A partition does the same with no restart, if the pair
 saves a revision and a round under it, and then loses its own gateway.
 
-**Cause.** The log saves no round under an earlier revision than the last. Hosts and gateways hold revisions in memory, so one that has restarted lends none.
+**Cause.** The log saves no round under an earlier revision than the last. Hosts and gateways held revisions only in memory, so one that had restarted lent none.
 
-**Why it is open.** In the partition, nothing on c's side can know of the revision, so it must judge under the old one or not at all. A verdict
+**Fix and cost, for the restart.** Each host and gateway writes its revisions to its folder before it plays them. It takes them up again only when a station without
+a pair starts it, which then borrows them. That costs one synced file for each revision, a folder for a real gateway, and a field on the port.
+
+A station on a backup does not ask for them. The log may be about to begin again from that backup, and verdicts under a lost revision
+would then be refused, where those under the backup's are saved. So the restart is still open there, and for a peer that has lost its folder.
+
+**Why the rest is open.** In the partition, nothing on c's side can know of the revision, so it must judge under the old one or not at all. A verdict
 holds only outliers, so it cannot be judged again under other zeros or thresholds. Saving it as it is would take the log back a revision, which
 is promised never to happen. So one of three promises must break.
 
-The restart alone could be mended, if hosts and gateways kept their revisions on disk. Real gateways have no folder today. That was not built.
-
-**Test.** `test_it_is_saved_as_nothing_worse`, a known issue, and `test_a_verdict_under_a_revision_that_the_log_has_left_is_kept_apart`.
+**Test.** The restart: `test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back` and `tests/net/test_kept_revisions.py`. The partition:
+`test_it_is_saved_as_nothing_worse`, a known issue, and `test_a_verdict_under_a_revision_that_the_log_has_left_is_kept_apart`.

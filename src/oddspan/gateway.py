@@ -18,6 +18,7 @@ from oddspan.detect.watch import EARLIER
 from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
+from oddspan.net.kept import KeptRevisions
 from oddspan.net.port import GatewayToStation, Saved, StationToGateway
 from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import Handler
@@ -39,6 +40,7 @@ class Port:
             raise UserError(f"{cluster_file} has gateways = {cluster.gateways}, so no gateway in row {row}")
         self.row = row
         self._follower = Follower(load_site(cluster.site, need_readings=False, live=True))
+        self._kept = KeptRevisions(cluster.folder(cluster.peer_names[row]), len(cluster.stations))
         self._plan: list[bytes] = []
         """That of the last Finish, if any."""
         self._adopt(self._follower.history.site)
@@ -188,6 +190,11 @@ class Port:
             self._saved = reply.saved
         if self._follower.take(reply):
             self._told = []
+        if self._zero_s is None and reply.clock is not None and not reply.more:
+            missed = self._kept.missed(self._log, self._follower.history, [reply])
+            self._follower.take(StationToGateway(revisions=missed))
+        if self._kept.outdated(self._log, self._follower.history, [reply]):
+            self._kept.save(self._log, self._follower.history)
         if (revisions := lent(self._follower.history, reply)) or reply.revisions or reply.kept:
             self._report([], revisions)
         if reply.clock is not None and (

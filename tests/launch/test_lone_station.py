@@ -4,6 +4,8 @@ import asyncio
 import shutil
 import time
 
+import pytest
+
 from harness.known import known_issue
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
@@ -19,7 +21,8 @@ from tests.launch.test_edits import grown, rounds_under
 from tests.launch.test_new_log import cluster_file
 
 
-def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_path, processes):
+@pytest.mark.parametrize("restarted", [(), ("host-0", "host-1")])
+def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_path, processes, restarted):
     site = random_site(tmp_path / "site", "disc", 30, gateways=2, rounds=3000)
     edited = grown(site, tmp_path / "edited")
     _, cluster = processes.up(site, tmp_path / "data", "--hosts", 2, "--speed", 60)
@@ -27,8 +30,10 @@ def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_p
     kill(cluster["c"])
     assert oddspan("revise", edited.folder, "--to", cluster["a"]["url"], "--yes").returncode == 0
     rounds_under(processes, cluster["a"]["url"], 1)
-    for name in "ab":
+    for name in *"ab", *restarted:
         kill(cluster[name])
+    for name in restarted:
+        processes.spawn(cluster[name]["argv"])
     lone = processes.spawn(cluster["c"]["argv"])
 
     def pending():

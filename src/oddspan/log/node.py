@@ -529,6 +529,7 @@ class ReplicaNode:
                     late=was.late,
                     recounts=self._recounts,
                     given_up=self._given_up,
+                    lost=state.lost,
                 )
             return False
         self._synced, self._stuck, self._wrote_s = head, None, now_s
@@ -715,6 +716,7 @@ class ReplicaNode:
             revision=self._intake.revision,
             absent=bool(election.absent),
             outdated=election.outdated,
+            lost=replica.state.lost,
             last=self._calendar.saved,
             holding_back=election.patience.long,
             late=self._late,

@@ -44,6 +44,8 @@ class Status(Struct, frozen=True):
     """The last pending round, when that last happened."""
     outdated: bool = False
     """It is on a backup or an empty disk, and has heard no peer."""
+    lost: bool = False
+    """It is on a backup or an empty disk, and has not caught up."""
     last: Sighting | None = None
     """The last saved round, if that has a time."""
 

@@ -86,6 +86,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """The peer's clock is ahead of the cluster's. It must forget it, and start as after a reboot."""
     saved: Saved | None = None
     """Only for a real gateway."""
+    alone: bool = False
+    """It conducts without a pair, and not from a backup. So it may have missed revisions that a peer kept."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

@@ -28,18 +28,22 @@ LENDING_S: Final = 5.0
 """After so long without a batch, a station asks whichever peer is next."""
 
 
+def slim(revisions: Sequence[Revision], number: int) -> Revision:
+    """Without the files that are as in the one before."""
+    files, before = revisions[number].files, revisions[number - 1].files.packed if number else {}
+    packed = {name: b"" if before.get(name) == data else data for name, data in files.packed.items()}
+    return structs.replace(revisions[number], files=SiteFiles(files.folder_name, packed))
+
+
 def _batch(revisions: Sequence[Revision], first: int) -> Iterator[Revision]:
-    """As many as fit in a message, each without the files that are as in the one before."""
+    """As many as fit in a message."""
     size = 0
-    for revision in revisions[first : first + BATCH_REVISIONS]:
-        before = revisions[revision.number - 1].files.packed if revision.number else {}
-        packed = {
-            name: b"" if before.get(name) == data else data for name, data in revision.files.packed.items()
-        }
-        size += sum(map(len, packed.values())) + len(revision.effect)
-        if revision.number > first and size > BATCH_BYTES:
+    for number in range(first, min(first + BATCH_REVISIONS, len(revisions))):
+        revision = slim(revisions, number)
+        size += sum(map(len, revision.files.packed.values())) + len(revision.effect)
+        if number > first and size > BATCH_BYTES:
             return
-        yield structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
+        yield revision
 
 
 def _taken(history: History, revision: Revision) -> History:

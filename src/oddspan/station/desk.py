@@ -57,6 +57,8 @@ class Era(NamedTuple):
     outdated: bool = False
     """This station's copy is known to lack an unknown part."""
     last: Saved | None = None
+    lost: bool = False
+    """This station's copy is from a backup, with which the log may be about to begin again."""
 
 
 Report = TypeVar("Report", bound=GatewayToStation)
@@ -513,7 +515,8 @@ class ClockDesk(Desk[Report, Reply]):
         """What every peer is told, apart from its words."""
 
     def _port_reply(self, now_s: float) -> StationToGateway:
-        return StationToGateway(self._term, clock=self._latest if self._running else self._start_slot(now_s))
+        clock = self._latest if self._running else self._start_slot(now_s)
+        return StationToGateway(self._term, clock=clock, alone=self._stands_in and not self.era.lost)
 
     def _start_slot(self, now_s: float) -> int | None:
         """With no peer running, time goes on from the first round that nobody is known to have begun."""

@@ -113,7 +113,9 @@ class DeskThread(Worker):
         status = replica_node.status
         if identity := status.identity:
             age_s = wall_s() - identity.start_s
-            desk.era = Era(identity.log, status.rounds, age_s, self._skips, status.outdated, status.last)
+            desk.era = Era(
+                identity.log, status.rounds, age_s, self._skips, status.outdated, status.last, status.lost
+            )
         if status.recounts > self._recounts:
             self._recounts, self._term = status.recounts, None
             desk.lead(None, 0)

@@ -10,8 +10,9 @@ remember another report of the same round. So a host says nothing to a neighbour
 that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
 
 It plays the site's revisions as the stations tell them. Its folder gives readings and events, and a first
-guess at revision 0. A revision may need the readings copied to a scratch file again. Without room for that,
-the host plays the revision that it has, and keeps trying.
+guess at revision 0. It keeps the later ones, in case the station that next starts it has missed them. A
+revision may need the readings copied to a scratch file again. Without room for that, the host plays the
+revision that it has, and keeps trying.
 """
 
 import asyncio
@@ -32,7 +33,8 @@ from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
-from oddspan.net.port import NEVER, REPORT_S, stage
+from oddspan.net.kept import KeptRevisions
+from oddspan.net.port import NEVER, REPORT_S, StationToGateway, stage
 from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
@@ -80,6 +82,7 @@ class PacedHost(Host):
         super().__init__(cluster, site, index)
         self._log, self._new_log = log, ""
         self._folder, self._follower = folder, Follower(site)
+        self._kept = KeptRevisions(folder, len(self._stations))
         self._history = self._follower.history
         """The revisions that it has prepared for."""
         self._notices: list[tuple[str, StationToHost]] = []
@@ -185,6 +188,8 @@ class PacedHost(Host):
         if starting and self._awaits_revisions():
             return False
         self._informed = bool(self._replies) and not self._awaits_revisions()
+        if self._informed and self._kept.outdated(self._log, self._follower.history, self._told):
+            await asyncio.to_thread(self._kept.save, self._log, self._follower.history)
         self._stale |= self._informed and self._marks.foreign(self._follower.history.digests)
         if (replaced or self._stale) and self._running:
             self._lived, self._running = max(self._lived, self._medium.now + 1), False
@@ -201,6 +206,10 @@ class PacedHost(Host):
                 self._no_scratch.end()
                 return not self._running
         return False
+
+    @property
+    def _told(self) -> list[StationToGateway]:
+        return [*self._replies.values()]
 
     def _awaits_revisions(self) -> bool:
         return bool(self._notices) or any(reply.more for reply in self._replies.values())
@@ -299,7 +308,10 @@ class PacedHost(Host):
                 and not self._awaits_revisions()
                 and (clocks := [reply.clock for reply in self._replies.values() if reply.clock is not None])
             ):
-                return max(*clocks, self._saved_slot)
+                if not (missed := self._kept.missed(self._log, self._history, self._told)):
+                    return max(*clocks, self._saved_slot)
+                await asyncio.to_thread(self._follower.take, StationToGateway(revisions=missed))
+                continue
             met = self._met >= self._border.neighbours.keys()
             if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
                 self._report_due_s = now_s + REPORT_S * stretch(self._cluster)

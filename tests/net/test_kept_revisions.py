@@ -1,0 +1,94 @@
+"""A gateway that restarts beside a station which has missed a revision."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from harness.sites import random_site
+from oddspan.gateway import Port
+from oddspan.net.port import Notice, StationToGateway
+from oddspan.site.history import History
+from oddspan.site.load import load_site
+from oddspan.station.desk import Era
+from tests.station.test_clocks import report
+from tests.station.test_reach import revised, wired
+
+ALONE = StationToGateway(2, clock=0, log="log", alone=True)
+LEADER = StationToGateway(3, clock=0, log="log")
+
+
+@pytest.fixture
+def history(tmp_path):
+    folder = random_site(tmp_path / "site", "star", 8, gateways=2).folder
+    stations = ", ".join(f'{{name = "{name}", address = "127.0.0.1:{ord(name)}"}}' for name in "abc")
+    (tmp_path / "cluster.toml").write_text(f'site = "site"\ngateways = 2\nstations = [{stations}]')
+    first = revised(History.begin(load_site(folder, live=True)), tmp_path / "one", {"k = 3": "k = 2"})
+    return revised(first, tmp_path / "two", {"k = 3": "k = 1"})
+
+
+def started(tmp_path, *replies):
+    """The revision that a new gateway reports once it has had these."""
+    port, reports = Port(tmp_path / "cluster.toml"), []
+    port._uplink = SimpleNamespace(send=reports.append)
+    for reply in replies:
+        port._receive("a", reply)
+    port._report([])
+    return reports[-1].revision, reports[-1].digest
+
+
+def telling(history, term=3, **more):
+    notices = [Notice(each, 0) for each in history.revisions[1:]]
+    return StationToGateway(term, clock=0, revisions=notices, log="log", **more)
+
+
+@pytest.mark.parametrize("known", [1, 2])
+def test_it_starts_with_the_revisions_that_a_lone_station_lacks(tmp_path, history, known):
+    started(tmp_path, telling(history))
+    for _ in range(2):
+        assert started(tmp_path, telling(history.first(known), 2, alone=True)) == (2, history.digests[2])
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [LEADER, StationToGateway(2, clock=0, log="log"), StationToGateway(2, clock=0, log="new", alone=True)],
+)
+def test_but_not_for_a_leader_a_backup_or_another_log(tmp_path, history, reply):
+    started(tmp_path, telling(history))
+    assert started(tmp_path, reply)[0] == 0
+
+
+@pytest.mark.parametrize("running", [False, True])
+def test_nor_once_a_leader_has_shown_that_a_restore_lost_them(tmp_path, history, running):
+    if running:
+        started(tmp_path, telling(history), StationToGateway(3, kept=2, log="log"))
+    else:
+        started(tmp_path, telling(history))
+        started(tmp_path, telling(history.first(2)))
+    assert started(tmp_path, ALONE) == (1, history.digests[1])
+
+
+def test_nor_on_top_of_other_revisions(tmp_path, history):
+    started(tmp_path, telling(history))
+    other = revised(history.first(1), tmp_path / "other", {"k = 3": "k = 4"})
+    assert started(tmp_path, telling(other, 2, alone=True)) == (1, other.digests[1])
+
+
+def test_a_damaged_file_stops_no_gateway(tmp_path, history, caplog):
+    started(tmp_path, telling(history))
+    (file,) = (tmp_path / "data").glob("*/revisions")
+    file.write_bytes(file.read_bytes()[:-1])
+    assert started(tmp_path, ALONE)[0] == 0
+    assert f"{file} is damaged" in caplog.text
+
+
+def test_nor_does_a_folder_that_cannot_be_made(tmp_path, history, caplog):
+    (tmp_path / "data").touch()
+    assert started(tmp_path, telling(history))[0] == 2
+    assert "cannot write" in caplog.text
+
+
+@pytest.mark.parametrize(("term", "lost", "alone"), [(2, False, True), (2, True, False), (3, False, False)])
+def test_a_station_asks_for_them_only_without_a_pair_and_on_its_own_disk(history, term, lost, alone):
+    desk = wired(history.first(1), term)
+    desk.era = Era(lost=lost)
+    assert report(desk, 0, 0, 0, running=False)[0].alone == alone
