@@ -91,6 +91,39 @@ async def hung_up_after(data, address, **tls):
     return received
 
 
+def test_a_peer_that_is_always_refused_dials_ever_slower_and_is_logged_once(cluster, caplog):
+    async def scenario(start):
+        station, times_s = await start(cluster, "a"), []
+        host = await start(cluster, "host-0", dial="a")
+        for count in range(1, 11):
+            await until(lambda count=count: station.events.count(("host-0", "up")) == count)
+            times_s.append(asyncio.get_running_loop().time())
+            station.endpoint.refuse("host-0", "is wrong")
+        assert times_s[-1] - times_s[-2] >= transport.REDIAL_S[1] / 2 - 0.02
+        assert caplog.text.count("host-0 is wrong") == 1
+        assert station.endpoint.troubles() == ["host-0 is wrong"]
+        await until(lambda: not station.endpoint.troubles())
+        assert host.endpoint.is_up("a")
+
+    play(scenario)
+
+
+def test_two_programs_under_one_name_are_a_trouble_until_one_ends(cluster):
+    async def scenario(start):
+        station = await start(cluster, "a")
+        one, _ = [await start(cluster, "host-0", dial="a") for _ in range(2)]
+        assert "host-0 connects twice" in await first(station.endpoint.troubles)
+        await one.endpoint.close()
+        await until(lambda: not station.endpoint.troubles())
+        assert station.endpoint.is_up("host-0")
+
+    async def first(troubles):
+        await until(troubles)
+        return troubles()[0]
+
+    play(scenario)
+
+
 def test_messages_arrive_whole_and_in_order_even_if_the_dialler_starts_first(cluster):
     bodies = [random.Random(size).randbytes(size) for size in (0, 1, 70_000, 3_000_000, *range(200))]
 

@@ -4,6 +4,7 @@ import pytest
 
 from harness.processes import kill, until
 from harness.sites import random_site
+from oddspan.launch.ports import Ports
 from oddspan.log.status import Status
 from oddspan.station.backend import StationBackend
 
@@ -18,6 +19,19 @@ def test_the_status_says_when_time_stands_still_for_want_of_a_host(tmp_path, pro
     assert 'oddspan_stalled{part="rounds"} 1' in processes.http.get(f"{url}/metrics").text
     processes.spawn(cluster["host-0"]["argv"])
     until(lambda: processes.status(url).get("reason", "no answer") is None)
+
+
+def test_the_status_warns_of_two_programs_that_run_as_one_host(tmp_path, processes):
+    site = random_site(tmp_path / "site", sensors=20, rounds=900)
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    url, other = cluster["a"]["url"], processes.enter_context(Ports()).prefer("127.0.0.1")
+    processes.rounds(url, at_least=2)
+    twin = processes.spawn(
+        [*cluster["host-0"]["argv"], "--data", str(tmp_path / "twin"), "--listen", str(other)]
+    )
+    until(lambda: "host-0 connects twice" in (processes.status(url).get("warning") or ""))
+    twin.kill()
+    until(lambda: processes.status(url).get("warning", "no answer") is None)
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ from oddspan.station.replica_thread import ReplicaThread
 
 HUNG_S: Final = 15.0
 """A thread whose step takes longer has stalled. The others have long given such a station up."""
+MOST_TROUBLES: Final = 3
 _LATE: Final = (
     "its records of {:,} rounds came too late to be saved: `oddspan verify` on its folder lists them"
 )
@@ -58,7 +59,11 @@ def lift_deliveries(pair: ReplicaThread) -> None:
 
 
 class StationBackend:
-    def __init__(self, pair: ReplicaThread, desk: DeskThread) -> None:
+    def __init__(
+        self, pair: ReplicaThread, desk: DeskThread, troubles: Callable[[], list[str]] = list
+    ) -> None:
+        """`troubles` is the endpoint's."""
+        self._troubles = troubles
         self._pair = pair
         self._replica_node = pair.replica_node
         self._desk = desk
@@ -84,6 +89,8 @@ class StationBackend:
             "rounds": standstill,
         }
         late = _LATE.format(status.late) if status.late else None
+        if len(troubles := self._troubles()) > MOST_TROUBLES:
+            troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
         return Status(
             name=status.name,
             leader=status.leader,
@@ -97,7 +104,7 @@ class StationBackend:
             notes=status.notes,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
-            warning="; ".join(filter(None, (self._pair.revisions.warning, late))) or None,
+            warning="; ".join(filter(None, (self._pair.revisions.warning, late, *troubles))) or None,
             stalls={part: cause for part, cause in stalls.items() if cause},
         )
 

@@ -74,7 +74,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
         handlers[cluster.peer_role] = desk.handler
-        parts += [desk.run, lambda _: serve(StationBackend(pair, desk), options)]
+        parts += [desk.run, lambda endpoint: serve(StationBackend(pair, desk, endpoint.troubles), options)]
         if cluster.webhook:
             lift_deliveries(pair)
 
