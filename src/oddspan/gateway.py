@@ -19,7 +19,7 @@ from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
 from oddspan.net.kept import KeptRevisions
-from oddspan.net.port import GatewayToStation, Saved, StationToGateway
+from oddspan.net.port import GatewayToStation, Saved, StationToGateway, to_repeat
 from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import Handler
 from oddspan.net.uplink import Uplink
@@ -134,13 +134,14 @@ class Port:
         )
 
     def tell(self, answer: Answer) -> None:
-        """Send it to every station, and to any that connects before the next."""
+        """Send it to every station, and to any that connects soon."""
         if self._void:
             return
         digest = self._digest if answer.revision == self.site.revision else b""
         own = structs.replace(answer, gateway=self._gateway, digest=answer.digest or digest)
-        self._told = [] if self._gateway is None else [own]
-        self._report(self._told)
+        new = [] if self._gateway is None else [own]
+        self._told = to_repeat(self._told, new, self.slot, self.site.round_slots) if new else []
+        self._report(new)
 
     async def hear(self, round: int) -> Ask | Finish | None:
         """The next word on this round from the station with the highest term. None once the round is over."""

@@ -86,3 +86,13 @@ def test_a_host_that_lacks_a_revision_gets_no_clock_until_its_file_has_been_chec
     host._history = host._follower.history
     with nullcontext() if day == 1 else pytest.raises(DecodeError, match="2027-03-02"):
         assert ask().clock == 5
+
+
+@pytest.mark.parametrize(("term", "clock"), [(None, None), (1, 5)])
+def test_a_station_that_lacks_a_host_s_revision_starts_it_only_if_it_conducts(tmp_path, term, clock):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10, data=str(tmp_path))
+    desk = gateway_desk(cluster, download(tmp_path / "a/site", 1, 5))
+    desk.lead(term, 0)
+    desk.receive(0, HostToStation(5), 0)
+    desk.receive(1, HostToStation(0, running=False, revision=1, digest=b"later", dated="otherwise"), 0)
+    assert dict(desk.drain(0)[0])[1].clock == clock

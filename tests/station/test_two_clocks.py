@@ -157,6 +157,22 @@ def test_a_station_that_missed_rounds_keeps_its_verdicts_though_all_clocks_were_
         assert judged and all(each in saved for each in judged)
 
 
+@pytest.mark.parametrize("gateways", [1, 2])
+@pytest.mark.parametrize(("cut", "seconds"), [("a", 2.9), ("abc", 7)])
+def test_a_short_cut_between_stations_and_gateways_costs_no_round(tmp_path, gateways, cut, seconds):
+    with wired(tmp_path, gateways, 1) as cluster:
+        cluster.run(8)
+        assert cluster.stations.leader() == "a"
+        for _ in range(3):
+            cluster.reach = dict.fromkeys(cluster.reach, EVERY - set(cut))
+            cluster.run(seconds)
+            cluster.reach = dict.fromkeys(cluster.reach, EVERY)
+            cluster.run(1.3)
+        log, start_s = healed(cluster), cluster.stations.identity.start_s
+        assert {each.status for each in log} == {"complete"}
+        assert all(abs(each.time_ms / 1000 - start_s - cluster.moments(each)[0]) <= 2 for each in log)
+
+
 def test_a_pause_does_not_make_the_first_round_after_a_standstill_late(tmp_path):
     with wired(tmp_path, 1, 10) as cluster:
         cluster.run(20)

@@ -139,11 +139,18 @@ class Calendar:
         seen = self._seen(round)
         return bool(seen) and all(later - ms > AGREEMENT_MS for ms, later in pairwise(seen))
 
-    def date(self, round: int, start_ms: int, revision: int = LATEST) -> int | None:
-        """The time of a round that was just decided, or None if nobody saw it begin."""
+    def date(self, round: int, start_ms: int, revision: int = LATEST, heard: bool = False) -> int | None:
+        """The time of a round that was just decided, or None if nobody saw it begin.
+
+        One that was `heard` all the same was on the clock of the next that was seen. That dates it, unless
+        the rounds before it have no times either.
+        """
         if (own_ms := self._readings_ms(round, revision)) is not None:
             return own_ms
-        if not (seen := self._seen(round)):
+        heard &= self.saved is not None or self._decided.round >= 0
+        later = (number for number in self._sightings if heard and 0 <= number - round <= KEPT_ROUNDS)
+        source = min(later, default=round)
+        if not (seen := [self._after(Sighting(source, ms), round) for ms in self._seen(source)]):
             return None
         known = max(self.saved or Sighting(0, start_ms), self._decided)
         expected_ms = self._after(known, round)

@@ -342,7 +342,8 @@ class ReplicaNode:
                 self._dating_s = min(self._dating_s, now_s)
                 if now_s - self._dating_s < SILENCE_S:
                     return
-            time_ms = self._calendar.date(decision.round, self._start_ms, decision.revision)
+            heard = decision.status != "refused" or decision.withheld is not None
+            time_ms = self._calendar.date(decision.round, self._start_ms, decision.revision, heard)
             even_ms = self._calendar.even_ms(decision.round)
             self._add_draft(draft_of(structs.replace(decision, time_ms=time_ms), even_ms))
             self._decisions.popleft()

@@ -15,6 +15,8 @@ from oddspan.site.history import Revision
 
 REPORT_S: Final = 1.0
 """A peer reports at least this often, times `transport.stretch`, and each station replies."""
+REPEATED_SLOTS: Final = 1000
+"""A station that connects gets the Answers of these 10 s again. After a longer cut another has taken over."""
 NEVER: Final = 1 << 62
 
 Slot = Annotated[int, Meta(ge=0, le=NEVER)]
@@ -30,6 +32,12 @@ Words = list[tuple[int, Slot, Ask | Finish]]
 def stage(slot: Slot, round_slots: int) -> tuple[int, bool]:
     """The round, and whether its readings are taken. Until then a standstill can still put them off."""
     return slot // round_slots, slot % round_slots > 0
+
+
+def to_repeat(held: list[Answer], new: list[Answer], slot: Slot, round_slots: int) -> list[Answer]:
+    """Each gateway's last Answer in each recent round, once the `new` ones are told."""
+    recent = (each for each in held if (each.round + 1) * round_slots > slot - REPEATED_SLOTS)
+    return [*{(each.round, each.gateway): each for each in (*recent, *new)}.values()] if new else held
 
 
 class GatewayToStation(Struct, tag="report", omit_defaults=True):

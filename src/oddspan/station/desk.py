@@ -21,7 +21,7 @@ from oddspan.log.revisions import notes_of, seal_of
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster
 from oddspan.net.health import HostHealth
-from oddspan.net.port import REPORT_S, GatewayToStation, Saved, StationToGateway, Words
+from oddspan.net.port import REPEATED_SLOTS, REPORT_S, GatewayToStation, Saved, StationToGateway, Words
 from oddspan.net.revisions import Dispatch, Loan
 from oddspan.net.transport import stretch
 from oddspan.site.history import History
@@ -201,8 +201,10 @@ class _Gathering:
     """The peers with gateways that have not reported yet."""
     until_s: float
     round: int = 0
-    """The last to connect was in this round. Only some gateways still hold Answers for earlier ones."""
+    """The last to connect was in this round. Only some gateways may hold Answers for earlier ones."""
     answers: list[Answer] = field(default_factory=list)
+    left: int | None = None
+    """The slot in which it lost its last peer, while each that is back repeats all Answers since."""
 
 
 class ClockDesk(Desk[Report, Reply]):
@@ -428,7 +430,8 @@ class ClockDesk(Desk[Report, Reply]):
             self._announce_afresh()
         told = self._of_the_moment(report, now_s)
         if not self._running and self._start is None:
-            self._gathering = _Gathering(set(self._peer_of), now_s + self._gather_s)
+            left = self._clock if self._ticked else None
+            self._gathering = _Gathering(set(self._peer_of), now_s + self._gather_s, left=left)
         self._ready.pop(peer, None)
         self._start, self._ran_s = None, now_s
         self._running[peer] = report
@@ -438,6 +441,8 @@ class ClockDesk(Desk[Report, Reply]):
             if peer in gathering.absent:
                 gathering.absent.remove(peer)
                 gathering.round = max(gathering.round, report.slot // self._round_slots)
+                if not 0 <= report.slot - (gathering.left or 0) <= REPEATED_SLOTS:
+                    gathering.left = None
         else:
             self._hear(told)
         gateways = self._used.intersection(self._gateways_of[peer])
@@ -467,7 +472,9 @@ class ClockDesk(Desk[Report, Reply]):
             if gathering.absent - self._ready.keys() and now_s < gathering.until_s:
                 return False
             self._gathering = None
-            self._hear([answer for answer in gathering.answers if answer.round >= gathering.round])
+            # A station that is away may have judged those rounds with the peers that are missing here.
+            whole = gathering.left is not None and not (gathering.absent and self._unsure)
+            self._hear([answer for answer in gathering.answers if whole or answer.round >= gathering.round])
         return True
 
     def _timely(self, peer: int) -> bool:

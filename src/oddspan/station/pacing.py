@@ -89,11 +89,14 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         """How each connected host's readings run, and under which revisions."""
         self._unchecked: set[int] = set()
         """The hosts that wait to start, but have yet to report under this log's revisions."""
+        self._ahead: set[int] = set()
+        """The hosts that wait to start under later ones, which only a conductor can borrow."""
 
     def peer_down(self, peer: int) -> None:
         super().peer_down(peer)
         self._dated.pop(peer, None)
         self._unchecked.discard(peer)
+        self._ahead.discard(peer)
 
     def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
         """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
@@ -117,6 +120,8 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
     def _receive(self, peer: int, report: HostToStation, now_s: float) -> None:
         super()._receive(peer, report, now_s)
         (self._unchecked.discard if report.running or peer in self._ready else self._unchecked.add)(peer)
+        ahead = not report.running and report.revision > self._history.site.revision
+        (self._ahead.add if ahead else self._ahead.discard)(peer)
         if report.running and (report.pace > self._pace_at(now_s) or now_s - self._pace[1] > 2 * REPORT_S):
             self._pace = (report.pace, now_s)
 
@@ -159,7 +164,7 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         """A host that is dropped for its file once it runs would still feed its neighbours."""
         replies = super()._replies(words, common)
         for peer, reply in replies:
-            if peer in self._unchecked:
+            if peer in self._unchecked or (peer in self._ahead and self._term is None):
                 reply.clock = None
         return replies
 

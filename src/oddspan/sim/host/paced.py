@@ -34,7 +34,7 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
 from oddspan.net.kept import KeptRevisions
-from oddspan.net.port import NEVER, REPORT_S, StationToGateway, stage
+from oddspan.net.port import NEVER, REPORT_S, StationToGateway, stage, to_repeat
 from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
@@ -102,7 +102,7 @@ class PacedHost(Host):
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
         self._replies: dict[str, StationToHost] = {}
         self._unheeded: dict[str, dict[int, tuple[int, Ask | Finish]]] = {}
-        self._answers: dict[int, Answer] = {}
+        self._answers: list[Answer] = []
         self._report_due_s = self._saved_s = -math.inf
         self._stage, self._began_s = (-1, False), 0.0
         self._saving: asyncio.Future[None] | None = None
@@ -357,7 +357,7 @@ class PacedHost(Host):
             digests = self._history.digests
             told = [] if self._marks.foreign(digests) else report.told
             report.told = [structs.replace(answer, digest=digests[answer.revision]) for answer in told]
-            self._answers.update((told.gateway, told) for told in report.told)
+            self._answers = to_repeat(self._answers, report.told, medium.now, self._world.round_slots)
             self._report_due_s = now_s + next_turn_s(self._cluster, self._index, now_s - self._started_s)
             self._report(report)
         if closed:
@@ -438,7 +438,7 @@ class PacedHost(Host):
 
     def _repeat(self, station: str, revisions: list[Revision]) -> None:
         """Tell one station where it stands."""
-        told, waiting = [*self._answers.values()], self._reported.waiting
+        told, waiting = [*self._answers], self._reported.waiting
         report = HostToStation(self._medium.now, told=told, revisions=revisions, waiting=waiting)
         self._endpoint.send(station, self._stamped(self._dress(report)))
 
