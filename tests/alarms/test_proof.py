@@ -10,7 +10,8 @@ from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, U
 from harness.known import known_issue
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide, decide_exactly, served
-from harness.web.helpers import answered, http, small_site
+from harness.web.helpers import answered, http, small_site, without
+from oddspan.alarms.judged import is_among
 from oddspan.alarms.outliers import STARVED_ROUNDS
 from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.alarms.rules import Tracker
@@ -1083,3 +1084,85 @@ def test_a_jam_leaves_one_home_though_no_neighbour_was_saved(tmp_path):
     if played.rises[0] != (42, SLACK):
         pytest.fail("it raised no alarm")
     assert played.active == {}
+
+
+def new_zeros(zero, sensors):
+    return {"sensors": with_cells("zero", **{f"S{each}": str(zero) for each in sensors})}
+
+
+@pytest.mark.parametrize("warmth", [0, 900])
+def test_a_sound_gauge_that_goes_unsaved_across_a_large_revision_keeps_its_one_home(tmp_path, warmth):
+    rows = bridge(185) + np.interp(range(185), (20, 130), (0, warmth))[:, None]
+    rows[10:140, SLACK] = np.nan
+    rows[150:160, SLACK] += 1000
+    played = Played(tmp_path, rows, named=[SLACK], edits={100: new_zeros(-150, range(20, 26))})
+    assert (played.rises, played.active) == ([(152, SLACK)], {})
+
+
+def test_its_anchor_does_not_follow_crowds_that_the_revision_has_moved(tmp_path):
+    rows, others = bridge(185), {*range(HANGERS + DECK)} - {SLACK}
+    rows[10:140, SLACK], rows[140:, SLACK], rows[150:160, SLACK] = np.nan, 1550, 500
+    played = Played(tmp_path, rows, named=[SLACK], edits={100: new_zeros(4500, others)})
+    assert played.active == {SLACK: "torn"}
+
+
+@pytest.mark.parametrize(("zero", "mended"), [(4500, False), (150, False), (150, True)])
+def test_new_zeros_of_others_while_it_is_retired_do_not_move_its_home(tmp_path, zero, mended):
+    rows, others = hidden_in_the_deck(70), {f"S{each}": str(zero) for each in range(50) if each != SLACK}
+    rows[40:, SLACK] = 6056 if mended else 1550
+    played = retired_and_put_back(tmp_path, rows, **others)
+    assert [*played.active] == [SLACK][mended:]
+
+
+def test_a_mended_gauge_is_put_back_without_an_alarm_after_a_few_new_zeros_and_a_warm_spell(tmp_path):
+    rows = hidden_in_the_deck(70)
+    rows[40:, SLACK] = 6056
+    rows += np.interp(range(70), (16, 28), (0, 900))[:, None]
+    played = retired_and_put_back(tmp_path, rows, **{f"S{each}": "-150" for each in range(20, 26)})
+    assert played.active == {}
+
+
+@pytest.mark.parametrize(("lower", "mended"), [(0, False), (0, True), (4500, False)])
+def test_a_sensor_that_is_put_back_in_another_channel_is_not_placed_by_the_old_ones_crowds(
+    tmp_path, lower, mended
+):
+    rows = np.column_stack([hidden_in_the_deck(70), bridge(70) - lower])
+    rows[30:40, SLACK], rows[40:, SLACK] = np.nan, 6056 if mended else 1550
+    channels = {name: {"k": 5, "threshold": 200} for name in ("north", "south")}
+    links, channel_of = [(s, 100) for s in range(100)], np.arange(100) // 50
+    log = Log(write_site(tmp_path, rows[:1], links, channels=channels, channel_of=channel_of))
+    tracker, files = Tracker(), log.history.revisions[-1].files
+    for number, row in enumerate(rows):
+        if number == 30:
+            log.edit(**without(f"S{SLACK}"))
+        elif number == 40:
+            log.revise(files)
+            log.edit(sensors=with_cells("channel", S8="south"))
+        site = log.site
+        decision = as_watched(site, decide_exactly(site, number, row), row, range(100))
+        tracker.take(structs.replace(decision, revision=site.revision), site)
+    assert [*tracker.outliers.courses] == [SLACK][mended:]
+
+
+def test_an_added_sensor_is_no_newcomer_to_another_channel_once_it_has_been_heard(tmp_path):
+    channels, tracker = {name: {"k": 5, "threshold": 200} for name in ("north", "south")}, Tracker()
+    before, after = (
+        write_site(
+            tmp_path / str(n) / "site",
+            np.zeros((1, n)),
+            [(s, n) for s in range(n)],
+            channels=channels,
+            channel_of=np.arange(n) % 2,
+        )
+        for n in (40, 41)
+    )
+    log = Log(before)
+    for number in range(3):
+        if number == 1:
+            log.revise(after.files)
+        site, row = log.site, np.zeros(log.site.sensors)
+        row[40 : 40 + 3 - number] = np.nan
+        decision = as_watched(site, decide_exactly(site, number, row), row, ())
+        tracker.take(structs.replace(decision, revision=site.revision), site)
+        unheard = [is_among(41, each.unheard) for each in tracker.outliers.origins.censuses.values()]
+        assert unheard == [number == 1] * 2

@@ -81,9 +81,15 @@ class Anchor(Struct, array_like=True):
             return self.torn
         return self.torn or not self._was_a_load(place, now, k, threshold)
 
-    def scale(self, scale: float, same_crowds: bool) -> None:
+    def scale(self, scale: float) -> None:
         self.value, self.off = self.value * scale, self.off * scale
-        self.outline = self.outline.scaled(scale) if self.outline and same_crowds else None
+        self.outline = self.outline and self.outline.scaled(scale)
+
+    def cross(self, before: Outline | None, after: Outline, threshold: int) -> None:
+        """A revision may have moved the crowds. It goes on by them only if all are seen to have stayed."""
+        seen = before and self.outline and len(self.outline.crowds) <= len(before.crowds) == len(after.crowds)
+        if not (before and seen and before.is_in_place(after, threshold)):
+            self.outline = None
 
     def _was_a_load(self, place: float, now: Outline, k: int, threshold: int) -> bool:
         """Whether it did not last, and no crowd lies at its `place` now, though none has gone missing."""

@@ -65,6 +65,8 @@ class Origins(Struct, omit_defaults=True):
     presumed: dict[str, Ranges] = field(default_factory=dict)
     """By channel, the dead without which it was found plain. That holds until one of them returns."""
     censuses: dict[str, Census] = field(default_factory=dict)
+    unsettled: dict[str, Outline | None] = field(default_factory=dict)
+    """By channel, its last crowds before a revision that may have moved them, until a round shows any."""
 
     def look(self, round: Judged, suspect: Collection[int], alarmed: Set[int], proved: Set[int]) -> Views:
         """Takes in the round's crowds. Earlier rounds have shown that the `proved` are outliers."""
@@ -79,6 +81,12 @@ class Origins(Struct, omit_defaults=True):
             grown = cache(lambda: census is not None and census.has_new_crowd(round, channel, proved))
             return View(Outline.of(round, channel, crowds), self._lone_crowd(round, channel, crowds), grown)
 
+        for index, channel in enumerate(round.site.channels):
+            if channel.name in self.unsettled and (now := view(index).outline).crowds:
+                before = self.unsettled.pop(channel.name)
+                for sensor, anchor in self.anchors.items():
+                    if round.channel(sensor) == index:
+                        anchor.cross(before, now, round.threshold(sensor))
         return view
 
     def remember(self, round: Judged, suspect: Container[int], views: Views) -> None:
@@ -344,7 +352,13 @@ class Origins(Struct, omit_defaults=True):
         )
         self.anchors = {sensor: each for sensor, each in self.anchors.items() if sensor not in terms.moved}
         for sensor, anchor in self.anchors.items():
-            anchor.scale(terms.scale(sensor), terms.keeps_crowds(sensor))
+            anchor.scale(terms.scale(sensor))
+        last = {name: drawn[-1][1] for name, drawn in self.outlines.items()} | self.unsettled
+        self.unsettled = {
+            each.after.name: (before := last.get(each.before.name)) and before.scaled(each.scale)
+            for each in terms.successions
+            if each.after.name not in terms.kept_crowds or each.before.name in self.unsettled
+        }
         # If most sensors are displaced, it is the others that have changed places.
         self.censuses = {
             each.after.name: census.revised(each.scale, each.displaced, terms.added)

@@ -1,20 +1,19 @@
 """What is remembered of each outlier alarm besides its timer, and what a round does to that."""
 
 from collections.abc import Collection, Container, Iterator
-from typing import Final, NamedTuple, Self, get_args
+from typing import Final, NamedTuple, get_args
 
 from msgspec import Struct, field
 
-from oddspan.alarms.anchors import Anchor
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among
 from oddspan.alarms.origins import Origins, View, Views
-from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms, scale_between
+from oddspan.alarms.retired import Retired, terms_of
+from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, ranges
 from oddspan.log.values import Value
-from oddspan.site.model import Channel, Site
 
 STARVED_ROUNDS: Final = 60
 """An alarm that has awaited its value for so many rounds says so. The watch list has then had two turns."""
@@ -38,28 +37,6 @@ class Remarks(NamedTuple):
     hiding: Hiding | None = None
     """Set once it has been hidden for as long as it takes to clear."""
     hiders: tuple[int, ...] = ()
-
-
-class Retired(Struct):
-    """A sensor that a revision has taken out while it was in alarm, and the terms that it had then."""
-
-    zero: float
-    channel: Channel
-    home: Home
-    anchor: Anchor | None
-    back: int = 0
-    """How many of its values running have been at home since it was put back."""
-
-    @classmethod
-    def of(cls, sensor: int, site: Site, home: Home, origins: Origins) -> Self:
-        return cls(*_terms_of(sensor, site), home, origins.anchors.get(sensor))
-
-    def convert(self, channel: Channel) -> None:
-        """To that channel's steps."""
-        scale, self.channel = scale_between(self.channel, channel), channel
-        self.home.scale(scale)
-        if self.anchor:
-            self.anchor.scale(scale, True)
 
 
 class Episodic(Struct, omit_defaults=True, tag_field="v"):
@@ -228,6 +205,8 @@ class Outliers(Episodic, tag=4):
             if not terms.keeps(sensor) and (home := self.homes.get(sensor)):
                 self.retired[sensor] = Retired.of(sensor, terms.sites[0], home, self.origins)
         self.origins.revise(terms)
+        for each in self.retired.values():
+            each.carry_over(terms, self.origins)
         for sensor, home in list(self.homes.items()):
             if sensor in self.courses and terms.keeps(sensor):
                 self.courses[sensor] = terms.carry(self.courses[sensor], sensor)
@@ -295,14 +274,18 @@ class Outliers(Episodic, tag=4):
 
     def _restore(self, round: Judged, view: Views) -> Iterator[tuple[Value, Retired]]:
         """The retired sensors that are heard again with the zero that they had, in the round's steps."""
+        channels = {each.name: index for index, each in enumerate(round.site.channels)}
+        for was in self.retired.values():
+            if was.unsettled and was.channel.name in channels:
+                was.settle(view(channels[was.channel.name]).outline)
         for sensor in [each for each in self.retired if each in round.values and round.has_verdict]:
-            was, (zero, channel) = self.retired[sensor], _terms_of(sensor, round.site)
+            was, (zero, channel) = self.retired[sensor], terms_of(sensor, round.site)
             if was.zero != zero or sensor in self.courses:
                 del self.retired[sensor]
                 continue
-            was.convert(channel)
+            was.put_back(channel, now := view(round.channel(sensor)).outline)
             if sensor not in self.homes:
-                self.origins.put_back(sensor, was.anchor, round, view(round.channel(sensor)).outline)
+                self.origins.put_back(sensor, was.anchor, round, now)
             yield round.values[sensor], was
 
     def _spare(self, sensor: int, round: Judged) -> None:
@@ -476,7 +459,3 @@ class Outliers(Episodic, tag=4):
         )
         self.courses[sensor] = course._replace(revised=pending)
         return raised
-
-
-def _terms_of(sensor: int, site: Site) -> tuple[float, Channel]:
-    return site.zeros([sensor]).item(), site.channels[site.channels_of([sensor])[0]]

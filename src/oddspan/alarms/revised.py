@@ -65,6 +65,8 @@ class Succession(NamedTuple):
     changed: int
     """How many those are, together with the sensors that it has lost."""
     stayed: int
+    rezeroed: int
+    """How many of the displaced it had before."""
 
 
 class Sensors:
@@ -162,7 +164,8 @@ class Terms:
             displaced[are], displaced[both] = True, 2 * jumps > (after.threshold_steps or 1)
             count = int(displaced.sum())
             changed, stayed = len(were) - len(both) + count, len(are) - count
-            found.append(Succession(before, after, scale, ranges_of(displaced), changed, stayed))
+            rezeroed = int(displaced[both].sum())
+            found.append(Succession(before, after, scale, ranges_of(displaced), changed, stayed, rezeroed))
         return found
 
     @cached_property

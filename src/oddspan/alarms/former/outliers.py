@@ -9,7 +9,8 @@ from oddspan.alarms.former import former_course, has_former_rules
 from oddspan.alarms.former.homes import LEAP, Home
 from oddspan.alarms.judged import Judged, Span
 from oddspan.alarms.origins import Origins
-from oddspan.alarms.outliers import Episodic, Outliers, Reading, Remarks, Retired
+from oddspan.alarms.outliers import Episodic, Outliers, Reading, Remarks
+from oddspan.alarms.retired import Retired
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import Warmth, Witness
@@ -136,6 +137,8 @@ class FormerOutliers(Episodic, tag=3):
                 home.proved, home.grown = not self.remarks[sensor].uncertain, None
                 self.retired[sensor] = Retired.of(sensor, site, home, self.evidence)
         self.evidence.revise(present := Terms(*terms.sites))
+        for each in self.retired.values():
+            each.carry_over(present, self.evidence)
         self.changed.update(sensor for sensor in self.courses if sensor in present.moved)
 
     def revise(self, sensor: int, terms: Terms) -> Cause | None:

@@ -1,0 +1,66 @@
+"""What is kept of a sensor that a revision takes out while it is in alarm, in case it is put back."""
+
+from typing import Self
+
+from msgspec import Struct
+
+from oddspan.alarms.anchors import Anchor
+from oddspan.alarms.homes import Home
+from oddspan.alarms.origins import Origins
+from oddspan.alarms.outline import Outline
+from oddspan.alarms.revised import Terms, scale_between
+from oddspan.site.model import Channel, Site
+
+
+class Retired(Struct):
+    zero: float
+    channel: Channel
+    """Whose steps `home` and `anchor` have."""
+    home: Home
+    anchor: Anchor | None
+    back: int = 0
+    """How many of its values running have been at home since it was put back."""
+    unsettled: Outline | None = None
+    """The crowds before new zeros that may have moved them, until a round shows any."""
+
+    @classmethod
+    def of(cls, sensor: int, site: Site, home: Home, origins: Origins) -> Self:
+        retired = cls(*terms_of(sensor, site), home, origins.anchors.get(sensor))
+        if retired.channel.name in origins.unsettled:
+            retired._doubt(origins)
+        return retired
+
+    def carry_over(self, terms: Terms, origins: Origins) -> None:
+        """After `origins`. Sensors that come and go move no crowd, and may be put back along with it."""
+        if heir := next((each for each in terms.successions if each.before.name == self.channel.name), None):
+            self._convert(heir.after)
+            if heir.rezeroed > heir.after.k and not self.unsettled:
+                self._doubt(origins)
+
+    def settle(self, now: Outline) -> None:
+        if self.anchor and now.crowds:
+            self.anchor.cross(self.unsettled, now, self.channel.threshold_steps or 1)
+            self.unsettled = None
+
+    def put_back(self, channel: Channel, now: Outline) -> None:
+        """Another channel's crowds do not tell how far its own have moved."""
+        foreign = channel.name != self.channel.name
+        self._convert(channel)
+        if self.anchor and foreign:
+            self.anchor.cross(self.anchor.outline, now, channel.threshold_steps or 1)
+
+    def _doubt(self, origins: Origins) -> None:
+        if self.anchor:
+            self.unsettled = origins.unsettled.get(self.channel.name)
+            self.anchor.outline = self.unsettled and self.anchor.outline
+
+    def _convert(self, channel: Channel) -> None:
+        scale, self.channel = scale_between(self.channel, channel), channel
+        self.home.scale(scale)
+        self.unsettled = self.unsettled and self.unsettled.scaled(scale)
+        if self.anchor:
+            self.anchor.scale(scale)
+
+
+def terms_of(sensor: int, site: Site) -> tuple[float, Channel]:
+    return site.zeros([sensor]).item(), site.channels[site.channels_of([sensor])[0]]
