@@ -47,6 +47,7 @@ class Retired:
     """A sensor that was retired in alarm. When it is put back it may alarm once more, unlisted."""
 
     zero: float
+    step: float
     sound: int | None
     heard: int = 0
     """For how many rounds it has had a reading since."""
@@ -70,7 +71,7 @@ class Claims:
             case.least, case.most = case.least * old.step[sensor] / new.step[sensor], math.inf
             case.excused = True
             if case.raised is not None and old.in_use[sensor] and not new.in_use[sensor]:
-                self.retired[sensor] = Retired(old.zero[sensor], case.sound)
+                self.retired[sensor] = Retired(old.zero[sensor], old.step[sensor], case.sound)
 
     def turns(self, round, truth, listed, up, streak, due):
         """The sensors whose alarms rise or clear in this round. `due` are those that the verdicts imply."""
@@ -117,7 +118,9 @@ class Claims:
             heard = truth.in_use & ~truth.mask(round["unreached"] + round["no_reading"])
             for sensor, was in [(s, was) for s, was in self.retired.items() if heard[s]]:
                 was.heard += 1
-                if truth.zero[sensor] != was.zero or was.heard > truth.alarms["on_rounds"] + AWAITING_ROUNDS:
+                converted = math.isclose(truth.zero[sensor] / truth.step[sensor], was.zero / was.step)
+                kept = converted or truth.zero[sensor] == was.zero
+                if not kept or was.heard > truth.alarms["on_rounds"] + AWAITING_ROUNDS:
                     del self.retired[sensor]
 
     def _is_restored(self, truth, sensor, number):

@@ -1166,3 +1166,56 @@ def test_an_added_sensor_is_no_newcomer_to_another_channel_once_it_has_been_hear
         tracker.take(structs.replace(decision, revision=site.revision), site)
         unheard = [is_among(41, each.unheard) for each in tracker.outliers.origins.censuses.values()]
         assert unheard == [number == 1] * 2
+
+
+def aside_in_a_wide_crowd(rounds, listed):
+    """It is saved at 6,450, is listed in those rounds, and settles 4 d from there."""
+    rows = wide_crowd(rounds)
+    rows[:, SLACK], rows[listed, SLACK], rows[listed.stop :, SLACK] = 6450, 3000, 5650
+    return rows
+
+
+@pytest.mark.parametrize("mended", [False, True])
+def test_a_hanger_that_is_put_back_in_an_outage_has_its_alarm_unless_it_is_at_its_anchor(tmp_path, mended):
+    rows = aside_in_a_wide_crowd(90, slice(10, 16))
+    rows[40:45, SLACK], rows[45:, SLACK], rows[43:65, 11::4] = np.nan, 6450 if mended else 5650, np.nan
+    assert [*retired_and_put_back(tmp_path, rows).active] == [SLACK][mended:]
+
+
+@pytest.mark.parametrize("mended", [False, True])
+def test_an_old_anchor_counts_in_an_outage_though_the_first_value_after_it_is_listed(tmp_path, mended):
+    rows = aside_in_a_wide_crowd(195, slice(140, 150))
+    rows[10:140, SLACK], rows[100:175, 11::4], rows[150:, SLACK] = np.nan, np.nan, 6450 if mended else 5650
+    assert [*Played(tmp_path, rows, named=[SLACK]).active] == [SLACK][mended:]
+
+
+@pytest.mark.parametrize(
+    ("then", "zero", "active"), [(1550, {}, {SLACK: "torn"}), (6056, {}, {}), (6056, {"S8": "4500"}, {})]
+)
+def test_a_hanger_that_is_retired_while_it_is_sound_keeps_its_anchor_with_its_zero(
+    tmp_path, then, zero, active
+):
+    rows = bridge(90)
+    rows[40:, SLACK] = then
+    rows[60:70, SLACK] -= 1000
+    played = retired_and_put_back(tmp_path, rows, **zero)
+    assert (played.rises[0], played.active, played.tracker.outliers.retired) == ((62, SLACK), active, {})
+
+
+def test_a_zero_that_is_converted_with_the_unit_is_the_one_that_it_had(tmp_path):
+    unit = {'"a"': '"b"', "n = 1": "n = 10", "= 200": "= 2000"}
+    edits = {0: new_zeros(100, range(50)), 35: {"toml": unit} | new_zeros(1000, range(50))}
+    zeros = {f"S{each}": "1000" for each in range(50)}
+    assert [*retired_and_put_back(tmp_path, hidden_in_the_deck(70), edits=edits, **zeros).active] == [SLACK]
+
+
+@pytest.mark.parametrize("toml", [{"k = 5": "k = 4"}, {"= 200": "= 1200"}], ids=["k", "threshold"])
+def test_a_milder_query_clears_no_alarm_that_awaits_its_value(tmp_path, toml):
+    rows, edits = hidden_in_the_deck(50), {30: {"toml": toml}}
+    assert [*Played(tmp_path, rows, pins=[0, 1], edits=edits, watched_sensors=2).active] == [SLACK]
+
+
+def test_a_flood_that_a_threshold_ends_does_not_await_its_values(tmp_path):
+    rows, edits = np.tile(np.arange(300) * 100.0, (25, 1)), {10: {"toml": {"= 200": "= 900"}}}
+    played = Played(tmp_path, rows, edits=edits, watched_sensors=2)
+    assert (len(played.cleared), played.active) == (300, {})

@@ -15,6 +15,8 @@ LOAD_ROUNDS: Final = 3
 """A value that has lasted no longer may be a passing load's."""
 _UNTOLD_ROUNDS: Final = 60
 """Crowds that cannot be matched with an anchor's for so long have changed for good."""
+_KEPT_ROUNDS: Final = 2880
+"""An anchor is kept for so long after its last use. In a large site, all of them would fill the memory."""
 
 
 class Anchor(Struct, array_like=True):
@@ -35,7 +37,7 @@ class Anchor(Struct, array_like=True):
     untold: int = 0
     """How many of its values have been saved since `told`."""
     lapsed: bool = False
-    """One of those came after a long gap, in which it may have moved by any amount."""
+    """Since `told` it has gone unsaved for long, or been retired, and may have moved by any amount."""
 
     def place(self, now: Outline, k: int, threshold: int) -> float | None:
         """Moved as its crowd has moved. None if that is not known."""
@@ -80,6 +82,9 @@ class Anchor(Struct, array_like=True):
         if abs(value - place) < LEAP * threshold:
             return self.torn
         return self.torn or not self._was_a_load(place, now, k, threshold)
+
+    def is_stale(self, round: int) -> bool:
+        return self.told < round - _KEPT_ROUNDS and not (self.torn or self.left)
 
     def scale(self, scale: float) -> None:
         self.value, self.off = self.value * scale, self.off * scale

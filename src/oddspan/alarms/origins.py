@@ -23,8 +23,6 @@ WIDEST: Final = 10
 """In thresholds. To lie somewhere in a wider crowd does not show that a sensor is back."""
 _DEAD_ROUNDS: Final = 60
 """A few sensors that have been missing for so long are taken for dead gauges, and not for a crowd."""
-_ANCHOR_ROUNDS: Final = 2880
-"""An anchor is kept for so long after its last use. In a large site, all of them would fill the memory."""
 _RECOUNT_ROUNDS: Final = 8
 _FRESH_ROUNDS: Final = 8
 """An older value cannot show that a sensor has not moved, as temperature may have made up for the move."""
@@ -97,9 +95,7 @@ class Origins(Struct, omit_defaults=True):
                 for each in (self.recent, self.leapt_from)
             )
             self.anchors = {
-                sensor: each
-                for sensor, each in self.anchors.items()
-                if each.told >= number - _ANCHOR_ROUNDS or each.torn or each.left or sensor in suspect
+                s: each for s, each in self.anchors.items() if not each.is_stale(number) or s in suspect
             }
         noted = {sensor: known.value for sensor, known in round.values.items() if sensor not in suspect}
         for sensor, value in noted.items():
@@ -149,6 +145,8 @@ class Origins(Struct, omit_defaults=True):
     def is_torn(self, sensor: int, round: Judged, now: Outline) -> bool:
         """As it is first listed: whether it has two possible homes. A load's value is taken off record."""
         anchor = self.anchors.get(sensor)
+        if anchor and self.before(sensor, round) is None:
+            anchor.lapsed = True
         if anchor and anchor.left is not None and not anchor.torn:
             anchor.torn = not self._was_loaded(sensor, round, now)
             if not anchor.torn:

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among
 from oddspan.alarms.origins import Origins, View, Views
-from oddspan.alarms.retired import Retired, terms_of
+from oddspan.alarms.retired import Retired
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import LEAP
@@ -17,6 +17,8 @@ from oddspan.log.values import Value
 
 STARVED_ROUNDS: Final = 60
 """An alarm that has awaited its value for so many rounds says so. The watch list has then had two turns."""
+_FLOOD: Final = 200
+"""More alarms would wait too long for their values. Those that a new threshold would not raise need none."""
 
 
 class Reading(NamedTuple):
@@ -79,7 +81,7 @@ class Outliers(Episodic, tag=4):
     spared: dict[int, int] = field(default_factory=dict)
     """By sensor, the round in which its alarm ended. No earlier listing shows that it has come anywhere."""
     retired: dict[int, Retired] = field(default_factory=dict)
-    """Until they are put back, and then stay at home for `off_rounds` or are in alarm again."""
+    """Until they are put back. Those that were in alarm must then stay at home for `off_rounds`, or alarm."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
@@ -93,6 +95,7 @@ class Outliers(Episodic, tag=4):
         self.origins.recall(round, timed)
         proved = {sensor for sensor, home in self.homes.items() if home.proved}
         view = self.origins.look(round, suspect, self.courses.keys(), proved)
+        self._follow_the_retired(round, view)
         restored = [*self._restore(round, view)]
         for sensor, outlier in round.listed.items():
             if sensor not in self.homes:
@@ -121,9 +124,9 @@ class Outliers(Episodic, tag=4):
             wrong[sensor] = self._is_wrong(sensor, round)
             if wrong[sensor] is False and sensor in self.courses:
                 self._spare(sensor, round)
-        for known, was in restored:
+        for known, was, former in restored:
             if (sensor := known.sensor) not in round.listed:
-                wrong |= self._accuse(known, was.home, round, view(round.channel(sensor)), restored=True)
+                wrong |= self._accuse(known, former, round, view(round.channel(sensor)), restored=True)
             was.back = 0 if sensor in round.listed or self.homes[sensor].away else was.back + 1
             if was.back >= round.site.alarms.off_rounds:
                 del self.retired[sensor]
@@ -178,7 +181,7 @@ class Outliers(Episodic, tag=4):
 
     def overdue(self, delay: int) -> list[int]:
         """Those of them for which nothing else is missing."""
-        return [*self.retired] + [
+        return [sensor for sensor, was in self.retired.items() if was.home] + [
             sensor
             for sensor, home in self.homes.items()
             if (home.hider and sensor not in self.courses)
@@ -204,6 +207,9 @@ class Outliers(Episodic, tag=4):
         for sensor in self.courses:
             if not terms.keeps(sensor) and (home := self.homes.get(sensor)):
                 self.retired[sensor] = Retired.of(sensor, terms.sites[0], home, self.origins)
+        for sensor in self.origins.anchors:
+            if sensor in terms.moved and not terms.keeps(sensor) and sensor not in self.retired:
+                self.retired[sensor] = Retired.of(sensor, terms.sites[0], None, self.origins)
         self.origins.revise(terms)
         for each in self.retired.values():
             each.carry_over(terms, self.origins)
@@ -272,21 +278,35 @@ class Outliers(Episodic, tag=4):
             home.company = self.origins.company(sensor, round)
         return home
 
-    def _restore(self, round: Judged, view: Views) -> Iterator[tuple[Value, Retired]]:
-        """The retired sensors that are heard again with the zero that they had, in the round's steps."""
+    def _follow_the_retired(self, round: Judged, view: Views) -> None:
+        """One that had no alarm gets its anchor again as soon as it is put back."""
         channels = {each.name: index for index, each in enumerate(round.site.channels)}
-        for was in self.retired.values():
+        for sensor, was in [*self.retired.items()]:
             if was.unsettled and was.channel.name in channels:
                 was.settle(view(channels[was.channel.name]).outline)
-        for sensor in [each for each in self.retired if each in round.values and round.has_verdict]:
-            was, (zero, channel) = self.retired[sensor], terms_of(sensor, round.site)
-            if was.zero != zero or sensor in self.courses:
+            if was.home or not was.anchor:
+                continue
+            if is_among(sensor, round.site.roster) and (now := view(round.channel(sensor)).outline).crowds:
+                if was.channel.name == round.site.channels[round.channel(sensor)].name and was.put_back(
+                    sensor, round.site, now
+                ):
+                    self.origins.anchors[sensor] = was.anchor
+                del self.retired[sensor]
+            elif was.anchor.is_stale(round.decision.round):
+                del self.retired[sensor]
+
+    def _restore(self, round: Judged, view: Views) -> Iterator[tuple[Value, Retired, Home]]:
+        """Those that were retired in alarm, and are heard again with the zero that they had."""
+        for sensor, was in [*self.retired.items()]:
+            if not (was.home and sensor in round.values and round.has_verdict):
+                continue
+            now = view(round.channel(sensor)).outline
+            if sensor in self.courses or not was.put_back(sensor, round.site, now):
                 del self.retired[sensor]
                 continue
-            was.put_back(channel, now := view(round.channel(sensor)).outline)
             if sensor not in self.homes:
                 self.origins.put_back(sensor, was.anchor, round, now)
-            yield round.values[sensor], was
+            yield round.values[sensor], was, was.home
 
     def _spare(self, sensor: int, round: Judged) -> None:
         """Its alarm is ending where it lies, so only a later move is held against it."""
@@ -409,10 +429,15 @@ class Outliers(Episodic, tag=4):
         passes = home.cause == "k" or (
             home.cause == "threshold" and self.courses[sensor].size < threshold and not far
         )
-        return passes and home.is_near(home.last.place, threshold)
+        flood = home.cause == "threshold" and len(self.courses) > _FLOOD
+        known = sensor in round.values or flood or not self._is_watching(round)
+        return passes and known and home.is_near(home.last.place, threshold)
+
+    def _is_watching(self, round: Judged) -> bool:
+        return self.valued and round.site.alarms.watched_sensors > 0
 
     def _is_wrong(self, sensor: int, round: Judged) -> bool | None:
-        home, watching = self.homes[sensor], self.valued and round.site.alarms.watched_sensors > 0
+        home, watching = self.homes[sensor], self._is_watching(round)
         if sensor not in self.courses:
             stayed = home.is_near(home.last.place, round.threshold(sensor))
             hides = home.away and (home.restored or (home.hiding != "unsure" and stayed))

@@ -1,5 +1,6 @@
-"""What is kept of a sensor that a revision takes out while it is in alarm, in case it is put back."""
+"""What is kept of a sensor that a revision takes out, in case it is put back."""
 
+import math
 from typing import Self
 
 from msgspec import Struct
@@ -8,15 +9,16 @@ from oddspan.alarms.anchors import Anchor
 from oddspan.alarms.homes import Home
 from oddspan.alarms.origins import Origins
 from oddspan.alarms.outline import Outline
-from oddspan.alarms.revised import Terms, scale_between
+from oddspan.alarms.revised import Terms, known_scale, scale_between
 from oddspan.site.model import Channel, Site
 
 
 class Retired(Struct):
     zero: float
     channel: Channel
-    """Whose steps `home` and `anchor` have."""
-    home: Home
+    """Whose unit and steps all of this has."""
+    home: Home | None
+    """Only if it was in alarm."""
     anchor: Anchor | None
     back: int = 0
     """How many of its values running have been at home since it was put back."""
@@ -24,8 +26,8 @@ class Retired(Struct):
     """The crowds before new zeros that may have moved them, until a round shows any."""
 
     @classmethod
-    def of(cls, sensor: int, site: Site, home: Home, origins: Origins) -> Self:
-        retired = cls(*terms_of(sensor, site), home, origins.anchors.get(sensor))
+    def of(cls, sensor: int, site: Site, home: Home | None, origins: Origins) -> Self:
+        retired = cls(*_terms_of(sensor, site), home, origins.anchors.get(sensor))
         if retired.channel.name in origins.unsettled:
             retired._doubt(origins)
         return retired
@@ -42,12 +44,14 @@ class Retired(Struct):
             self.anchor.cross(self.unsettled, now, self.channel.threshold_steps or 1)
             self.unsettled = None
 
-    def put_back(self, channel: Channel, now: Outline) -> None:
-        """Another channel's crowds do not tell how far its own have moved."""
+    def put_back(self, sensor: int, site: Site, now: Outline) -> bool:
+        """Returns whether it has the zero that it had."""
+        zero, channel = _terms_of(sensor, site)
         foreign = channel.name != self.channel.name
         self._convert(channel)
-        if self.anchor and foreign:
+        if self.anchor and foreign:  # These crowds do not tell how far its own have moved.
             self.anchor.cross(self.anchor.outline, now, channel.threshold_steps or 1)
+        return math.isclose(zero, self.zero)
 
     def _doubt(self, origins: Origins) -> None:
         if self.anchor:
@@ -55,12 +59,15 @@ class Retired(Struct):
             self.anchor.outline = self.unsettled and self.anchor.outline
 
     def _convert(self, channel: Channel) -> None:
+        if exact := known_scale(self.channel, channel):
+            self.zero *= exact * channel.resolution / self.channel.resolution
         scale, self.channel = scale_between(self.channel, channel), channel
-        self.home.scale(scale)
+        if self.home:
+            self.home.scale(scale)
         self.unsettled = self.unsettled and self.unsettled.scaled(scale)
         if self.anchor:
             self.anchor.scale(scale)
 
 
-def terms_of(sensor: int, site: Site) -> tuple[float, Channel]:
+def _terms_of(sensor: int, site: Site) -> tuple[float, Channel]:
     return site.zeros([sensor]).item(), site.channels[site.channels_of([sensor])[0]]

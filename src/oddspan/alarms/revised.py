@@ -120,7 +120,7 @@ class Terms:
         old, new = self.sites
         sensors, mask = np.arange(old.sensors), np.ones(new.sensors, bool)
         pairs = [(each, new.channels[heir]) for each, heir in zip(old.channels, self._heirs, strict=True)]
-        scales = np.array([_scale(*pair) or np.nan for pair in pairs])[old.channel_of]
+        scales = np.array([known_scale(*pair) or np.nan for pair in pairs])[old.channel_of]
         before, after = (site.zeros(sensors) / site.resolutions(sensors) for site in self.sites)
         same = np.isclose(before * scales, after, _CLOSE, _CLOSE) & old.in_use(sensors) & new.in_use(sensors)
         mask[: old.sensors] = ~same | (np.array(self._heirs)[old.channel_of] != new.channels_of(sensors))
@@ -128,7 +128,7 @@ class Terms:
 
     def jump(self, sensor: int) -> float | None:
         """What its new zero adds to its value. None if it has another channel, or steps of unknown size."""
-        scale = None if self._has_moved(sensor)["channel"] else _scale(*self._channels(sensor))
+        scale = None if self._has_moved(sensor)["channel"] else known_scale(*self._channels(sensor))
         before, after = ((site.zeros([sensor]) / site.resolutions([sensor])).item() for site in self.sites)
         return scale and before * scale - after
 
@@ -155,7 +155,7 @@ class Terms:
         old, new = self.sites
         found = []
         for index, (before, heir) in enumerate(zip(old.channels, self._heirs, strict=True)):
-            if heir < 0 or not (scale := _scale(before, after := new.channels[heir])):
+            if heir < 0 or not (scale := known_scale(before, after := new.channels[heir])):
                 continue
             were, are = _members(old, index), _members(new, heir)
             both = np.intersect1d(were, are, assume_unique=True)
@@ -202,7 +202,7 @@ class Terms:
 
     def _has_moved(self, sensor: int) -> dict[Cause, bool]:
         before, after = (int(site.channels_of([sensor])[0]) for site in self.sites)
-        known = _scale(*self._channels(sensor)) is not None
+        known = known_scale(*self._channels(sensor)) is not None
         return {"channel": self._heirs[before] != after, "zero": known and sensor in self.moved}
 
     def _channels(self, sensor: int) -> list[Channel]:
@@ -220,7 +220,7 @@ class Terms:
 
 def scale_between(before: Channel, after: Channel) -> float:
     """How many new steps make an old one. If that is not known, the thresholds stand for each other."""
-    return _scale(before, after) or (after.threshold_steps or 1) / (before.threshold_steps or 1)
+    return known_scale(before, after) or (after.threshold_steps or 1) / (before.threshold_steps or 1)
 
 
 def _members(site: Site, channel: int) -> np.ndarray:
@@ -228,7 +228,7 @@ def _members(site: Site, channel: int) -> np.ndarray:
     return np.compress(site.in_use(sensors), sensors)
 
 
-def _scale(before: Channel, after: Channel) -> float | None:
+def known_scale(before: Channel, after: Channel) -> float | None:
     """A new unit is a label if the threshold reads the same, and a conversion if that keeps its steps."""
     if before.unit == after.unit or _threshold(before) == _threshold(after):
         return before.resolution / after.resolution
