@@ -1,5 +1,6 @@
 """Shelves and works where the rounds' times leap. Times are in seconds from round 0, and a round takes 30."""
 
+import math
 from datetime import datetime, timedelta
 
 import pytest
@@ -176,17 +177,25 @@ def test_a_leap_past_their_ends_ends_them_for_good(cluster):
     assert changes(cluster) == [(3, "unshelved"), (9, "raised")]
 
 
-@pytest.mark.parametrize(
-    ("stretches", "served"),
-    [([(-DAY, 20)], 0), ([(DAY + 60, 1), (120, 20)], 90), ([(DAY + 60, 10), (390, 20)], 360)],
-    ids=["back", "in and out", "in for longer"],
-)
-def test_works_that_are_still_to_come_keep_their_dates(cluster, stretches, served):
-    """Less the time by which a wrong clock had passed their start."""
+def test_works_that_are_still_to_come_keep_their_dates(cluster):
     plan(cluster, start="2027-03-03T08:30Z", seconds=600)
+    play(cluster, -DAY, 20)
+    assert works(cluster) == ("planned", DAY + 600)
+
+
+@pytest.mark.parametrize(
+    "stretches",
+    [[(DAY + 60, 1), (120, 20)], [(DAY + 60, 10), (390, 20)]],
+    ids=["in and out", "in for longer"],
+)
+@pytest.mark.parametrize("length", [600, 2 * DAY])
+def test_works_whose_start_a_wrong_clock_had_passed_keep_it_and_end_early_by_the_error(
+    cluster, stretches, length
+):
+    plan(cluster, start="2027-03-03T08:30Z", seconds=length)
     for stretch in stretches:
         play(cluster, *stretch)
-    assert works(cluster) == ("planned", DAY + 600 - served)
+    assert works(cluster) == (("planned", 2 * DAY + 30) if length > DAY else ("over", DAY + length))
 
 
 def test_works_that_began_in_a_standstill_do_not_begin_again_after_a_step_back_into_it(cluster):
@@ -201,8 +210,18 @@ def test_a_step_back_as_long_as_the_gap_that_works_began_in_gives_no_time_back(c
     plan(cluster, start=(START + timedelta(seconds=390)).isoformat(), seconds=600)
     play(cluster, 790, 7 - left)
     play(cluster, 300 - 30 * left, 1)
-    # The next round was due at 1000 s, less those that were left.
-    assert works(cluster) == (("planned", 390 + 80) if left else ("over", 990))
+    assert works(cluster) == ("over", 990)
+
+
+@pytest.mark.parametrize("again", [0, 60, 600], ids=["once", "and a little more", "and much more"])
+@pytest.mark.parametrize("length", [600, 900, 3000])
+def test_works_that_began_in_such_a_gap_silence_no_later_round_than_they_would_have(cluster, length, again):
+    plan(cluster, start=(START + timedelta(seconds=390)).isoformat(), seconds=length)
+    play(cluster, 790, 2)
+    play(cluster, 150, 2)
+    play(cluster, 210 - again, 110)
+    (only,) = answered(f"{cluster.urls[0]}/api/works")
+    assert only["over_round"] <= 3 + math.ceil((390 + length - 790) / 30)
 
 
 def test_a_standstill_before_an_action_adds_nothing_to_its_length(tmp_path, monkeypatch):

@@ -30,21 +30,27 @@ class Booking(NamedTuple):
     skipped_ms: int | None = None
     reached_ms: int = 0
     """Where the leap forward that passed over their start began, and where it ended."""
+    begun: bool = False
+    """They have been in force, though a step back has put their start ahead again."""
 
     def after(self, leap: Leap, step_ms: float) -> "Booking":
-        """Works that are still to come keep their dates.
+        """Works that are still to come keep their dates, and those that have begun move back.
 
-        So do those whose start a leap had passed, if this one undoes it. They lose the time by which it had.
+        A step back that undoes the leap over their start may set a wrong clock right, or follow a true gap.
+        They then keep their start and move their end, so that they silence only what both would.
         """
-        if leap.from_ms < self.start_ms:
+        waiting = leap.from_ms < self.start_ms
+        if waiting and not self.begun:
             passed = self.start_ms <= leap.to_ms
             return self._replace(skipped_ms=leap.from_ms if passed else None, reached_ms=leap.to_ms)
         if not (back_ms := leap.back_ms):
             return self
+        start_ms, end_ms = self.start_ms - back_ms, self.end_ms - back_ms
         undone = self.skipped_ms is not None and abs(self.reached_ms - self.skipped_ms - back_ms) <= step_ms
-        if undone and leap.to_ms < self.start_ms and leap.from_ms < self.end_ms:
-            return self._replace(end_ms=self.end_ms - (leap.from_ms - self.start_ms), skipped_ms=None)
-        return self._replace(start_ms=self.start_ms - back_ms, end_ms=self.end_ms - back_ms, skipped_ms=None)
+        if waiting or (undone and leap.to_ms < self.start_ms):
+            end_ms = end_ms if self.start_ms < end_ms else min(end_ms, leap.to_ms)
+            start_ms = self.start_ms if self.start_ms < end_ms else min(start_ms, end_ms)
+        return self._replace(start_ms=start_ms, end_ms=end_ms, skipped_ms=None, begun=True)
 
     def placed(self, site: Site) -> "Booking":
         inside = sensors_in(self.region, site) if self.region else []
