@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 
 from harness.web.fake import START
 from harness.web.helpers import eventually, http, with_sensor, without
+from oddspan.alarms.outliers import STARVED_ROUNDS
 from oddspan.log.values import Value
 from oddspan.web import service
 from tests.web import dashboard
@@ -38,6 +39,16 @@ def test_a_hidden_alarm_can_be_reset_and_an_outlier_cannot(cluster, visit):
     expect(page.get_by_role("button", name="Reset S30")).to_have_count(0)
     cluster.save(**hidden)
     expect(alarms(page, "standing")).to_have_count(0)
+
+
+def test_an_alarm_that_awaits_its_value_offers_no_reset_and_its_refusal_says_why(cluster, visit):
+    cluster.save(outliers={4: (4000, 100)}, values=[Value(6, 5001, 1)], times=3)
+    cluster.save(values=[Value(6, 5001, 1)], times=STARVED_ROUNDS + 1)
+    page = visit(cluster.urls[0])
+    expect(alarms(page, "new")).to_contain_text("no room to fetch its value")
+    expect(page.get_by_role("button", name="Reset S4")).to_have_count(0)
+    refusal = http.post(f"{cluster.urls[0]}/api/alarms/reset", json={"alarms": ["outlier-4-2"]})
+    assert (refusal.status_code, "awaits its value" in refusal.text) == (409, True)
 
 
 def test_an_incomplete_round_does_not_say_that_nothing_is_flagged(cluster, visit):

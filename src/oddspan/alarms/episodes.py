@@ -178,6 +178,7 @@ class Episode(NamedTuple):
     remarks: Remarks | None
     revision: int
     """The last round's while it is active, and then the one under which it rose."""
+    resettable: bool
 
 
 class Planned(NamedTuple):
@@ -385,7 +386,7 @@ class Episodes:
 
     def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
         tracker, shelves = self.progress.tracker, self.progress.shelves
-        wanting = tracker.wanting()
+        wanting, hidden = tracker.wanting(), tracker.hidden()
         query = (
             "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf, ending, remarks"
         )
@@ -407,6 +408,7 @@ class Episodes:
                 ending and _ENDING.decode(ending),
                 tracker.remarks_on(origin.alarm) if active else remarks and _REMARKS.decode(remarks),
                 self.site.revision if active else origin.revision,
+                alarm in hidden,
             )
 
     def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening | WorksHappening]:

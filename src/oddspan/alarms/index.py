@@ -315,7 +315,7 @@ class AlarmIndex(Episodes):
         if isinstance(act, Act) and act.reset:
             hidden = self.progress.tracker.hidden()
             if other := next((name for name in act.alarms if self._named(name) not in hidden), None):
-                return f"{other} is not hidden, and only such an alarm can be reset"
+                return f"{other} {self._why_no_reset(other)}"
         if isinstance(act, Act):
             return self._unseen(act)
         if isinstance(act, Pin) and act.pinned:
@@ -336,6 +336,16 @@ class AlarmIndex(Episodes):
                 f"have already been ended by {ender}" if ender else "are already over"
             )
         return None
+
+    def _why_no_reset(self, name: str) -> str:
+        tracker, named = self.progress.tracker, self._named(name)
+        alarm = next((each for each in tracker.active() if str(each) == named), None)
+        remarks = alarm and tracker.remarks_on(alarm)
+        if remarks and remarks.hiding == "unwatched":
+            return "awaits its value, which a reset would declare right; end a pin, or raise watched_sensors"
+        if remarks and remarks.hiding:
+            return "is listed as an outlier again, and can be reset only while it is not"
+        return "is not hidden, and only such an alarm can be reset"
 
     def _unseen(self, act: Act) -> str | None:
         """What has happened to its alarms since the operator looked."""

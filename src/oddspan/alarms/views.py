@@ -75,6 +75,7 @@ class AlarmViews(Views):
             actions=[self._action(deed) for deed in episode.deeds],
             settings=settings,
             raised_for=sum(stop - start for start, stop in episode.origin.sensors),
+            resettable=episode.resettable,
             **outcome,
         )
 

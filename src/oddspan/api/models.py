@@ -332,7 +332,8 @@ class Alarm:
 
     `value` is an outlier's latest, and was read under `value_settings`. The alarm is `uncertain` until a
     round has proved that no unreached sensor could make it ordinary. One that stands though it is no longer
-    an outlier says why in `reason`, and names the sensors that it is `hidden_by`.
+    an outlier says why in `reason`, and names the sensors that it is `hidden_by`. It is `resettable`
+    unless it only awaits its value.
     """
 
     id: str
@@ -359,6 +360,7 @@ class Alarm:
     hidden_by: list[str] = field(default_factory=list)
     raised_for: int = 1
     value_settings: ChannelInfo | None = None
+    resettable: bool = False
 
 
 @dataclass(frozen=True)

@@ -101,7 +101,7 @@ function item(alarm, context) {
     { class: alarm.place && alarm.place.name === context.selected && "selected" },
     symbol(alarm.state),
     h("div", null, lines(alarm, title, [...facts, reasonWords(alarm)]), remarks(alarm)),
-    h("div", { class: "actions" }, GROUPS[alarm.state][2].map(button), isHidden(alarm) && button("reset")),
+    h("div", { class: "actions" }, GROUPS[alarm.state][2].map(button), alarm.resettable && button("reset")),
   );
 }
 
