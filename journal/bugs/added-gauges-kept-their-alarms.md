@@ -6,7 +6,8 @@
 
 **Cause.** Only the first roster's sensors counted as not yet heard.
 
-**Fix and cost.** Added sensors count too. There is no cost.
+**Fix and cost.** Added sensors count too. They count in every channel's census, which is harmless: the first verdict that covers one takes it out of all.
+`test_an_added_sensor_is_no_newcomer_to_another_channel_once_it_has_been_heard` shows that.
 
 **Test.** `test_gauges_that_a_revision_adds_clear_once_the_rest_of_their_kind_report`, in `tests/alarms/test_proof.py`.
 
