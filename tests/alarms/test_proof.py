@@ -1219,3 +1219,17 @@ def test_a_flood_that_a_threshold_ends_does_not_await_its_values(tmp_path):
     rows, edits = np.tile(np.arange(300) * 100.0, (25, 1)), {10: {"toml": {"= 200": "= 900"}}}
     played = Played(tmp_path, rows, edits=edits, watched_sensors=2)
     assert (len(played.cleared), played.active) == (300, {})
+
+
+@pytest.mark.parametrize("later", [30, 150])
+@pytest.mark.parametrize("stay", [False, True], ids=["a jam", "its neighbours stay"])
+def test_a_shared_move_whose_end_was_not_saved_leaves_one_home_if_its_neighbours_are_back(
+    tmp_path, later, stay
+):
+    rows, beside = wide_crowd(later + 50), [SLACK - 2, SLACK - 1, SLACK + 1, SLACK + 2]
+    rows[10:15, SLACK] += 450
+    rows[10 : None if stay else 15, beside] += 450
+    rows[15:later, SLACK], rows[15 : later + 5, beside] = np.nan, np.nan
+    rows[later : later + 15, SLACK] -= 2000
+    played = Played(tmp_path, rows, named=range(61))
+    assert (played.rises[0], [*played.active]) == ((later + 2, SLACK), [SLACK] * stay)
