@@ -1,10 +1,10 @@
 # A jam still gives a sound gauge two homes (open)
 
-**Found by** a model testing the fix for [a jam](jam-gave-two-homes.md). It is what remains of that bug.
+**Found by** a model testing the fix for [a jam](jam-gave-two-homes.md). It is what remains of that bug, and of [another](jam-whose-end-was-not-saved.md).
 
-**How it shows.** A jam loads half the deck for five rounds. An hour later 30 gauges spike and return. Two that would clear without the jam need a reset.
+**How it shows.** A gauge is saved through a jam of five rounds, and none of its neighbours is. It later spikes and returns, and needs a reset.
 
-**Cause.** Neighbours with no saved value count as not having moved. The test shows this; that it is the cause for those two gauges is likely, but was not shown.
+**Cause.** Neighbours with no saved value count as not having moved.
 
 **Why it is open.** Without their values, a hanger that was mended for five rounds reads the same. To take it for a load would clear that one's alarm at its damage.
 

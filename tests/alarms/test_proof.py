@@ -1233,3 +1233,10 @@ def test_a_shared_move_whose_end_was_not_saved_leaves_one_home_if_its_neighbours
     rows[later : later + 15, SLACK] -= 2000
     played = Played(tmp_path, rows, named=range(61))
     assert (played.rises[0], [*played.active]) == ((later + 2, SLACK), [SLACK] * stay)
+
+
+@pytest.mark.parametrize(("zero", "then", "active"), [(4500, 1550, [SLACK]), (150, 6000, [])])
+def test_home_does_not_follow_the_only_crowd_where_new_zeros_move_that(tmp_path, zero, then, active):
+    rows, edits = bridge(60, deck=0), {20: new_zeros(zero, {*range(HANGERS)} - {SLACK})}
+    rows[5:, SLACK], rows[30:, SLACK] = 4000, then
+    assert [*Played(tmp_path, rows, edits=edits).active] == active

@@ -224,6 +224,8 @@ class Outliers(Episodic, tag=4):
             home.last = home.last._replace(missing=ranges((), [*home.last.missing, *terms.moved.ranges]))
             if sensor in terms.moved:
                 home.forget(terms.jump(sensor))
+            elif home.crowd and terms.moves_most(sensor):
+                home.crowd = None
 
     def revise(self, sensor: int, terms: Terms) -> Cause | None:
         """What could now end an active alarm, if this revision is the one to name for that."""
