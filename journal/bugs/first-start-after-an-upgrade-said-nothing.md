@@ -6,9 +6,11 @@
 
 **Cause.** `up` compared the file with the log only if that held a revision 0.
 
-**Fix.** The folder stands in for revision 0, and a note counts the records that are passed over.
+**Fix.** The folder stands in for revision 0. A dated file that contradicts the log's outliers is played from its first record, or from
+where it overlaps them. Any other goes by the rounds' numbers, with a note unless the outliers bear it out.
 
-**What no rule can know.** Those rounds hold no times, so nothing shows how far a download overlaps them. The file goes by the rounds'
-numbers, as it did in that version.
+**What no rule can know.** Those rounds hold no times. An overlap without outliers is played again, and so is a file in which most of them were mended.
 
-**Test.** `test_the_first_start_on_a_log_without_revisions_says_what_it_passes_over`. No attempt failed.
+**Test.** `test_the_first_start_on_a_log_without_revisions_plays_another_download_whole`.
+
+**Attempts that failed.** The first fix only printed how many records were passed over.

@@ -1,6 +1,6 @@
 # Hosts with different values of `first_round` were judged together
 
-**Found by** a model checking that [the stations' placing of downloads](next-download-skipped-without-up-open.md) was undone.
+**Found by** a model checking that [the stations' placing of downloads](next-download-skipped-without-up.md) was undone.
 
 **How it showed.** One of two hosts had another `first_round` in its cluster file, and played 21 records ahead of the other.
 `complete` rounds listed false `certain` outliers, and raised alarms.

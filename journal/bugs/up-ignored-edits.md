@@ -22,7 +22,7 @@ downloads leave time between them, one refused round is spent on the sensors' re
 noted and not played. A new `time_zone` still dates the same records anew.
 
 [The readings in the log](download-taken-for-mended-file.md) tell a new download from a mended `start_time`.
-Without `up`, [the bug is open](next-download-skipped-without-up-open.md).
+Without `up`, [the stations check the place](next-download-skipped-without-up.md).
 
 ## Test
 

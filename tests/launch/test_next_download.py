@@ -1,19 +1,21 @@
 """`up` on the same data, after the site's folder has moved on or gone back."""
 
+import re
 from datetime import UTC, datetime, timedelta
 from unittest.mock import patch
 
 import pytest
 
-from harness.known import known_issue
 from harness.processes import oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
 from oddspan.launch import placing, resume
 from oddspan.launch.cluster import earlier_cluster
+from oddspan.launch.ports import Ports
 from oddspan.launch.up import UpOptions, serving
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader
+from oddspan.net.config import load_cluster
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from tests.upgrade.archives import unpack
@@ -292,25 +294,44 @@ def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to,
     assert processes.log.read_text().count("the readings end before the log") == 1
 
 
-def test_the_first_start_on_a_log_without_revisions_says_what_it_passes_over(tmp_path, processes):
+def test_the_first_start_on_a_log_without_revisions_plays_another_download_whole(tmp_path, processes):
     site = load_site(unpack("06183f1.tar.xz", tmp_path) / "site")
-    download(site, times(DAY, 50))
-    processes.up(site, tmp_path / "data", "--speed", 60)
-    assert "first 40 records are passed over" in processes.log.read_text()
+    download(site, records := times(DAY, 6))
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    assert "these are played from the first" in processes.log.read_text()
+    until(lambda: date_of(processes.rounds(cluster["a"]["url"])[-1]) == records[-1])
+    assert [*map(date_of, processes.rounds(cluster["a"]["url"])[-6:])] == records
 
 
-@known_issue("only `up` works out `first_round`")
-def test_processes_that_are_started_by_hand_play_the_next_download_from_its_start(site, tmp_path, processes):
-    download(site, times(DAY, 4))
+@pytest.mark.parametrize(
+    ("records", "first"),
+    [(times(NEXT_DAY, 9), 5), (times(DAY - timedelta(seconds=90), 16), -3)],
+    ids=["later", "begins earlier"],
+)
+def test_processes_that_are_started_by_hand_skip_and_repeat_no_record_of_the_next_download(
+    site, tmp_path, processes, records, first
+):
+    download(site, earlier := times(DAY, 4))
     launcher, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60)
-    processes.rounds(cluster["a"]["url"], at_least=4)
+    url, file = cluster["a"]["url"], tmp_path / "data" / "cluster.toml"
+    processes.rounds(url, at_least=4)
     launcher.terminate()
     launcher.wait(60)
-    download(site, records := times(NEXT_DAY, 9))
+    ports = processes.enter_context(Ports())  # The launcher has given up its own.
+    file.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda _: str(ports.prefer("127.0.0.1")), file.read_text()))
+    url = load_cluster(file).stations[0].local_url
+    download(site, records)
+    started = [processes.spawn(process["argv"]) for process in cluster.values()]
+    until(lambda: f"set first_round = {first} " in (processes.status(url).get("reason") or ""))
+    for process in started:
+        process.terminate()
+        process.wait(60)
+    file.write_text(f"first_round = {first}\n{file.read_text()}")
     for process in cluster.values():
         processes.spawn(process["argv"])
-    until(lambda: date_of(processes.rounds(cluster["a"]["url"])[-1]) >= records[-1])
-    assert set(records[1:]) <= {*map(date_of, processes.rounds(cluster["a"]["url"]))}
+    until(lambda: (saved := processes.rounds(url)) and date_of(saved[-1]) >= records[-1])
+    spare = [NEXT_DAY - timedelta(seconds=30)] * (first > 0)
+    assert [*map(date_of, processes.rounds(url))] == earlier + spare + [t for t in records if t > earlier[-1]]
 
 
 def test_up_says_that_an_edit_back_is_not_in_force(tmp_path, processes):

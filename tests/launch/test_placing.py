@@ -8,12 +8,13 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue
 from harness.sites import random_site
-from oddspan.launch.placing import Likeness, compare, outlived, place
+from oddspan.launch.placing import Join, outliers
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from oddspan.site.specimen import Specimen
+from oddspan.station.placement import Played
 
 DAY = datetime(2026, 3, 1, tzinfo=UTC)
 SENSORS = 10
@@ -27,7 +28,9 @@ class Life:
         self.names = list(random_site(folder, "star", SENSORS).names[:SENSORS])
         self.toml = (folder / "site.toml").read_text()
         self.download, self.count, self.start, self.missing = 0, 6, DAY, False
-        self.blank, self.skipped, self.ranked = False, 0, True
+        self.blank, self.skipped, self.ranked, self.listing = False, 0, True, True
+        self.released, self.quiet, self.noted = False, stuck, Played()
+        """A log of 0.2.0 has no specimen. A quiet site's other gauges are stuck too."""
         self.bodies, self.played, self.revisions, self.kept = [], [], [], 0
 
     def head(self):
@@ -41,6 +44,7 @@ class Life:
         for row in range(self.count):
             rng = random.Random(1000 * self.download + (record := self.skipped + row))
             first, rest = 0 if self.stuck else rng.randrange(1, 5000), [rng.randrange(50)] * (SENSORS - 2)
+            rest = [0] * len(rest) if self.quiet else rest
             values = [first, 9999 if record == 1 else 0, *rest] if record else [0] * SENSORS
             values[:2] = ["", ""] if self.blank and row > 1 else values[:2]
             stamps = {"round": row, "time (s)": 30 * row, "time": DAY + timedelta(seconds=30 * record)}
@@ -63,22 +67,29 @@ class Life:
         """Plays up to `most` rounds, and returns the notes."""
         self.write()
         history, notes = self.history(), []
-        last = len(self.bodies) - 1, self.bodies[-1] if self.bodies else b""
-        self.kept = place(history, last, self.kept, compare(history, self, self.kept), [], notes.append)
-        likeness = compare(history := self.history(), self, self.kept)
-        assert place(history, last, self.kept, likeness, [self.kept - 1], str) == self.kept, "a station's"
-        site = history.site
+        if self.bodies:
+            self.kept = self.join(history).first_round([], notes.append)
+            again = self.join(history := self.history()).first_round([self.kept - 1], str)
+            assert again == self.kept, "at a second start"
+        site, before = history.site, len(self.bodies)
         readings = site.readings([0, 1])
         for number in range(len(self.bodies), site.rounds)[:most]:
             time = site.start and not by_clock and site.time_of(number)
             time_ms = round(1000 * (time or DAY.replace(year=2030, second=7)).timestamp())
             top = [Outlier(n, int(value), 1, True) for n, value in enumerate(readings(number)) if value >= 0]
-            top = top[:1] if self.stuck else top
+            top = (top[:1] if self.stuck else top) * self.listing
             channels = [ChannelVerdict(False, [], top) if self.ranked else ChannelVerdict(False, top, [])]
             more = {"time_ms": time_ms, "revision": site.revision}
             self.bodies.append(Decision(number, "complete", None, 1, 2, [], [], channels, **more).encode())
             self.played.append((self.download, number - self.kept))
+        if len(self.bodies) > before and not self.released:
+            self.noted = self.noted.then(Specimen.of(site), before)
         return notes
+
+    def join(self, history):
+        kept = self.noted.specimen.first_round if self.noted.specimen else self.kept
+        listed = outliers(history, self, kept, self.noted.since)
+        return Join(history, (len(self.bodies) - 1, self.bodies[-1]), kept, self.noted, listed)
 
     def next_download(self, count):
         self.download, self.count = self.download + 1, count
@@ -88,9 +99,11 @@ class Life:
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_every_record_is_played_once_and_in_order(tmp_path, seed):
+@pytest.mark.parametrize("evidence", ["outliers", "specimen", "both"])
+def test_every_record_is_played_once_and_in_order(tmp_path, seed, evidence):
     rng = random.Random(seed)
     life = Life(tmp_path, rng.choice(["round", "time (s)"]))
+    life.released, life.listing = evidence == "outliers", evidence != "specimen"
     life.up(by_clock=life.kind == "round" and rng.random() < 0.3)  # As 0.2.0 did.
     backup = None
     for _ in range(8):
@@ -113,10 +126,10 @@ def test_every_record_is_played_once_and_in_order(tmp_path, seed):
         elif step == "missing":
             life.missing = True
         elif step == "backup":
-            backup = len(life.bodies), life.revisions
+            backup = len(life.bodies), life.revisions, life.noted
         elif step == "restore" and backup:
             del life.bodies[backup[0] :], life.played[backup[0] :]
-            life.revisions = backup[1]
+            _, life.revisions, life.noted = backup
         life.count += rng.randrange(4)
         life.up(rng.randrange(5))
     life.up()
@@ -144,9 +157,12 @@ def test_where_the_log_cannot_tell_two_files_apart_no_record_is_lost(tmp_path, h
     assert set(life.judged()) == set(range(200))
 
 
-def test_a_download_that_lacks_the_gauges_that_stood_out_is_not_the_same_for_its_zeros(tmp_path):
+@pytest.mark.parametrize("released", [False, True])
+def test_a_download_that_lacks_the_gauges_that_stood_out_is_not_the_same_for_its_zeros(tmp_path, released):
     life = Life(tmp_path, "time (s)")
+    life.released = released
     life.up()
+    life.quiet = True  # Or the other gauges would show that it is the same file.
     life.count, life.start, life.blank = 9, DAY + timedelta(days=1), True
     assert life.up()
     assert life.judged() == [*range(6), *range(9)]
@@ -178,9 +194,7 @@ def test_a_revised_start_time_holds_for_a_stale_folder(tmp_path, file):
         readings.write_text(readings.read_text().replace("\n570,", "\n570,1"))
     local = load_site(tmp_path)
     history = History.begin(local, life.revisions[0]).then(life.revisions[1])
-    likeness = compare(history, life, 0)
-    assert likeness.ends_otherwise == (file != "appended") and history.restated() == {"start_time"}
-    assert not outlived(history, (len(life.bodies) - 1, life.bodies[-1]), 0, likeness)
+    assert history.restated() == {"start_time"} and not life.join(history).outlived()
 
 
 def test_a_setting_that_dates_nothing_plays_no_record_again(tmp_path):
@@ -240,7 +254,7 @@ def test_another_interval_is_no_jump_in_the_logs_times(tmp_path):
     head, *rows = readings.read_text().splitlines()
     cells = [",".join(["7"] * SENSORS)] * 5 + [rows[-1].partition(",")[2]]
     readings.write_text("\n".join([head, *(f"{600 * row},{each}" for row, each in enumerate(cells))]) + "\n")
-    assert not compare(life.history(), life, 0).same
+    assert life.join(life.history()).first_round([], str) == 5
 
 
 @pytest.mark.parametrize(("skipped", "keys"), [(0, []), (3, ["encoding"]), (100, ["encoding"])])
@@ -259,7 +273,7 @@ def test_its_own_dates_show_that_a_file_is_not_the_one_that_a_setting_was_revise
     life.skipped, life.count = skipped, 12
     life.write()
     history = History.begin(load_site(tmp_path), life.revisions[0]).then(life.revisions[1])
-    assert outlived(history, (8, life.bodies[8]), 0, Likeness()) == keys
+    assert life.join(history).outlived() == keys
 
 
 class Calm(Life):
@@ -292,12 +306,10 @@ class Calm(Life):
         self.bodies[number] = replace(Decision.decode(self.bodies[number]), **fields).encode()
 
 
-def sparse(reason):
-    """Outliers in every round are the control."""
-    return pytest.mark.parametrize("every", [1, pytest.param(5, marks=known_issue(reason))])
+sparse = pytest.mark.parametrize("every", [1, 5, 1000])
 
 
-@sparse("a file is known only by the log's outliers")
+@sparse
 def test_a_corrected_time_zone_plays_no_record_again(tmp_path, every):
     life = Calm(tmp_path, every)
     life.up(30)
@@ -306,25 +318,25 @@ def test_a_corrected_time_zone_plays_no_record_again(tmp_path, every):
     assert life.judged() == list(range(40))
 
 
-@sparse("0.2.0 dated rounds by the old zone after a revision")
-def test_a_time_zone_that_was_revised_before_the_upgrade_does_not_make_the_file_new(tmp_path, every):
+@sparse
+@pytest.mark.parametrize("played", [20, 170])
+def test_a_time_zone_that_was_revised_before_the_upgrade_does_not_make_the_file_new(tmp_path, every, played):
     life = Calm(tmp_path, every)
-    life.count = 200
-    life.up(170)
+    life.count, life.released = 200, True
+    life.up(played)
     life.zone = "+00:00"
     life.write()
     revision = life.history().revisions[1]
-    for number in range(4, 170):
+    for number in range(4, played):
         life.restate(number, revision=1)  # With its old time, as 0.2.0 did.
     life.zone = "+01:00"
     life.write()
     history = History.begin(load_site(tmp_path), life.revisions[0]).then(revision)
-    last, likeness = (169, life.bodies[169]), compare(history, life, 0)
-    assert not outlived(history, last, 0, likeness)
-    assert place(history, last, 0, likeness, [], str) == 0
+    assert not life.join(history).outlived()
+    assert life.join(history).first_round([], str) == 0
 
 
-@sparse("the rounds' grid moves with most records")
+@sparse
 def test_appended_records_of_a_clock_that_stepped_by_a_second_play_none_again(tmp_path, every):
     life = Calm(tmp_path, every)
     life.count = 10
@@ -342,3 +354,87 @@ def test_a_slower_download_that_follows_within_half_its_interval_is_played_whole
     life.late = {row: 300 + 570 * row for row in range(5)}
     life.up()
     assert life.judged() == list(range(5))
+
+
+class Logger(Life):
+    """A healthy site, whose log holds no reading. Its file is a part of one series, on a clock that errs."""
+
+    def __init__(self, folder, kind, changes=1.0):
+        super().__init__(folder, kind)
+        self.listing, self.count, self.error_h, self.late_from = False, 30, 0, 10**6
+        self.mended, self.dropped, self.scaled, self.had = set(), set(), set(), []
+        rng, self.series = random.Random(0), [[0] * SENSORS]
+        for _ in range(1500):
+            self.series.append([rng.randrange(9) if rng.random() < changes else v for v in self.series[-1]])
+
+    def write(self):
+        columns = [each for each in range(SENSORS) if each not in self.dropped]
+        lines = [",".join([self.kind, *(self.names[each] for each in columns)])]
+        for row, record in enumerate(range(self.skipped, self.skipped + self.count)):
+            time = DAY + timedelta(seconds=30 * record + (record >= self.late_from))
+            stamp = {"round": row, "time (s)": 30 * row, "time": f"{time:%F %T}"}[self.kind]
+            values = [self.series[record][each] * (1 + (each in self.scaled)) for each in columns]
+            values[0] += 500 * (record in self.mended)
+            lines.append(",".join(map(str, [stamp, *values])))
+        (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
+        start = DAY + timedelta(hours=self.error_h, seconds=30 * self.skipped)
+        stated = {"time": f'time_zone = "{-self.error_h:+03}:00"', "time (s)": f'start_time = "{start}"'}
+        (self.folder / "site.toml").write_text(f"{self.toml}\n[readings]\n{stated.get(self.kind, '')}")
+
+    def up(self, most=1000):
+        before, notes = len(self.played), super().up(most)
+        self.had += [self.skipped + row for _, row in self.played[before:] if row >= 0]
+        return notes
+
+
+@pytest.mark.parametrize("seed", range(45))
+def test_a_healthy_site_plays_each_record_once_through_any_downloads_and_corrections(tmp_path, seed):
+    rng = random.Random(seed)
+    life, due = Logger(tmp_path, ["time", "time (s)", "round"][seed % 3], rng.choice([1, 0.4])), [0]
+    for _ in range(7):
+        life.up(rng.choice([2, 15, 1000]))
+        end = life.skipped + life.count
+        step = rng.choice(["append", "overlap", "cumulative", *["follow", "gap"] * (life.kind != "round")])
+        if step != "append":
+            life.up()
+            due += range(max(life.skipped, due[-1] + 1), end)
+        starts = {"overlap": end - rng.randrange(10, 25), "cumulative": 0, "follow": end, "gap": end + 50}
+        life.skipped = starts.get(step, life.skipped)
+        life.count = max(end, life.skipped) + rng.randrange(25, 60) - life.skipped
+        edit = rng.choice(["none", "clock", "clock", "cell", "column", "scale", "step"])
+        # Nothing ties elapsed times to the log but their `start_time`, if they have no record in common.
+        if edit == "clock" and (life.kind == "time" or step not in ("follow", "gap")):
+            life.error_h = rng.choice([-2, -1, 0, 1, 2])
+        life.mended ^= {end - 3} if edit in ("cell", "clock") else set()
+        life.dropped ^= {4} if edit == "column" else set()
+        life.scaled ^= {7} if edit == "scale" else set()
+        life.late_from = min(life.late_from, end) if edit == "step" else life.late_from
+    life.up()
+    assert life.had == [*due, *range(max(life.skipped, due[-1] + 1), life.skipped + life.count)]
+
+
+@pytest.mark.parametrize("changes", [0.02, 0.05, 0.1, 0.3])
+def test_slow_readings_that_carry_on_in_the_next_download_are_no_overlap(tmp_path, changes):
+    life = Logger(tmp_path, "time (s)", changes)
+    for life.skipped in range(0, 600, 30):
+        life.up()
+    assert life.had == list(range(600))
+
+
+def test_a_download_from_a_clock_that_was_set_back_to_the_last_ones_start_is_played_whole(tmp_path):
+    life = Logger(tmp_path, "time")
+    life.count = 120
+    life.up()
+    life.series, life.error_h = life.series[120:], 1
+    life.up()
+    assert life.had == [*range(120), *range(120)]
+
+
+def test_a_download_that_was_never_played_is_no_evidence(tmp_path):
+    life = Logger(tmp_path, "time")
+    life.up(20)
+    life.skipped = 500
+    life.up(0)
+    life.skipped, life.error_h = 0, 1
+    life.up()
+    assert life.had == list(range(30))

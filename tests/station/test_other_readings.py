@@ -1,9 +1,13 @@
 """A host and a station that have read different downloads."""
 
 from contextlib import nullcontext
+from datetime import datetime, timedelta
+from random import Random
 
 import pytest
+from msgspec import structs
 
+from harness.known import known_issue
 from harness.sites import edit_site, random_site
 from oddspan.errors import DecodeError
 from oddspan.net.config import Cluster, Hosts, Station
@@ -11,7 +15,9 @@ from oddspan.net.hostlink import HostToStation
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
+from oddspan.site.specimen import Specimen
 from oddspan.station.pacing import gateway_desk
+from oddspan.station.placement import dates_of
 
 STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
 
@@ -96,3 +102,84 @@ def test_a_station_that_lacks_a_host_s_revision_starts_it_only_if_it_conducts(tm
     desk.receive(0, HostToStation(5), 0)
     desk.receive(1, HostToStation(0, running=False, revision=1, digest=b"later", dated="otherwise"), 0)
     assert dict(desk.drain(0)[0])[1].clock == clock
+
+
+def series(folder, records, settings="", dated=True, mended=None):
+    """Every sensor's reading follows from the record's number, which also gives its time."""
+    names = random_site(folder, "star", 8).names[:8]
+    rows = [["time" if dated else "round", *names]]
+    for row, record in enumerate(records):
+        values = [Random(f"{record}{name}").randrange(9) for name in names]
+        values[0] += record == mended
+        rows.append([datetime(2027, 3, 1) + timedelta(seconds=30 * record) if dated else row, *values])
+    (folder / "readings.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+    with (folder / "site.toml").open("a") as file:
+        file.write(f"\n[readings]\n{settings}\n")
+    return load_site(folder)
+
+
+def without_readings(tmp_path, cluster, settings=""):
+    (folder := series(tmp_path / "a/site", range(3), settings).folder).joinpath("readings.csv").unlink()
+    desk = gateway_desk(cluster, load_site(folder, need_readings=False))
+    desk.lead(1, 10)
+    return desk
+
+
+@pytest.mark.parametrize(("records", "heard"), [(range(30), True), (range(5, 25), False)])
+def test_hosts_on_downloads_without_dates_are_compared_by_their_readings(tmp_path, records, heard):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10, data=str(tmp_path))
+    desk = without_readings(tmp_path, cluster)
+    for index, own in enumerate([range(20), records]):
+        site = series(tmp_path / f"{index}/site", own, dated=False, mended=3 + index)
+        report = PacedHost(cluster, site, index, tmp_path)._stamped(HostToStation(0, running=False))
+        with nullcontext() if heard or not index else pytest.raises(DecodeError, match="another host's"):
+            assert desk.receive(index, report, 0)
+
+
+@pytest.mark.parametrize(
+    ("records", "settings", "due"),
+    [
+        pytest.param(range(20, 60), "", None, id="appended"),
+        pytest.param(range(20, 60), 'time_zone = "+01:00"', None, id="another zone"),
+        pytest.param(range(5), "", None, id="older"),
+        pytest.param(range(25, 60), "", 5, id="overlaps"),
+        pytest.param(range(30, 60), "", 10, id="follows"),
+        pytest.param(range(90, 99), "", 11, id="after a gap"),
+        pytest.param(range(60), "", -20, id="begins earlier"),
+    ],
+)
+def test_no_host_starts_where_it_would_skip_or_repeat_records(tmp_path, records, settings, due):
+    """The log has played the records 20 to 29."""
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
+    played = Specimen.of(series(tmp_path / "old/site", range(20, 30)))
+    site = series(tmp_path / "b/site", records, settings, mended=22)
+
+    def start(cluster, site):
+        desk = without_readings(tmp_path, cluster, settings)
+        desk.played = played
+        desk.receive(0, PacedHost(cluster, site, 0, tmp_path)._stamped(HostToStation(0, running=False)), 0)
+        return any(reply.clock is not None for _, reply in desk.drain(100)[0]), desk.standstill
+
+    started, reason = start(cluster, site)
+    assert started == (due is None)
+    if due is not None:
+        assert f"set first_round = {due} " in reason
+        assert start(cluster, load_site(site.folder, first_round=due))[0]
+        assert start(structs.replace(cluster, placed=dates_of(site)), site)[0]
+
+
+@known_issue("a log of 0.2.0 has no specimen")
+def test_no_host_starts_on_a_next_download_that_came_with_the_upgrade(tmp_path):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
+    desk, site = without_readings(tmp_path, cluster), series(tmp_path / "b/site", range(90, 120))
+    desk.receive(0, PacedHost(cluster, site, 0, tmp_path)._stamped(HostToStation(0, running=False)), 0)
+    assert all(reply.clock is None for _, reply in desk.drain(100)[0])
+
+
+def test_a_station_asks_a_running_host_for_its_specimen_until_it_has_it(tmp_path):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
+    desk, site = without_readings(tmp_path, cluster), series(tmp_path / "b/site", range(20))
+    host = PacedHost(cluster, site, 0, tmp_path)
+    for now_s, specimen in enumerate([None, Specimen.of(site)]):
+        desk.receive(0, host._stamped(HostToStation(0, specimen=specimen)), now_s)
+        assert desk.drain(now_s)[0][0][1].wants_specimen == (specimen is None) and desk.playing == specimen

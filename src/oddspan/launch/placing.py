@@ -1,29 +1,37 @@
-"""Where a readings file joins a log that has begun, as when it is a logger's next download."""
+"""Where a readings file joins a log that has begun, as when it is a logger's next download.
+
+Its readings decide that if they are found in the file that was played last. Otherwise its dates do, and
+without those the rounds' numbers.
+"""
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from datetime import UTC, datetime, timedelta
-from typing import Final, NamedTuple
+from datetime import UTC, datetime
+from functools import cached_property
+from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from oddspan.errors import DecodeError
-from oddspan.log.calendar import readings_ms
-from oddspan.log.decision import Decision, Outlier, revision_of, time_of
+from oddspan.log.decision import Decision, revision_of, time_of
 from oddspan.log.store import Reader, StoreError
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
-from oddspan.site.model import Site, to_steps
+from oddspan.site.model import Site
 from oddspan.site.settings import ReadingsSettings
+from oddspan.site.specimen import MAJORITY, SENSORS, Cells, Likeness, Values, records_until, without_gap
+from oddspan.station.placement import Played
 
-_ROUNDING: Final = timedelta(milliseconds=0.5)
-"""A log's times are whole milliseconds."""
-_COMPARED: Final = 16
-"""So many of the last rounds are compared with the file, and as many spread over those before.
-
-Without `top`, as many of a channel's threshold outliers are.
-"""
+_SCANNED: Final = 2000
+"""So many of the last rounds are searched for outliers."""
+_LISTING: Final = 32
+"""The last so many that have any are compared with the file."""
+_SURE: Final = 6
+"""Fewer records might agree by chance at some place, as where slow readings carry on in a next download."""
+_BLOCK: Final = 4096
 _OTHER: Final = "the readings file may not be the one that the log has played"
+_REDATED: Final = "the log holds this file's readings under other times, so it goes on where it stopped"
 
 
 def last_rounds(reader: Reader) -> Iterator[tuple[int, bytes]]:
@@ -34,162 +42,221 @@ def last_rounds(reader: Reader) -> Iterator[tuple[int, bytes]]:
         yield entry.round, entry.body
 
 
-class Likeness(NamedTuple):
-    """Of the exact readings that the log holds, and the file's if it stays where it was placed."""
+def outliers(history: History, reader: Reader, kept: int, since: int) -> list[Cells]:
+    """Those of the last rounds from `since` on, and of the last that the file reaches from `kept`.
 
-    same: bool = False
-    """The file bears out most rounds, contradicts none, and would not do so if it were moved by a record."""
-    differs: bool = False
-    ends_otherwise: bool = False
-    """Most rounds can be compared, and the last of those differs."""
-    other: bool = False
-    """The last differs, and so do most that the file reaches. It is no mended or shorter copy."""
+    A log of 0.2.0 knows no more of its file.
+    """
+    saved, length = reader.head()[1].saved.rounds, history.site.rounds - history.site.first_round
+    ends = dict.fromkeys([saved, min(saved, kept + length)])
+    return [_outliers(history, reader, range(max(kept, since, 0), end)) for end in ends]
 
 
-class _Top(NamedTuple):
-    round: int
-    time_ms: int | None
-    site: Site
-    """Under which it was judged."""
-    outliers: list[Outlier]
-
-
-def _tops(history: History, reader: Reader, first: int) -> Iterator[_Top]:
-    """Of some judged rounds from `first` on. One that lists nobody bears no file out."""
-    rounds = range(max(first, 0), reader.head()[1].saved.rounds)
-    for number in sorted({*rounds[:: len(rounds) // _COMPARED + 1], *rounds[-_COMPARED:]}):
+def _outliers(history: History, reader: Reader, rounds: range) -> Cells:
+    rows: dict[int, dict[int, tuple[float, float]]] = {}
+    for number in reversed(rounds[-_SCANNED:]):
         with suppress(StoreError, DecodeError):
             for entry in reader.rounds(number, 1):
                 decision = Decision.decode(entry.body, explained=False)
-                top = [
-                    each
-                    for channel in decision.channels
-                    for each in channel.top or channel.threshold[:_COMPARED]
-                ]
-                if decision.status != "refused" and decision.revision <= history.site.revision:
-                    yield _Top(number, decision.time_ms, history.sites[decision.revision], top)
+                listed = [each for own in decision.channels for each in (own.top or own.threshold)[:SENSORS]]
+                if listed and decision.revision <= history.site.revision:
+                    site, sensors = history.sites[decision.revision], [each.sensor for each in listed]
+                    steps = site.resolutions(sensors)
+                    values = site.zeros(sensors) + steps * [each.value for each in listed]
+                    rows[number] = dict(zip(sensors, zip(values, 0.501 * steps, strict=True), strict=True))
+        if len(rows) == _LISTING:
+            break
+    sensors = sorted(set[int]().union(*rows.values()))
+    cells = np.array([[row.get(sensor, (np.nan, 0)) for sensor in sensors] for row in rows.values()])
+    cells = cells.reshape(len(rows), len(sensors), 2)
+    return Cells(np.array([*rows], np.int64), np.array(sensors, np.int64), cells[..., 0], cells[..., 1])
 
 
-def _parted(earlier: _Top, later: _Top, interval_s: float) -> bool:
-    """Whether the log's times jump between them."""
-    if earlier.time_ms is None or later.time_ms is None:
-        return False
-    return abs(later.time_ms - earlier.time_ms - 1000 * interval_s * (later.round - earlier.round)) > 1
+class Comparison:
+    """A site's file, held against readings that the log knows."""
+
+    def __init__(self, site: Site, known: Cells) -> None:
+        self._site, self._known, self._length = site, known, site.rounds - site.first_round
+
+    @cached_property
+    def _read(self) -> Callable[[int], Values]:
+        with suppress(NoScratchError):
+            values = self._site.values(self._known.sensors)
+            return lambda record: values(self._site.first_round + record)
+        return lambda record: np.full(len(self._known.sensors), np.nan)
+
+    def at(self, first: int) -> Likeness:
+        """If its first record were that round's."""
+        if not self._known.values.size:
+            return Likeness()
+        records = self._known.rounds - first
+        found = np.array([*map(self._read, records.tolist())])
+        return self._known.likeness(found, (records >= 0) & (records < self._length))
+
+    def search(self) -> int | None:
+        """The one place at which it fits best, if it surely fits there."""
+        known, length = self._known, self._length
+        if np.count_nonzero(known.telling.any(axis=1)) < _SURE:
+            return None
+        # Each place is counted back from the one at which the file begins with the last known round.
+        last, slack = int(known.rounds.max()), np.broadcast_to(known.slack, known.values.shape)
+        records, agreeing, differing = np.zeros((3, last - int(known.rounds.min()) + length), np.int32)
+        for low in range(0, length, _BLOCK):
+            block = np.array([self._read(record) for record in range(low, min(low + _BLOCK, length))])
+            for row, number in enumerate(known.rounds.tolist()):
+                errors = np.abs(block - known.values[row])
+                agree = ((errors <= slack[row]) & known.telling[row]).sum(axis=1)
+                places = slice(last - number + low, last - number + low + len(block))
+                records[places] += agree > 0
+                agreeing[places] += agree
+                differing[places] += (errors > slack[row]).sum(axis=1)
+        fitting = np.flatnonzero((records >= _SURE) & (agreeing >= MAJORITY * differing))
+        doubts = differing[fitting] / agreeing[fitting]
+        best = fitting[doubts == doubts.min(initial=1)]
+        return last - int(best[0]) if len(best) == 1 and self.at(last - int(best[0])).same else None
 
 
-def _jumps(after: _Top, tops: list[_Top], interval_s: float) -> bool:
-    """Whether they jump after this one, and then go on by this interval."""
-    parted = [_parted(top, tops[-1], interval_s) for top in tops[:-1] if top.round >= after.round]
-    return parted[0] and not all(parted)
+class Join:
+    """Of the file that was played last, `kept` is the place, and `listed` are the `outliers`."""
 
+    def __init__(
+        self,
+        history: History,
+        last_round: tuple[int, bytes],
+        kept: int,
+        played: Played,
+        listed: list[Cells],
+    ) -> None:
+        self._history, self._site, self._kept = history, history.site, kept
+        self._specimen, self._beheaded = played.specimen, played.beheaded
+        number, body = last_round
+        self._next, last_ms = number + 1, time_of(body)
+        self._last = None if last_ms is None else datetime.fromtimestamp(last_ms / 1000, UTC)
+        self._now = self._site.reads_by
+        self._then = history.sites[min(revision_of(body), self._site.revision)].settings.readings
+        known = self._specimen and self._specimen.cells(), *listed
+        self._comparisons = [Comparison(self._site, each) for each in known if each]
 
-def compare(history: History, reader: Reader, kept: int) -> Likeness:
-    """A reading that the file lacks says nothing, as it may have been listed as `missing` since.
+    def _likeness(self, first: int) -> Likeness:
+        """The outliers count where the specimen cannot decide."""
+        found = [comparison.at(first) for comparison in self._comparisons]
+        unsure = Likeness(differing=sum(each.differing for each in found))
+        return next((each for each in found if each.same or each.other), unsure)
 
-    Nor do the rounds that differ before a jump in the log's times, if those after it agree: a file that
-    reaches back over a gap between two downloads has their records in other places.
-    """
-    site = history.site
-    judged = list(_tops(history, reader, kept)) if site.recording else []
-    if not (tops := [top for top in judged if top.outliers]):
-        return Likeness()
-    wanted = np.unique([each.sensor for top in tops for each in top.outliers])
-    differences, reached, telling, since = list[bool](), list[bool](), False, 0
-    with suppress(NoScratchError):
-        values = site.values(wanted)
-        for top in reversed(tops):
-            sensors, due = [each.sensor for each in top.outliers], top.round - kept + site.first_round
-            records = np.array([values(due + step)[wanted.searchsorted(sensors)] for step in (0, -1, 1)])
-            steps = to_steps(records, top.site.zeros(sensors), top.site.resolutions(sensors))
-            errors = np.abs(steps - [each.value for each in top.outliers])
-            differs = due >= site.rounds or bool((errors[0] > 0).any())
-            if differs and differences and not any(differences) and _jumps(top, tops, site.interval_s):
-                since = top.round + 1
-                break
-            if differs or not np.isnan(errors[0]).all():
-                differences.append(differs)
-                reached += [differs] if due < site.rounds else []
-                telling |= bool((errors[1:, errors[0] == 0] > 0).any())
-    most = len(differences) > sum(top.round >= since for top in judged) / 2
-    same, last_differs = telling and most and not any(differences), any(differences[:1])
-    other = last_differs and sum(reached) > len(reached) / 2
-    return Likeness(same, any(differences), most and last_differs, other)
+    def _doubtful(self, likeness: Likeness) -> bool:
+        return not likeness.same and (likeness.differing > 0 or not self._specimen)
 
+    def _search(self) -> int | None:
+        """Another place than `kept`, at which the file holds the known readings."""
+        found = self._comparisons[0].search() if self._comparisons else None
+        return None if found == self._kept else found
 
-def outlived(history: History, last_round: tuple[int, bytes], kept: int, likeness: Likeness) -> list[str]:
-    """The keys of `[readings]` that the folder states otherwise, and that were revised for another file.
+    def _start(self, stated: ReadingsSettings) -> datetime | None:
+        return self._site.recording.contents(stated).start if self._site.recording else None
 
-    A marker of no value is taken to hold for every file.
-    """
-    site, keys = history.site, sorted(history.restated() - {"missing"})
-    if not (keys and site.recording):
+    def _dated(self, stated: ReadingsSettings) -> int | None:
+        """Its place by its dates, as these settings read them."""
+        if not (self._last and (start := self._start(stated))):
+            return None
+        return self._next - records_until(self._last, start, self._site.interval_s)
+
+    def _has_its_old_dates(self) -> bool:
+        """Whether the file's own times still give the last round its time, if under earlier settings.
+
+        0.2.0 went on dating rounds by the zone that it began with, whatever a revision said.
+        """
+        other = self._likeness(self._kept).other  # A few outliers may all have been mended.
+        if self._now.start_time or not self._last or (other and self._specimen):
+            return False
+        earlier = [self._then]
+        if not (self._specimen or other):
+            zones = dict.fromkeys(each.settings.readings.time_zone for each in self._history.sites)
+            earlier += [structs.replace(self._now, time_zone=zone) for zone in zones]
+        passed_s = (self._next - 1 - self._kept) * self._site.interval_s
+        starts = (self._start(each) for each in (self._now, *earlier) if not each.start_time)
+        return any(abs((self._last - start).total_seconds() - passed_s) < 0.001 for start in starts if start)
+
+    def outlived(self) -> list[str]:
+        """The keys of `[readings]` that the folder states otherwise, and that were revised for another file.
+
+        A marker of no value is taken to hold for every file.
+        """
+        keys = sorted(self._history.restated() - {"missing"})
+        if not (keys and self._site.recording):
+            return []
+        if not self._site.recording.has_read(self._now):
+            return keys
+        likeness, own = self._likeness(self._kept), None if self._now.start_time else self._dated(self._now)
+        if likeness.other or (own is not None and not likeness.same and not self._has_its_old_dates()):
+            return [key for key in keys if getattr(self._then, key) == getattr(self._now, key)]
         return []
-    if not site.recording.has_read(site.reads_by):
-        return keys
-    number, body = last_round
-    if not body:
-        return []
-    own_ms = None if site.reads_by.start_time else readings_ms(site, number - kept + site.first_round)
-    moved = own_ms and time_of(body) not in (None, own_ms) and not likeness.same
-    if not (likeness.other or moved):
-        return []
-    return [key for key in keys if getattr(_under(history, body), key) == getattr(site.reads_by, key)]
 
+    def first_round(self, unbegun: Iterable[int], tell: Callable[[str], None]) -> int:
+        """The round of the file's first record, such that the log goes on with the first that it has not had.
 
-def _under(history: History, body: bytes) -> ReadingsSettings:
-    return history.sites[min(revision_of(body), history.site.revision)].settings.readings
+        `unbegun` is each host's first round. It cannot begin again the one in which it was stopped.
+        """
+        site, kept, dated = self._site, self._kept, self._dated(self._now)
+        # 0.2.0 dated numbered rounds by the clock, in spite of a start_time.
+        if dated is None or (site.numbered and not kept and self._now.start_time == self._then.start_time):
+            first, note = self._by_numbers()
+        else:
+            first, note = self._by_dates(dated)
+        if note:
+            tell(f"Note: {note}")
+        return first if first == kept else without_gap(first, max([self._next, *unbegun]))
 
+    def _passed(self, first: int) -> str:
+        return f"first {max(self._next - first, 0):,} records are passed over"
 
-def place(
-    history: History,
-    last_round: tuple[int, bytes],
-    kept: int,
-    likeness: Likeness,
-    unbegun: Iterable[int],
-    tell: Callable[[str], None],
-) -> int:
-    """The round of the file's first record, such that the log goes on with the first that it has not had.
+    def _overlapping(self, first: int) -> tuple[int, str]:
+        return first, f"the file's readings overlap the last one's, so its {self._passed(first)}"
 
-    A file whose readings the log holds stays at `kept`. Any other goes by its dates, or by rounds' numbers.
-    `unbegun` is each host's first round. It cannot begin again the one in which it was stopped.
-    """
-    site, (number, body) = history.site, last_round
-    if not (body and site.recording):
-        return kept
-    now, then = site.reads_by, _under(history, body)
-    last_ms = time_of(body)
-    # 0.2.0 dated numbered rounds by the clock, in spite of a start_time.
-    if (
-        not site.start
-        or last_ms is None
-        or (site.numbered and not kept and now.start_time == then.start_time)
-    ):
-        first = kept if likeness.same else 0 if likeness.differs else max(kept, 0)
-        if likeness.differs or (kept and not likeness.same):
-            unplayed = max(number + 1 - first, 0)
-            tell(f"Note: {_OTHER}. By the rounds' numbers, its first {unplayed:,} records are passed over")
-        return first
+    def _by_numbers(self) -> tuple[int, str]:
+        kept, likeness = self._kept, self._likeness(self._kept)
+        if likeness.differing and (found := self._search()) is not None:
+            return self._overlapping(found)
+        if likeness.same or not (kept or self._doubtful(likeness)):
+            return kept, ""
+        if likeness.other and self._site.start and not (self._last or self._site.numbered):
+            note = "the log has no times and other readings, so these are played from the first"
+            return self._next + 1, note
+        first = 0 if likeness.other else max(kept, 0)
+        return first, f"{_OTHER}. By the rounds' numbers, its {self._passed(first)}"
 
-    last, interval = datetime.fromtimestamp(last_ms / 1000, UTC), timedelta(seconds=site.interval_s)
-    had, records = (last + _ROUNDING - site.start) // interval + 1, site.rounds - site.first_round
-    redated = now != then and site.recording.contents(then).start != site.start
-    later_by_itself = had <= 0 and not redated and not now.start_time
-    if likeness.same and not later_by_itself:
-        if redated and had != number + 1 - kept:
-            tell("Note: the log holds this file's readings under other times, so it goes on where it stopped")
-        return kept
-    if redated and now.interval_seconds == then.interval_seconds and not likeness.ends_otherwise:
-        had = min(had, number + 1 - kept)  # It may be the same file, dated anew.
+    def _by_dates(self, dated: int) -> tuple[int, str]:
+        kept, now, then = self._kept, self._now, self._then
+        redated = now != then and self._start(then) != self._site.start
+        # A logger's own word counts for more than readings that repeat themselves. And a download that was
+        # begun under the last one's `start_time` is played whole once it has its own.
+        later = dated >= self._next and (self._beheaded if now.start_time else not redated)
+        at_kept, at_dates, first = self._likeness(kept), self._likeness(dated), dated
+        fits_better = at_kept.doubt < at_dates.doubt or (redated and at_kept.doubt == at_dates.doubt)
+        if dated != kept and not (at_dates.same and not (at_kept.same and fits_better)):
+            if self._has_its_old_dates():
+                return kept, _REDATED
+            moved = not later and (at_kept.differing or not at_kept.same) and (redated or at_dates.other)
+            if moved and (found := self._search()) is not None:
+                return self._overlapping(found)
+            if at_kept.same and not later:
+                return kept, _REDATED
+            if redated and now.interval_seconds == then.interval_seconds:
+                # Either dating may be the log's. What is played twice is at least not lost.
+                former = None if now.start_time or then.start_time else self._dated(then)
+                first = max(dated, former if former is not None else dated if at_kept.other else kept)
+        elif at_dates.other and now.start_time and (found := self._search()) is not None:
+            return self._overlapping(found)
 
-    until = f"{last:%F %T} UTC"
-    if had > records:
-        tell(f"Note: the readings end before the log, at {until}. To play them, name a new data folder")
-        return min(kept, number + 1 - records)
-    if had <= 0:
-        tell(f"Note: the log ends at {until}, so the readings are played from their first record")
-    elif had != number + 1 - kept or redated:
-        tell(f"Note: the log has the rounds up to {until}, so the first {had:,} records are passed over")
-    elif likeness.differs:
-        tell(f"Note: {_OTHER}. By their times, the first {had:,} records are passed over. Check `start_time`")
-    # A restart reboots every sensor. If there is time between the downloads, they get a round to rejoin in.
-    return min(number + 1 - had, max([number + 1, *unbegun]) + 1)
+        length, until = self._site.rounds - self._site.first_round, f"{self._last:%F %T} UTC"
+        if first + length < self._next:
+            note = f"the readings end before the log, at {until}. To play them, name a new data folder"
+            return min(kept, self._next - length), note
+        if first >= self._next:
+            return first, f"the log ends at {until}, so the readings are played from their first record"
+        if first != dated:
+            return first, f"the log may hold this file under other times, so only its {self._passed(first)}"
+        if at_dates.other or (now.start_time and self._doubtful(at_dates)):
+            return first, f"{_OTHER}. By their times, the {self._passed(first)}. Check `start_time`"
+        if first != kept or redated:
+            return first, f"the log has the rounds up to {until}, so the {self._passed(first)}"
+        return first, ""

@@ -22,6 +22,7 @@ from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
 from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.model import Site
+from oddspan.station.placement import dates_of
 
 USUAL_PORT: Final = 8400
 PATIENCE_S: Final = 10.0
@@ -55,8 +56,9 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             tell(f"The site has been edited. Revision {revision.number} changes:")
             for change in revision.changes:
                 tell(f"  {change}")
-        first = first_round(history or History.begin(site), folder, earlier or cluster, tell)
-        cluster = structs.replace(cluster, first_round=first)
+        history = history or History.begin(site)
+        first = first_round(history, folder, earlier or cluster, tell)
+        cluster = structs.replace(cluster, first_round=first, placed=dates_of(history.site))
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

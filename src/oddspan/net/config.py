@@ -157,6 +157,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """Set by `up`: the stations save their site folder as this revision, unless the log has it already."""
     first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, lt=MAX_ROUNDS)] = 0
     """The round that plays the readings file's first record. `up` works it out from the log."""
+    placed: str = ""
+    """Set by `up`: the dating of the file for which it has done so. Stations do not doubt that place."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:

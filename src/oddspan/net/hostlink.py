@@ -10,6 +10,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct
 
 from oddspan.net.port import GatewayToStation, Slot, StationToGateway
+from oddspan.site.specimen import Specimen
 
 
 class Outage(Struct, frozen=True, tag="outage"):
@@ -28,6 +29,8 @@ class HostToStation(GatewayToStation):
     """The slot that its wall clock says it should have reached."""
     dated: str = ""
     """How its readings date the rounds under that revision, if they do."""
+    specimen: Specimen | None = None
+    """Of its readings file under that revision. A running host sends it only when asked."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)
@@ -38,6 +41,7 @@ class StationToHost(StationToGateway):
     pace: Slot = 0
     call: Slot = 0
     """A host should report as soon as it reaches this slot, as the station then stops waiting."""
+    wants_specimen: bool = False
 
 
 class Heard(Struct, array_like=True, tag="heard"):

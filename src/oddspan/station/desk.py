@@ -28,6 +28,7 @@ from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.site.specimen import Specimen
 from oddspan.station.conductor import KEPT_ROUNDS
 from oddspan.station.setup import peer_of, settings_for
 from oddspan.station.succession import Succession
@@ -73,6 +74,8 @@ class Desk(ABC, Generic[Report, Reply]):
     def __init__(self, cluster: Cluster, site: Site) -> None:
         self.health: dict[int, HostHealth] = {}
         self.era = Era()
+        self.played: Specimen | None = None
+        """Of the readings file that the log has played last."""
         self.saving = False
         """Whether the log has a pair, by all that this station knows."""
         self.rewinds = 0
@@ -123,6 +126,11 @@ class Desk(ABC, Generic[Report, Reply]):
     @property
     def standstill(self) -> str | None:
         """Why no round is made, if the peers are the cause. Any thread may ask."""
+        return None
+
+    @property
+    def playing(self) -> Specimen | None:
+        """Of the readings file that its peers play, if any."""
         return None
 
     def set_wanted(self, wanted: Wanted) -> None:

@@ -17,7 +17,7 @@ from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
-from oddspan.station.placement import PlacementSaver
+from oddspan.station.placement import PlayedNotes
 from oddspan.station.replica_thread import ReplicaThread
 from oddspan.station.revisions import SCRIPT_LEAD_ROUNDS
 from oddspan.station.setup import settings_for
@@ -39,7 +39,7 @@ class DeskThread(Worker):
         self._pair, self._names, self._cluster = pair, cluster.peer_names, cluster
         self._site = site
         """The revision 0 that the desk was made for."""
-        self._placement = PlacementSaver(pair.replica_node, cluster)
+        self._played = PlayedNotes(pair.replica_node)
         self._followed = 0, 0
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (0, -1, False)
@@ -108,9 +108,8 @@ class DeskThread(Worker):
             if not self._cluster.lockstep:  # There, no report is ever repeated.
                 self._reports.clear()
             return None
-        self._placement.tend()
         desk, replica_node = self.desk, self._pair.replica_node
-        status = replica_node.status
+        status, desk.played = replica_node.status, self._played.last()
         if identity := status.identity:
             age_s = wall_s() - identity.start_s
             desk.era = Era(
@@ -140,6 +139,8 @@ class DeskThread(Worker):
                 faults.append((peer, f"sent a bad message: {error}"))
         replies, decisions = desk.drain(time.monotonic())
         replica_node.gateways = desk.gateways_up
+        if self._played.tend(desk.playing if decisions else None):
+            self._pair.wake()
         for decision in decisions:
             replica_node.decide(decision)
             self._pair.wake()

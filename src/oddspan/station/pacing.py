@@ -14,7 +14,9 @@ from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import REPORT_S, Words
 from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.site.specimen import Specimen, without_gap
 from oddspan.station.desk import ClockDesk, Desk, PortDesk
+from oddspan.station.placement import dates_of, due_round
 from oddspan.station.turns import Turns
 
 
@@ -91,12 +93,55 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         """The hosts that wait to start, but have yet to report under this log's revisions."""
         self._ahead: set[int] = set()
         """The hosts that wait to start under later ones, which only a conductor can borrow."""
+        self._specimens: dict[int, tuple[bytes, Specimen]] = {}
+        """Of each connected host's readings file, and under which revisions."""
+        self._held: dict[int, int] = {}
+        """The hosts whose file does not belong at `first_round`, and the first round that each can begin."""
+        self._advice = ""
+
+    @property
+    def standstill(self) -> str | None:
+        return self._advice if self._held else super().standstill
+
+    @property
+    def playing(self) -> Specimen | None:
+        hosts = self._specimens.keys() & self._running.keys()
+        return self._specimens[min(hosts)][1] if hosts else None
 
     def peer_down(self, peer: int) -> None:
         super().peer_down(peer)
         self._dated.pop(peer, None)
+        self._specimens.pop(peer, None)
+        self._held.pop(peer, None)
         self._unchecked.discard(peer)
         self._ahead.discard(peer)
+
+    def _compare(self, peer: int, digest: bytes, specimen: Specimen) -> None:
+        """Files without dates can be told apart only by their readings."""
+        if self._specimens.get(peer) != (digest, specimen):
+            others = {each for own, each in self._specimens.values() if own == digest} - {specimen}
+            if any(each.likeness(specimen).other for each in others):
+                raise DecodeError("its readings are not another host's; restart both on one file")
+            self._specimens[peer] = digest, specimen
+
+    def _holds(self, peer: int, report: HostToStation, file: Specimen) -> bool:
+        """Whether a host that waits to start would skip or repeat records of a next download."""
+        next_round, first = max(self._next_round, self.era.saved), file.first_round
+        unchecked = self._running or report.running or dates_of(file) == self._cluster.placed
+        if unchecked or not self.played or (due := due_round(self.played, file, next_round)) is None:
+            self._held.pop(peer, None)
+            return False
+        self._held[peer] = -(-report.slot // self._round_slots)
+        due = without_gap(due, max(next_round, *self._held.values()))
+        self._advice = (
+            f"no host may start: the readings file is new, and would {'skip' if due > first else 'repeat'}"
+            f" records. To go on with the first that is later than the log, set first_round = {due} in the"
+            " cluster file, and restart every process. If it is the last file after all, with mended times,"
+            f' set placed = "{dates_of(file)}" instead'
+        )
+        self._ready.pop(peer, None)
+        self._unchecked.add(peer)
+        return True
 
     def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
         """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
@@ -112,6 +157,10 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
                     raise DecodeError(
                         f"its readings run {report.dated}, and {whose} {dated}; restart both on one file"
                     )
+        if report.specimen and report.digest == self._history.digests[-1]:
+            self._compare(peer, report.digest, report.specimen)
+            if self._holds(peer, report, report.specimen):
+                return False
         speed = self._cluster.speed if report.running else MAX_SPEED
         if not self._possible(max(self._furthest(report), report.pace), speed):
             raise DecodeError("a clock that is further on than the log is old")
@@ -166,6 +215,8 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         for peer, reply in replies:
             if peer in self._unchecked or (peer in self._ahead and self._term is None):
                 reply.clock = None
+            if (report := self._running.get(peer)) and report.digest == self._history.digests[-1]:
+                reply.wants_specimen = self._specimens.get(peer, (None,))[0] != report.digest
         return replies
 
     def _call(self) -> int:

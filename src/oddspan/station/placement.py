@@ -1,53 +1,99 @@
-"""The log's record of the cluster file's `first_round`, so that `up` finds it in a backup too.
+"""The log's record of the readings files that hosts have played, and of their places in it.
 
-Each new value is saved as the note `placement-N`. No station or host goes by it.
+A file's specimen is saved as the note `played-N` once a round has been decided on it. So one that was put
+there by mistake, and never played, leaves no trace.
 """
 
+import logging
 from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
-from msgspec import Struct
 
 from oddspan.log.node import ReplicaNode
+from oddspan.log.record import is_placeholder
 from oddspan.log.store import Reader, StoreError
-from oddspan.net.config import Cluster
+from oddspan.site.model import Site
+from oddspan.site.specimen import Specimen, records_until
+
+log = logging.getLogger(__name__)
 
 
-class _Note(Struct, frozen=True, array_like=True, tag="placement"):
-    first_round: int
-
-
-class Placement(NamedTuple):
+class Played(NamedTuple):
     notes: int = 0
-    first_round: int = 0
+    specimen: Specimen | None = None
+    """That of the last note, unless that was given up as damaged."""
+    since: int = 0
+    """The rounds from this one on have played that file, or a shorter copy."""
+    beheaded: bool = False
+    """It took over the place of another file, so its first records were never played."""
+
+    def then(self, specimen: Specimen | None, rounds: int) -> "Played":
+        """After a note that follows so many rounds."""
+        if not (self.specimen and specimen and self.specimen.first_round == specimen.first_round):
+            return Played(self.notes + 1, specimen, rounds)
+        other = self.specimen.likeness(specimen).other
+        return Played(self.notes + 1, specimen, rounds if other else self.since, self.beheaded or other)
+
+    def latest(self, reader: Reader) -> "Played":
+        """Raises StoreError."""
+        last = self
+        while saved := reader.note(last.next_id):
+            specimen = None if is_placeholder(saved) else msgspec.msgpack.decode(saved.body, type=Specimen)
+            last = last.then(specimen, saved.rounds_before)
+        return last
+
+    @property
+    def next_id(self) -> str:
+        return f"played-{self.notes}"
 
 
-def _note_id(number: int) -> str:
-    return f"placement-{number}"
+def dates_of(file: Site | Specimen) -> str:
+    """As the cluster file's `placed` has them."""
+    return f"{file.start.isoformat()} every {file.interval_s:g} s" if file.start else ""
 
 
-def last_placement(reader: Reader) -> Placement:
-    """Raises StoreError."""
-    last = Placement()
-    while saved := reader.note(_note_id(last.notes)):
-        last = Placement(last.notes + 1, msgspec.msgpack.decode(saved.body, type=_Note).first_round)
-    return last
+def due_round(played: Specimen, file: Specimen, next_round: int) -> int | None:
+    """The round of a next download's first record, if the place that it took over from `played` is wrong.
+
+    None unless that is sure, as the hosts then wait. A place that somebody has set is never doubted.
+    """
+    last, first = played.time_of(next_round - 1), file.first_round
+    if not (last and played.start and file.start) or first != played.first_round:
+        return None
+    had, likeness = records_until(last, file.start, file.interval_s), played.likeness(file)
+    moved = abs((file.start - played.start).total_seconds()) >= played.interval_s / 2
+    if not (moved or (likeness.other and file.interval_s != played.interval_s)):
+        return None
+    new = likeness.other or (file.dated_by == played.dated_by and (had <= 0 or not likeness.same))
+    spent = min(had, next_round - first) >= file.length
+    return next_round - had if new and not spent and had != next_round - first else None
 
 
-class PlacementSaver:
-    def __init__(self, node: ReplicaNode, cluster: Cluster) -> None:
-        self._node, self._first_round = node, cluster.first_round
-        self._saved = bool(cluster.gateways)  # Real ones play no file.
-        self._proposed: tuple[int, int] | None = None
+class PlayedNotes:
+    def __init__(self, node: ReplicaNode) -> None:
+        self._node, self._played, self._notes = node, Played(), 0
+        self._unsaved: Specimen | None = None
+        self._proposed: tuple[str, int] | None = None
 
-    def tend(self) -> None:
-        status = self._node.status
-        if self._saved or not (status.saving and status.duty):
-            return
-        with suppress(StoreError):  # A store that cannot be read must not stop the judging.
-            notes, first_round = last_placement(self._node.reader)
-            self._saved = first_round == self._first_round
-            if not self._saved and self._proposed != (status.duty.term, notes):
-                self._proposed = status.duty.term, notes
-                self._node.submit(_note_id(notes), msgspec.msgpack.encode(_Note(self._first_round)))
+    def last(self) -> Specimen | None:
+        if (notes := self._node.status.notes) != self._notes:
+            with suppress(StoreError):  # A store that cannot be read must not stop the judging.
+                self._played, self._notes = self._played.latest(self._node.reader), notes
+        return self._played.specimen
+
+    def tend(self, decided_on: Specimen | None) -> bool:
+        """`decided_on` is the file of the rounds that were just decided. Returns whether it wrote a note."""
+        status, last = self._node.status, self.last()
+        unsaved = decided_on or self._unsaved
+        self._unsaved = unsaved = None if unsaved == last else unsaved
+        if not (unsaved and status.saving and status.duty):
+            self._unsaved = None if status.saving else unsaved  # The leader sees to it.
+            return False
+        if self._proposed == (proposal := (self._played.next_id, status.duty.term)):
+            return False
+        if last and last.first_round == unsaved.first_round and last.likeness(unsaved).other:
+            log.warning("the hosts play another readings file than before, by the rounds' numbers")
+        self._proposed = proposal
+        self._node.submit(self._played.next_id, msgspec.msgpack.encode(unsaved))
+        return True

@@ -20,6 +20,7 @@ import logging
 import math
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from time import time as wall_s
@@ -47,6 +48,7 @@ from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import Revision
 from oddspan.site.model import Site
+from oddspan.site.specimen import Specimen
 from oddspan.station.setup import follows_revisions
 
 log = logging.getLogger(__name__)
@@ -97,6 +99,7 @@ class PacedHost(Host):
         self._furnish(0)
         self._renew_border()
         self._install()
+        self._specimen = Specimen.of(self._history.site)
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
@@ -229,6 +232,8 @@ class PacedHost(Host):
             (self._changes.append if afresh else self._medium.plan)(change)
         for host in self._border.neighbours.keys() - known:
             self._greet(host)
+        with suppress(NoScratchError):  # Its nodes are ready, and the last one still tells the file.
+            self._specimen = await asyncio.to_thread(Specimen.of, self._follower.history.site)
         self._history, self._stale, self._report_due_s = self._follower.history, False, -math.inf
 
     def _greet(self, host: int) -> None:
@@ -287,6 +292,8 @@ class PacedHost(Host):
     def _stamped(self, report: HostToStation) -> HostToStation:
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
         report.log, report.dated = self._log, self._history.site.dating
+        if not report.running:
+            report.specimen = self._specimen
         return report
 
     async def _change(self, within_s: float) -> None:
@@ -418,7 +425,8 @@ class PacedHost(Host):
             self._informed = False
         self._replies[station] = reply
         if self._running:
-            if revisions := lent(self._history, reply):
+            revisions = lent(self._history, reply)
+            if revisions or (reply.wants_specimen and self._specimen):
                 self._repeat(station, revisions)
             if self._follows(station):
                 self._pace.hear(reply.pace)
@@ -440,6 +448,7 @@ class PacedHost(Host):
         """Tell one station where it stands."""
         told, waiting = [*self._answers], self._reported.waiting
         report = HostToStation(self._medium.now, told=told, revisions=revisions, waiting=waiting)
+        report.specimen = self._specimen
         self._endpoint.send(station, self._stamped(self._dress(report)))
 
     def _station_up(self, station: str) -> None:

@@ -1,13 +1,22 @@
-# Processes that are started by hand skip records of a next download (open)
+# Processes that were started by hand skipped records of a next download
 
 **Found by.** A model, after [the same loss in `up`](up-ignored-edits.md) was fixed.
 
-**How it shows.** Stations and hosts are started by their own commands on a logger's next download. They skip as many of its
-records as the log has rounds, and say nothing. If the download begins earlier than the last, they play records again, and the log's time goes back.
+**How it showed.** Stations and hosts were started by their own commands on a logger's next download. They skipped as many of its
+records as the log had rounds, and said nothing. If the download began earlier than the last, they played records again, and the log's time went back.
 
 **Cause.** Only `up` works out `first_round`. Every other start takes it from the cluster file.
 
-**Test.** `test_processes_that_are_started_by_hand_play_the_next_download_from_its_start` is expected to fail.
+**Fix.** A host that waits to start reports its file's [specimen](same-file-taken-for-new.md). Every station holds that against the log's, and needs no
+file for it. If it is another file, with other dates, under the same `first_round`, the host gets no clock, and the status names the value to set.
+The log's end is dated by the saved specimen, as a station without the file dates rounds by the clock.
+
+**Cost.** No round is made until `first_round` is set, and the readings wait. The cluster file has a new key, `placed`, so that no station doubts what `up` has worked out.
+
+**Still open.** [A log of 0.2.0 has no specimen](next-download-with-the-upgrade-open.md).
+
+**Test.** `test_processes_that_are_started_by_hand_skip_and_repeat_no_record_of_the_next_download` and
+`test_no_host_starts_where_it_would_skip_or_repeat_records`.
 
 **Attempts that failed.**
 
@@ -27,6 +36,4 @@ records as the log has rounds, and say nothing. If the download begins earlier t
   3. After a station without the readings had led, one mended cell stopped them. The advice gave up the whole file.
   4. A download that began earlier was still played again in silence, if the log held no outlier.
 
-  Those rules [only guess](same-file-taken-for-new-open.md) whether a file is the same, which is too little to stop a cluster on.
-
-A next attempt must have every host's report name its place, and every station check that, whether or not it has the file.
+  Those rules only guessed whether a file was the same, which was too little to stop a cluster on.

@@ -1,0 +1,140 @@
+"""Some readings of a file, by which it is known again under any dates, settings or further records.
+
+They are compared cell by cell, so a mended cell, a marker of no value or a column that comes or goes costs
+only its own part of the evidence.
+"""
+
+from datetime import datetime, timedelta
+from typing import Annotated, Final, NamedTuple, Self
+
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+from oddspan.site.limits import MAX_ROUNDS
+from oddspan.site.model import Site
+
+SENSORS: Final = 16
+MAJORITY: Final = 2
+"""In the same file, so many cells agree for each that has been mended."""
+_CANDIDATES: Final = 1024
+"""The sensors are chosen among so many, with a preference for those whose readings vary."""
+_SCATTER: Final = 2654435761
+_ENDS: Final = 16
+"""So many records are kept from each end. The last are those that a next download may overlap."""
+_BETWEEN: Final = [each << power for power in range(2, 22) for each in (4, 5, 6, 7)]
+"""The same records in a file of any length."""
+_ROUNDING: Final = timedelta(milliseconds=0.5)
+"""A log's times are whole milliseconds."""
+
+Values = NDArray[np.float64]
+Ints = NDArray[np.int64]
+_Records = Annotated[int, Meta(ge=0, le=MAX_ROUNDS)]
+
+
+class Likeness(NamedTuple):
+    """Cells that agree and cells that differ. A single round decides nothing, as it may have been mended."""
+
+    agreeing: int = 0
+    differing: int = 0
+    same: bool = False
+    other: bool = False
+
+    @property
+    def doubt(self) -> float:
+        return self.differing / max(self.agreeing + self.differing, 1)
+
+
+class Cells:
+    """Known readings, by round and sensor. NaN is none, and says nothing."""
+
+    def __init__(self, rounds: Ints, sensors: Ints, values: Values, slack: Values | float = 0.0) -> None:
+        self.rounds, self.sensors, self.values, self.slack = rounds, sensors, values, slack
+        self.telling = ~np.isnan(values) & (values != np.array([*map(_usual, values.T)]))
+        """Only a change is evidence, as a steady gauge's reading fits any file at any place."""
+        self.telling[1:] &= values[1:] != values[:-1]
+
+    def likeness(self, found: Values, reached: NDArray[np.bool_]) -> Likeness:
+        """`found` are a file's readings in the same cells. It must bear out most rounds that it `reached`."""
+        errors = np.abs(found - self.values)
+        agree, differ = (errors <= self.slack) & self.telling, errors > self.slack
+        agreeing, differing = int(agree.sum()), int(differ.sum())
+        borne_out = np.where(agree, self.values, np.nan)[agree.any(axis=1)]
+        most = 2 * len(borne_out) > int(np.count_nonzero(self.telling.any(axis=1) & reached))
+        same = most and len({row.tobytes() for row in borne_out}) > 1 and agreeing >= MAJORITY * differing
+        other = bool(differ.any(axis=1).sum() > 1) and differing > agreeing
+        return Likeness(agreeing, differing, same, other)
+
+
+def _usual(values: Values) -> float:
+    distinct, counts = np.unique(values[~np.isnan(values)], return_counts=True)
+    return float(distinct[counts.argmax()]) if counts.max(initial=0) > 1 else np.nan
+
+
+class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
+    """A readings file, as a host plays it."""
+
+    first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, le=MAX_ROUNDS)]
+    length: _Records
+    start: Annotated[datetime, Meta(tz=True)] | None
+    interval_s: Annotated[float, Meta(ge=1e-6)]
+    dated_by: str
+    """The settings that can move its dates."""
+    records: tuple[_Records, ...]
+    sensors: tuple[Annotated[int, Meta(ge=0, le=2**40)], ...]
+    values: bytes
+
+    def __post_init__(self) -> None:
+        if len(self.values) != 8 * len(self.records) * len(self.sensors):
+            raise ValueError("a specimen's values do not fill its records")
+
+    @classmethod
+    def of(cls, site: Site) -> Self | None:
+        """None without a readings file. Raises NoScratchError."""
+        if not site.recording:
+            return None
+        length, stated = site.rounds - site.first_round, site.reads_by
+        wanted = {*range(_ENDS), *_BETWEEN, *range(length - _ENDS, length)}
+        records = sorted(each for each in wanted if 0 <= each < length)
+        sensors = np.flatnonzero(site.in_use(np.arange(site.sensors)))
+        sensors = sensors[np.argsort(sensors * _SCATTER % 2**32)[:_CANDIDATES]]
+        read = site.values(sensors)
+        values = np.array([read(site.first_round + each) for each in records])
+        varying = np.fmax.reduce(values) > np.fmin.reduce(values)
+        chosen = np.lexsort((np.isnan(values).all(axis=0), ~varying))[:SENSORS]
+        return cls(
+            site.first_round,
+            length,
+            site.start,
+            float(site.interval_s),
+            ascii((stated.time_zone, stated.start_time, stated.date_order, stated.time_format)),
+            tuple(records),
+            tuple(sensors[chosen].tolist()),
+            values[:, chosen].astype("<f8").tobytes(),
+        )
+
+    def cells(self) -> Cells:
+        values = np.frombuffer(self.values, "<f8").reshape(len(self.records), len(self.sensors))
+        return Cells(self.first_round + np.array(self.records, np.int64), np.array(self.sensors), values)
+
+    def likeness(self, other: "Specimen") -> Likeness:
+        """Of the records that both have kept, counted from the first."""
+        own = self.cells()
+        found = np.full(own.values.shape, np.nan)
+        _, rows, its_rows = np.intersect1d(self.records, other.records, return_indices=True)
+        _, columns, its_columns = np.intersect1d(self.sensors, other.sensors, return_indices=True)
+        found[np.ix_(rows, columns)] = other.cells().values[np.ix_(its_rows, its_columns)]
+        return own.likeness(found, np.isin(self.records, other.records))
+
+    def time_of(self, number: int) -> datetime | None:
+        return self.start and self.start + timedelta(seconds=(number - self.first_round) * self.interval_s)
+
+
+def records_until(last: datetime, start: datetime, interval_s: float) -> int:
+    """How many of a file's records are no later than `last`. Below 0 if there is a gap before them."""
+    return (last + _ROUNDING - start) // timedelta(seconds=interval_s) + 1
+
+
+def without_gap(first_round: int, unbegun: int) -> int:
+    """A restart reboots every sensor. If there is time between downloads, they get one round to rejoin in."""
+    return min(first_round, unbegun + 1)
