@@ -65,6 +65,18 @@ def up_to(tmp_path, processes, site):
     return lambda time: play(processes, site, tmp_path / "data", lambda last: date_of(last) >= time)
 
 
+def test_a_misspelt_name_in_the_next_download_is_noted_by_up_and_by_the_host(tmp_path, site, up_to):
+    download(site, records := times(DAY, 3))
+    up_to(records[-1])
+    download(site, times(DAY, 6))
+    path, told = site.folder / "readings.csv", []
+    path.write_text(path.read_text().replace(f",{site.names[1]},", ",Misspelt,"))
+    note, data = "no revision has these names: 1 ('Misspelt')", tmp_path / "data"
+    with serving(load_site(site.folder, lenient=True), data, UpOptions(speed=60), told.append):
+        assert any(note in line for line in told)
+        until(lambda: any(note in log.read_text() for log in data.rglob("host*.log")))
+
+
 def test_the_next_download_is_played_from_its_first_record(site, up_to):
     """The first is stopped in the middle of a round."""
     download(site, times(DAY, 2000))

@@ -242,3 +242,67 @@ def test_a_retired_sensor_s_column_is_not_taken_for_its_namesake_s(folder, retir
 @pytest.mark.parametrize("spelling", ["P1 (ue)", "p1"])
 def test_a_sensor_that_is_spelt_anew_keeps_its_column(folder, spelling):
     assert_array_equal(revised_to(folder, [spelling], ["P1"], {spelling: 7}), [7])
+
+
+def restarted(folder, before, after, text):
+    """The history as a process has it that starts from the folder of its last revision."""
+    second = edit_site(folder, folder.parent / "after", sensors=listing(*after))
+    for each in edit_site(folder, folder, sensors=listing(*before)), second:
+        (each / "readings.csv").write_text(text)
+    history = History.begin(load_site(folder, lenient=True))
+    first, revision = history.revisions[0], history.draft(files_of(second))
+    return History.begin(load_site(second, lenient=True), first).then(revision)
+
+
+@pytest.mark.parametrize("adding", [False, True])
+@pytest.mark.parametrize(
+    "clock, name",
+    [("time", name) for name in ("T(2)", "Ts(1)", "T", "S3 (spare)", "S3, north", "s3")]
+    + [("Timestamp", "T(2)"), ("Date", "T(2)"), ("Timestamp", "T")],
+)
+@pytest.mark.parametrize("unit", ["", " (ue)"])
+def test_a_folder_is_read_though_only_another_revision_has_a_column_s_sensor(
+    folder, clock, name, unit, adding
+):
+    head = ",".join([clock, *(f'"{each}{unit}"' for each in ("S0", name, "S1", "S2", "S3"))])
+    rosters = ([], [name]) if adding else ([name], [])
+    history = restarted(folder, *rosters, f"{head}\n2027-03-02T08:00:00Z,0,400,1,2,3\n")
+    for site in history.local, *history.sites, load_site(folder, lenient=True):
+        assert (site.rounds, site.start.hour) == (1, 8)
+        assert_array_equal(site.readings(range(4))(0), range(4))
+    assert history.unknown_names() == []
+
+
+@pytest.mark.parametrize(
+    "head, cause",
+    [
+        ("t (s),S0,t (s),S1", "could each be the time"),
+        ("time,S0,Time.1,S1", "may hold other times"),
+        ("time,S0,S1 (ue),S1 (mV)", "duplicate sensor"),
+    ],
+)
+def test_a_restart_still_refuses_columns_that_nothing_tells_apart(folder, head, cause):
+    (folder / "readings.csv").write_text(f"{head}\n0,1,0,2\n")
+    with pytest.raises(UserError, match=cause):
+        load_site(folder, lenient=True).check()
+
+
+@pytest.mark.parametrize(
+    "text, unknown",
+    [
+        ("round,sensor,value\n0,S0,1\n0,Old,2\n1,S-0,3\n", "S-0"),
+        ("round,sensor,value\n0,S0,1\n0,old,2\n1,S0 (b),3\n", "S0 (b)"),
+        ("round,S-0,S1,Old (ue)\n0,1,2,3\n", "S-0"),
+        ("round,S0 (mV),S0,Old\n0,1,2,3\n", "S0 (mV)"),
+    ],
+)
+def test_only_the_names_of_revisions_are_passed_over_in_silence(folder, text, unknown):
+    (note,) = restarted(folder, ["Old"], [], text).unknown_names()
+    assert note.endswith(f"readings.csv: not read, as no revision has these names: 1 ({unknown!r})")
+
+
+def test_an_event_for_a_name_of_no_revision_is_noted(folder):
+    text = "round,second,action,a,why\n0,0,sensor_off,Old,rain\n0,0,sensor_off,S-0,ice\n"
+    (edit_site(folder, folder.parent / "after") / "events.csv").write_text(text)
+    (note,) = restarted(folder, ["Old"], [], "round,S0\n0,1\n").unknown_names()
+    assert note.endswith("events.csv: not read, as no revision has these names: 1 ('S-0')")

@@ -57,6 +57,8 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             for change in revision.changes:
                 tell(f"  {change}")
         history = history or History.begin(site)
+        for note in history.unknown_names():
+            tell(f"Note: {note}")
         first = first_round(history, folder, earlier or cluster, tell)
         cluster = structs.replace(cluster, first_round=first, placed=dates_of(history.site))
         description = folder / "cluster.json"

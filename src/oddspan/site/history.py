@@ -73,6 +73,10 @@ class History:
         revised = [(before, site) for before, site in pairwise(self.sites) if _reads_anew(site, before)]
         return self.site.recording.check(revised) if self.site.recording else []
 
+    def unknown_names(self) -> list[str]:
+        """Notes on the folder's readings and events for names that no revision has."""
+        return self.local.unknown_names(self.site.names)
+
     @property
     def site(self) -> Site:
         """Under the latest revision. It has the name of every node that there has ever been."""

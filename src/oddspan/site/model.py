@@ -240,6 +240,10 @@ class Site(ABC):
         """Whether it has a readings file whose records have no times."""
         return self.recording is not None and not self.recording.contents(self.reads_by).timeline
 
+    def unknown_names(self, known: Sequence[str]) -> list[str]:
+        """Notes on what a lenient site passes over, though its name is not even among these."""
+        return []
+
     def installed_after(self, revision: int) -> frozenset[int]:
         return frozenset[int]().union(*(site.installed for site in self.lineage()[revision + 1 :]))
 

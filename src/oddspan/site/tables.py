@@ -2,10 +2,11 @@
 
 import hashlib
 import weakref
+from collections.abc import Sequence
 from datetime import datetime
 from functools import cached_property, partial
 from io import BytesIO
-from itertools import product
+from itertools import chain, product
 from pathlib import Path
 from typing import IO, Any, Final
 
@@ -18,7 +19,7 @@ from oddspan.site.formats.cache import cached
 from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
-from oddspan.site.formats.table import Table
+from oddspan.site.formats.table import Table, shown
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.recording import Copy, Gauges, Recording
 from oddspan.site.settings import SiteSettings
@@ -102,8 +103,16 @@ class TableSite(Site):
         return self._copy.contents if self._readings_path else Contents(0, [])
 
     @cached_property
+    def _read_events(self) -> tuple[list[Event], dict[str, list[str]]]:
+        """With the names that were passed over."""
+        if not self.events_file:
+            return [], {}
+        nodes = Index(self.names, "node", _LISTED_IN, self._passes_over)
+        return read_events(self.events_file, self, nodes.find), nodes.passed
+
+    @cached_property
     def events(self) -> list[Event]:
-        return read_events(self.events_file, self, self.find) if self.events_file else []
+        return self._read_events[0]
 
     @property
     def rounds(self) -> int:
@@ -194,6 +203,18 @@ class TableSite(Site):
         if self._readings_path:
             notices += [f"{self._readings_path}: {notice}" for notice in self._copy.spool.contents.notices]
         return notices + of_events
+
+    def unknown_names(self, known: Sequence[str]) -> list[str]:
+        passed = {self._readings_path: self._contents.passed, self.events_file: self._read_events[1]}
+        if not any(passed.values()):
+            return []
+        names, notices = Index({*known, *chain(*self._scripted.values())}, "name", "any revision"), []
+        for path, cells in passed.items():
+            unknown = np.array([all(names.get(name) is None for name in ways) for ways in cells.values()])
+            if unknown.any():
+                listed = some(list(map(shown, cells)), unknown)
+                notices.append(f"{path}: not read, as no revision has these names: {listed}")
+        return notices
 
     def _mesh_notices(self) -> list[str]:
         notices = [f"{self.paths.get('links.csv', 'links.csv')}: {each}" for each in self._mesh("notices")[0]]

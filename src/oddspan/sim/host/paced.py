@@ -330,6 +330,8 @@ class PacedHost(Host):
         if self._recommissioned:
             log.warning("the survey or the firmware has changed; commissioning every node afresh")
         self._recommissioned = False
+        for note in self._history.unknown_names():
+            log.warning("%s", note)
         if self._running or self._saved_slot or self._lived or slot >= world.round_slots:
             self._booted = slot = max(slot, self._lived)
             log.info("rebooting every node in round %d", slot // world.round_slots)

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Sequence
-from itertools import product
+from itertools import product, takewhile
 from pathlib import Path
 from typing import Final
 
@@ -23,6 +23,8 @@ _ROLES: Final = {
 }
 _ANNOTATION: Final = re.compile(r"\s*(?:[(\[](?P<unit>.*\D.*)[)\]]|, (?P<after>.+?)(?: \(.*)?|\bCH=\d+)$")
 """As in `S1 (µm/m)`, `S1, °C (serial number)` or `S1 CH=2`; but `S(1)` is a name."""
+_TIME_OR_GAUGE: Final = re.compile(r"(?i)ts?(\s*[(\[](?P<index>\d+[)\]])?.*)?")
+"""As `T(2)` or `Ts`, which loggers also call their temperatures."""
 
 
 def role(cell: str) -> str:
@@ -42,6 +44,16 @@ def sensor_and_unit(cell: str, sensors: Index) -> tuple[int | None, str]:
         if (sensor := sensors.get(name)) is not None or name in sensors.others:
             return sensor, unit
     return None, ""
+
+
+def _passable(cell: str, sensors: Index) -> list[str]:
+    """The names of other revisions' sensors that a heading may stand for."""
+    unlisted = takewhile(lambda name: name not in sensors.numbers, (x for x, _ in _names_and_units(cell)))
+    return list(filter(sensors.passes_over, unlisted))
+
+
+def _first_word(cell: str) -> list[str]:
+    return re.findall(r"[^\W\d_]+", cell)[:1]
 
 
 def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> Rank:
@@ -98,11 +110,15 @@ class Columns:
         """By sensor."""
         self.round = self._only("round")
         named = [(None, "") if self.long else sensor_and_unit(cell, sensors) for cell in header]
+        passable = [_passable(cell, sensors) for cell in header]
         # A sensor may be called "T" or "Date", and even "time" beside a `round` or after a `time`.
         times = [column for column, cell in enumerate(header) if heading(cell) == "time"]
         clocks = [self.round, *times[: self.round is None or len(times) > 1]]
         for column, (sensor, _) in enumerate(named):
             if sensor is not None and column not in clocks:
+                self._roles[column] = "a sensor's"
+        for column, names in enumerate(passable):
+            if names and self._follows_a_clock(column):
                 self._roles[column] = "a sensor's"
         self.by_rows = stated.time_column == [NO_TIMES]
         """The file has no times, and each row is the next record."""
@@ -115,8 +131,11 @@ class Columns:
         if self.long:
             self.sensor, self.value = self._roles.index("sensor"), self._roles.index("value")
             used += [self._only("sensor"), self._only("value")]
-        for column, (sensor, unit) in enumerate(named):
-            if sensor is not None and column not in used:
+        # Beside `S3`, `S3 (spare)` is another sensor, if a revision may have that.
+        own = [(n, s, unit) for n, (s, unit) in enumerate(named) if s is not None and n not in used]
+        fewest = {s: len(passable[n]) for n, s, _ in sorted(own, key=lambda each: -len(passable[each[0]]))}
+        for column, sensor, unit in own:
+            if len(passable[column]) == fewest[sensor]:
                 if self.of_sensors.setdefault(sensor, column) != column:
                     both = f"columns {self.of_sensors[sensor] + 1} and {column + 1}"
                     cure = f'{how_to_set("headings")} to name one anew, as in {{{column + 1} = "S2"}}'
@@ -124,13 +143,21 @@ class Columns:
                 self.units[sensor] = units[column] or unit
         self.read = {column for column in (*used, *self.of_sensors.values()) if column is not None} or {0}
         unread = [column for column, cell in enumerate(header) if cell and column not in self.read]
-        self._refuse_other_clocks(unread)
-        unread = [
-            n for n in unread if not any(sensors.passes_over(x) for x, _ in _names_and_units(header[n]))
-        ]
+        self._refuse_other_clocks([column for column in unread if self._roles[column] != "a sensor's"])
+        self.passed = {header[column]: passable[column] for column in unread if passable[column]}
+        """As in `Index`."""
+        unread = [column for column in unread if header[column] not in self.passed]
         self.notices = [f"not read: the column {shown(header[column])}" for column in unread]
         if not self.long and len(self.of_sensors) < len(sensors.numbers):
             self._refuse_strangers(unread, sensors)
+
+    def _follows_a_clock(self, column: int) -> bool:
+        """Whether it is headed as a gauge might be, and the time has come before under another word."""
+        if not (short := _TIME_OR_GAUGE.fullmatch(self._header[column])):
+            return False
+        kinds = ("time", "date") if short["index"] else ("time",)
+        words = [_first_word(self._header[n]) for n in range(column) if self._roles[n] in kinds]
+        return bool(words) and _first_word(short[0]) not in words
 
     def _only(self, role: str) -> int | None:
         if self._roles.count(role) > 1:
@@ -166,7 +193,7 @@ class Columns:
 
     def _refuse_other_clocks(self, unread: list[int]) -> None:
         """Some loggers put a column of times before each group of channels that shares a rate."""
-        words = [re.findall(r"[^\W\d_]+", cell.casefold())[:1] for cell in self._header]
+        words = [_first_word(cell.casefold()) for cell in self._header]
         for column, clock in product(unread, self.clock[:1]):
             alike = self._roles[column] == "time" or words[column] == words[clock] != []
             if not alike or column > max(self.of_sensors.values(), default=0):

@@ -48,6 +48,8 @@ class Index:
         others: Iterable[str] = (),
     ) -> None:
         self.passes_over = passes_over
+        self.passed: dict[str, list[str]] = {}
+        """Each cell that was passed over, with the names that it may stand for."""
         self.numbers = {name: number for number, name in enumerate(names)}
         self.others = set(others).difference(self.numbers)
         self._kind, self._listed_in = kind, listed_in
@@ -68,6 +70,7 @@ class Index:
     def find(self, name: str) -> int:
         if (number := self.numbers.get(name)) is None and (number := self.get(name)) is None:
             if name and self.passes_over(name):
+                self.passed[name] = [name]
                 return -1
             raise LookupError(self.why_not(name))
         return number

@@ -89,11 +89,16 @@ class Source(ABC):
     first_row = 1
     needless: tuple[str, ...] = ()
     """The settings that mean nothing for this kind of file."""
+    _sensors: Index
 
     def __init__(self, path: Path, columns: Columns, numerals: Numerals) -> None:
         self.path, self.columns, self.numerals = path, columns, numerals
         self.notices = list(columns.notices)
         self.stamps = Written()
+
+    @property
+    def passed(self) -> dict[str, list[str]]:
+        return self.columns.passed | self._sensors.passed
 
     def error(self, row: int, cause: str) -> UserError:
         return UserError(f"{self.path}, row {row}: {cause}")

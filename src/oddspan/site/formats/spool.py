@@ -44,6 +44,8 @@ class Contents(Struct):
     """None if the file has no times."""
     heard: bool = False
     """Whether any sensor has any reading."""
+    passed: dict[str, list[str]] = {}
+    """The file's names that are no sensor's here, as in `Index`."""
 
 
 class Spool:
@@ -125,6 +127,7 @@ class SpoolWriter:
         if not self._rounds:
             raise UserError(f"{self._source.path} has no readings")
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
+        contents.passed = self._source.passed
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")
         if timed := self._timed:
