@@ -33,7 +33,7 @@ These are the fixes for [added sensors](bugs/many-added-sensors-join-slowly.md) 
 
 ## After the takeover
 
-[That fix](bugs/planned-standby-never-took-over-open.md) changed only the planned mesh, and was undone. A first form also sent a sensor straight to its only gateway, after it had overheard
+[That fix](bugs/planned-standby-never-took-over.md) changed only the planned mesh, and was undone. A first form also sent a sensor straight to its only gateway, after it had overheard
 a hail over a link that the planner leaves out. That form scored as follows.
 
 | site, seed | first form | rounds not exact |

@@ -29,5 +29,5 @@ The last was found through the test of fades, whose seed had passed by 0.0001. O
 1,000 sensors, 27 hops deep, covered about ten of them for 45 rounds. Aggregators now remember whose versions are outdated.
 Leaving time for a whole pass before the downlink squeezed it at 17 hops, and slowed every parcel.
 
-**Still open,** with a test that is expected to fail: [no gateway takes over from a dead one](planned-standby-never-took-over-open.md). A retired or moved one has
+**Still open,** with a test that is expected to fail: [only a gateway beside a dead one stands in for it](planned-standby-never-took-over.md). A retired or moved one has
 [its own entry](planned-lost-a-retired-gateways-sensors.md).

@@ -30,5 +30,5 @@ gateway's parcels do not show unless they are set. So a site with one gateway an
 **What failed.** Hailing strays with wake-ups that spread brought the drifting groups back. Taking them in by their fallback ways, before their parents, crowded the
 fallback with values, so that no receipts came.
 
-**Still open.** No gateway takes over from a dead one without a revision. [An attempt](planned-standby-never-took-over-open.md) was undone.
+**Still open.** Without a revision, only [a gateway beside a dead one](planned-standby-never-took-over.md) stands in for it.
 A mesh of some 40 hops that is installed afresh can still take over 150 rounds to wake.

@@ -1,6 +1,6 @@
 # A takeover on the planned mesh lost the sensors of sound gateways
 
-**Found by** a model testing commit 563601e, [the takeover](planned-standby-never-took-over-open.md). It was never released.
+**Found by** a model testing commit 563601e, [the takeover](planned-standby-never-took-over.md). It was never released.
 
 **How it showed.** In four ways. None showed before that commit.
 
@@ -16,8 +16,6 @@
 **What failed.** A gateway served its own mesh again, answered or not, after 24 verdicts in which others had covered at most half of it. Cases 1, 2 and 4 then ended.
 But the first still lost 2,911 readings with no fault, the fourth lost up to 91 sensors for 80 rounds, and the third was no better.
 
-**Fix.** The commit was undone.
-
-**Cost.** No gateway of the planned mesh takes over from a dead one. That takes a fault, and a revision mends it.
+**Fix.** The commit was undone. In [the takeover that followed](planned-standby-never-took-over.md), no gateway gives up its mesh.
 
 **Tests.** The first four in `tests/mesh/planned/test_standby.py`. Each fails at 563601e.

@@ -22,7 +22,7 @@ _DENSE_LINKS: Final = 200
 
 
 def is_planned(site: Site, protocol: Protocol) -> bool:
-    """Only grown trees take over from a dead gateway. So with several, they serve wherever they cover."""
+    """Only grown trees take over from a far gateway. So with several, they serve wherever they cover."""
     if protocol != "detector":
         return protocol == "planned"
     site = (site.whole if isinstance(site, Excerpt) else site).lineage()[0]
@@ -49,5 +49,5 @@ def firmware_note(site: Site, protocol: Protocol = "detector") -> list[str]:
     """For the user, where the survey has chosen the planned mesh."""
     if protocol != "detector" or not is_planned(site, protocol):
         return []
-    alone = "; there no gateway takes over from a dead one" * (site.gateways > 1)
+    alone = "; there only a gateway beside a dead one stands in for it" * (site.gateways > 1)
     return [f"the survey's links are uneven, so the sensors run the planned mesh{alone}"]

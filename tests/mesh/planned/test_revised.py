@@ -4,7 +4,6 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.known import known_issue
 from harness.log.stations import BrokenPromise
 from harness.scenes import power, unreached
 from harness.sites import edit_site, random_site, site_with_hubs
@@ -87,7 +86,6 @@ def test_a_mesh_with_hubs_is_whole_within_60_rounds_of_its_gateways_move_by_half
     assert played.decisions[-1].status == "complete"
 
 
-@known_issue("each gateway plans for its own sensors only")
 def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path):
     site = random_site(tmp_path, "strip", 60, rounds=40, degree=12)
     edit_site(tmp_path, tmp_path, gateways=twinned, links=twinned)

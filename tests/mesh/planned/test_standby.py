@@ -1,10 +1,15 @@
-"""On the planned mesh no gateway takes over from another, and none costs a sound one its sensors."""
+"""A gateway of the planned mesh stands in for a dead one beside it, and costs no sound one its sensors."""
 
-from unittest.mock import patch
+from unittest.mock import Mock, patch
+
+import pytest
 
 from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
+from oddspan.mesh.planned.gateway.trees import Aggregators
+from oddspan.mesh.planned.notes import Roster
+from oddspan.mesh.planned.routes import Cluster
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.sim.local import play
@@ -41,9 +46,9 @@ def cut_off(row, rounds):
     return patch.object(Turns, "put", lose)
 
 
-def with_a_standby(folder, rounds):
-    random_site(folder, "strip", 150, rounds=rounds, degree=12)
-    edit_site(folder, folder, gateways=twinned, links=twinned)
+def with_a_standby(folder, rounds, links=twinned, **more):
+    random_site(folder, "strip", 150, rounds=rounds, degree=12, **more)
+    edit_site(folder, folder, gateways=twinned, links=links)
     return load_site(folder)
 
 
@@ -73,13 +78,83 @@ def test_a_gateway_that_is_back_serves_though_the_standby_loses_the_stations(tmp
         assert played(site, *away(site, 150, 10, 45), protocol="planned").decisions[-1].status == "complete"
 
 
-@known_issue("each gateway plans for its own sensors only")
+def missing(site, *events):
+    """How many sensors each verdict lacks."""
+    return [site.sensors - each.covered for each in played(site, *events, protocol="planned").decisions]
+
+
+@pytest.mark.parametrize("round_seconds", [30, 120])
+def test_a_standby_serves_from_20_rounds_after_a_death_and_hands_back_without_loss(tmp_path, round_seconds):
+    site = with_a_standby(tmp_path, 110, round_seconds=round_seconds)
+    lacking = missing(site, *away(site, 150, 30, 90))
+    assert sum(lacking[50:]) <= 150 * 60 // 100
+    assert not lacking[-1]
+
+
+@pytest.mark.parametrize("back", [38, 40, 42, 46])
+def test_a_gateway_may_come_back_at_any_point_of_a_takeover(tmp_path, back):
+    site = with_a_standby(tmp_path, back + 20)
+    assert not any(missing(site, *away(site, 150, 30, back))[-8:])
+
+
+def test_a_standby_takes_over_again_after_its_own_reboot(tmp_path):
+    site = with_a_standby(tmp_path, 65)
+    assert not missing(site, *away(site, 150, 8), *away(site, 151, 35, 37))[-1]
+
+
+def test_one_of_two_gateways_that_share_a_mesh_serves_all_of_it(tmp_path):
+    def shared(rows):
+        both = twinned(rows)
+        own = [row for row in both if "G0" in row.values()]
+        return [row | {"loss": 0.1} if row in own[::2] else row for row in both]
+
+    site = with_a_standby(tmp_path, 60, links=shared)
+    assert len(site.members(0)) and len(site.members(1))
+    assert not any(missing(site, *away(site, 150, 30))[50:])
+
+
+def test_a_standby_calls_through_the_relays_of_the_dead_gateways_mends():
+    aggregators, schedule = Aggregators(gateway=9, gap=10), (0, 5)
+    aggregators.learn(1, Roster.decode(Roster(schedule, None, 9).encode(1), 1))
+    aggregators.learn(2, Roster(schedule, Cluster(0, frozenset({2})), 1))
+    report = Mock(label=Mock(schedule=schedule, clusters=frozenset({0})), trail=())
+    (relay,) = aggregators.forks([report], everyone=False)
+    assert [relay.branch.node, relay.children[0].branch.node] == [1, 2]
+
+
+def test_a_standby_brings_the_letters_of_a_revision(tmp_path):
+    with_a_standby(tmp_path, 70)
+    edit_site(tmp_path, tmp_path / "revisions/35", sensors=lambda rows: [row | {"zero": 3} for row in rows])
+    site = load_site(tmp_path)
+    last = play(site, "planned", events=away(site, 150, 8)).decisions[-1]
+    assert (last.revision, last.status) == (1, "complete")
+
+
+def test_a_dead_gateway_may_be_retired_while_its_standby_serves(tmp_path):
+    def kept(rows):
+        return [row for row in rows if "G0" not in row.values()]
+
+    with_a_standby(tmp_path, 100)
+    edit_site(tmp_path, tmp_path / "revisions/35", gateways=kept, links=kept)
+    site = load_site(tmp_path)
+    assert play(site, "planned", events=away(site, 150, 8)).decisions[-1].status == "complete"
+
+
+def test_a_mesh_is_not_kept_from_its_gateway_by_a_standby_that_has_lost_the_stations(tmp_path):
+    site = with_a_standby(tmp_path, 80)
+    with cut_off(1, range(60, 80)):
+        lacking = missing(site, *away(site, 150, 30, 65))
+    assert not lacking[59]
+    assert not any(lacking[72:])
+
+
+@known_issue("it runs its mesh on, so its neighbours take no deputy")
 def test_a_standby_takes_over_from_a_gateway_that_has_lost_the_stations(tmp_path):
     with cut_off(0, range(8, 70)):
         assert played(with_a_standby(tmp_path, 70), protocol="planned").decisions[-1].status == "complete"
 
 
-@known_issue("each gateway plans for its own sensors only")
+@known_issue("only a gateway that hears half of the dead one's neighbours stands in")
 def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
     site = random_site(tmp_path, "strip", 150, gateways=2, rounds=90, degree=12)
     assert not unreached(played(site, *away(site, 150, 8), protocol="planned").decisions[-1])

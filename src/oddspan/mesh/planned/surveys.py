@@ -6,10 +6,13 @@ All of it follows from the revisions alone. So a new gateway knows when every se
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
 
 from oddspan.mesh.planned.planner.graph import Graph, Ints
 from oddspan.mesh.planned.timetable import RING_RANKS, Timetable
 from oddspan.mesh.post.layouts import Layout, homes_of
+from oddspan.site.survey import Survey
 
 
 class _Places(NamedTuple):
@@ -25,18 +28,27 @@ class Surveys:
         """By a layout's index, and a gateway's row."""
 
     def graph(self, layout: Layout, row: int) -> Graph:
-        graph = self._plain(layout, row)
+        graph = self._plain(layout, layout.survey(row))
         if layout.index:
             layout.retrace(row, self._places.__contains__, self._place)
             _, graph.ranks, graph.depths = self._places[layout.index, row]
         return graph
 
-    def _plain(self, layout: Layout, row: int) -> Graph:
-        return Graph(layout.survey(row), Timetable.of(self._round_slots, layout.site.timed.extent))
+    def with_wards(self, layout: Layout, row: int, wards: tuple[int, ...]) -> Graph:
+        """With all that it can reach of these gateways' meshes. Every sensor keeps its rank and its depth."""
+        graph = self._plain(layout, _joined([layout.survey(each) for each in (row, *wards)]))
+        graph.depths = graph.ranks.copy()
+        for home in (self.graph(layout, each) for each in (row, *wards)):
+            _, here, there = np.intersect1d(graph.nodes[:-1], home.nodes[:-1], return_indices=True)
+            graph.ranks[here], graph.depths[here] = home.ranks[there], home.depths[there]
+        return graph
+
+    def _plain(self, layout: Layout, survey: Survey) -> Graph:
+        return Graph(survey, Timetable.of(self._round_slots, layout.site.timed.extent))
 
     def _place(self, layout: Layout, index: int, row: int) -> None:
         """Unless it is installed afresh, a sensor keeps its depth, and its rank while that is about right."""
-        graph = self._plain(layout, row)
+        graph = self._plain(layout, layout.survey(row))
         sensors, ranks, depths = graph.nodes[:-1], graph.ranks, graph.ranks.copy()
         if layout.earlier:
             homes = np.where(
@@ -48,3 +60,22 @@ class Surveys:
                 alike = abs(old.ranks[then] - ranks[now]) <= RING_RANKS
                 depths[now], ranks[now[alike]] = old.depths[then], old.ranks[then[alike]]
         self._places[index, row] = _Places(sensors, ranks, depths)
+
+
+def _joined(meshes: list[Survey]) -> Survey:
+    """For the first's gateway. Its own are those of the meshes' sensors that have a path to it among them."""
+    first, sensors = meshes[0], np.unique(np.concatenate([each.nodes[each.own] for each in meshes]))
+    nodes, size = np.append(sensors, first.gateway), len(sensors) + 1
+    channel, sample_uc, pairs, losses = np.zeros(size, np.int32), np.zeros(size), [], []
+    for each in meshes:
+        at = np.where(each.nodes == first.gateway, size - 1, np.searchsorted(sensors, each.nodes))
+        among, tails = nodes[at] == each.nodes, np.repeat(np.arange(len(at)), np.diff(each.starts))
+        channel[at[among]], sample_uc[at[among]] = each.channel[among], each.sample_uc[among]
+        kept = among[tails] & among[each.peers] & (each.loss < 1)
+        pairs.append((at[tails] * size + at[each.peers])[kept])
+        losses.append(each.loss[kept])
+    edges, firsts = np.unique(np.concatenate(pairs), return_index=True)
+    starts, peers = np.searchsorted(edges // size, np.arange(size + 1)), (edges % size).astype(np.int32)
+    parts = connected_components(csr_array((np.ones(len(peers)), peers, starts), (size, size)))[1]
+    own, loss = np.append(parts[:-1] == parts[-1], False), np.concatenate(losses)[firsts]
+    return Survey(first.gateway, nodes, own, channel, sample_uc, starts, peers, loss, first.row)

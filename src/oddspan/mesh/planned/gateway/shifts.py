@@ -176,11 +176,21 @@ class Shifts:
         coming = self.ledger.coming
         return notice_of(coming.name, coming.start) if coming else None
 
+    @property
+    def resurveyed(self) -> bool:
+        """Whether the schedule in force was made for an earlier survey."""
+        return self.ledger.current.graph != self._fingerprint
+
     def save(self) -> Ledger:
         ledger = self.ledger
         ledger.estimates = _dump(self.graph.keys, self.estimates.counts.T)
         ledger.wear = _dump(self.graph.nodes, self.wear.mean_uc)
         return ledger
+
+    def over(self, graph: Graph) -> "Shifts":
+        """What it knows of links and wear, on a wider graph. Nothing is planned there."""
+        ledger, none = self.save(), Schedule.none(graph.addresses[graph.root])
+        return Shifts(graph, Ledger(none, {}, estimates=ledger.estimates, wear=ledger.wear))
 
     def turn(self, number: int) -> bool:
         """Call this as a round begins. Returns whether a new schedule serves from now on."""
@@ -237,7 +247,7 @@ class Shifts:
         self._strained_rounds = self._strained_rounds + 1 if too_many else 0
         self._ailing.append(strained + len(missing))
         # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
-        resurveyed, most_heard = ledger.current.graph != self._fingerprint, 2 * len(missing) < size
+        resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
         if not (self._planning or ledger.coming) and (resurveyed or (most_heard and self._is_due(number))):
             self._planning = self._plan(number, missing, traffic)
         try:
@@ -273,7 +283,7 @@ class Shifts:
         self.estimates.age()
         since = np.array([missing.get(node, number + 1) for node in graph.addresses])
         # Before the first measured schedule, a sensor may be missing only because the survey was wrong.
-        doubtful = (since <= number) & (ledger.measured and ledger.current.graph == self._fingerprint)
+        doubtful = (since <= number) & (ledger.measured and not self.resurveyed)
         # So may one among many that are, as nothing shows whether a region is dead or cut off.
         in_region = 2 * np.bincount(graph.tails, doubtful[graph.heads], graph.size) > np.diff(graph.starts)
         alive = ~doubtful | (since > number - _DEAD_ROUNDS) | in_region

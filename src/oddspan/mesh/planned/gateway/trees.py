@@ -8,7 +8,7 @@ from oddspan.mesh.collect.values import SENSOR_MASK
 from oddspan.mesh.planned.collect.reports import Label, Report
 from oddspan.mesh.planned.collect.trunk import Fork
 from oddspan.mesh.planned.notes import Roster
-from oddspan.mesh.planned.routes import Branch, Role, Route, ScheduleId
+from oddspan.mesh.planned.routes import Branch, Cluster, Role, Route, ScheduleId
 
 _KEPT_SCHEDULES: Final = 6
 
@@ -17,8 +17,10 @@ class Aggregators:
     def __init__(self, gateway: int, gap: int) -> None:
         """`gap` is for a hop that no schedule has timed."""
         self._gateway, self._gap = gateway, gap
-        self._rosters: dict[ScheduleId, dict[int, tuple[int, Roster]]] = {}
-        """By schedule and cluster: the aggregator, and its roster."""
+        self._rosters: dict[ScheduleId, dict[int, tuple[int, Cluster, int]]] = {}
+        """By schedule and cluster: the aggregator, its cluster and its parent."""
+        self._relays: dict[int, int] = {}
+        """The parents of those that have said so. Another gateway's mends may have put them on its trunk."""
         self._current: ScheduleId | None = None
         self.roles: dict[int, Role] = {}
         """Those of its own schedule that their sensors are known to hold."""
@@ -38,8 +40,11 @@ class Aggregators:
                 self.learn(node, Roster(name, cluster, route.role.parent))
 
     def learn(self, node: int, roster: Roster) -> None:
+        if not roster.cluster:
+            self._relays[node] = roster.parent
+            return
         known = self._rosters[roster.schedule] = self._rosters.pop(roster.schedule, {})
-        known[roster.cluster.number] = node, roster
+        known[roster.cluster.number] = node, roster.cluster, roster.parent
         if len(self._rosters) > _KEPT_SCHEDULES:
             del self._rosters[next(each for each in self._rosters if each != self._current)]
 
@@ -51,7 +56,7 @@ class Aggregators:
         if not self._knows(label):
             return None
         known = self._rosters.get(label.schedule, {})
-        clusters = [known[number][1].cluster for number in label.clusters]
+        clusters = [known[number][1] for number in label.clusters]
         heard = frozenset[int]().union(*(each.members for each in clusters)) - label.missing
         sensors = heard - label.withheld
         listed = (mark for each in clusters for mark in each.marks)
@@ -64,13 +69,13 @@ class Aggregators:
         found = {}
         for label in (each.label for each in reports):
             known = self._rosters.get(label.schedule, {})
-            for node, roster in (known[each] for each in label.clusters & known.keys()):
-                found[node] = self.roles[node].parent if label.schedule == self._current else roster.parent
+            for node, _, parent in (known[each] for each in label.clusters & known.keys()):
+                found[node] = self.roles[node].parent if label.schedule == self._current else parent
         return found
 
     def unheard(self, reports: Iterable[Report]) -> set[int]:
         own = self._rosters.get(self._current, {}) if self._current else {}
-        return {node for node, _ in own.values()} - self.parents(reports).keys()
+        return {node for node, _, _ in own.values()} - self.parents(reports).keys()
 
     def forks(self, reports: list[Report], everyone: bool) -> tuple[Fork, ...]:
         """A tree to the aggregators of these reports, or to `everyone` that may be awaiting a call.
@@ -83,8 +88,9 @@ class Aggregators:
             trails = dict(zip(trail, (self._gateway, *trail), strict=False)) | trails
         parents = {node: role.parent for node, role in self.roles.items()} | wanted | trails
         children: dict[int, list[int]] = {}
-        linked = {self._gateway}
-        for node in [*parents] if everyone else [*wanted, *trails]:
+        linked, called = {self._gateway}, [*parents] if everyone else [*wanted, *trails]
+        parents = self._relays | parents
+        for node in called:
             while node not in linked and node in parents:
                 linked.add(node)
                 children.setdefault(parents[node], []).append(node)

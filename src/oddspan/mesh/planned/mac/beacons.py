@@ -24,6 +24,7 @@ _DRIFT: Final = 5e-6
 _RANK_BYTES: Final = 2
 SPREAD: Final = 1
 _HAIL: Final = 2
+_DEPUTY: Final = 4
 _EAGER_ROUNDS: Final = 64
 """A blind sensor scans all the time for so long, which is as long as its hails are frequent."""
 _RESTING_ROUNDS: Final = 6
@@ -39,6 +40,8 @@ class Beacon(NamedTuple):
     spread: bool
     """Whoever it wakes should send wake-ups."""
     hail: bool
+    deputy: bool
+    """Its sender stands in for a dead gateway."""
     late: bool = False
     """It came when the blind sensor's eager rounds were over."""
 
@@ -55,8 +58,17 @@ def hail(link: Link, sensor: int, lane: int, rank: int, spread: bool) -> Steps[N
 
 
 def wake_up(link: Link, rank: int) -> Steps[None]:
+    return _wake_up(link, link.node, rank, SPREAD)
+
+
+def stand_in(link: Link, gateway: int, spread: bool) -> Steps[None]:
+    """A deputy's wake-up, where the dead gateway's neighbours look for that one's."""
+    return _wake_up(link, gateway, 0, _DEPUTY | SPREAD * spread)
+
+
+def _wake_up(link: Link, waker: int, rank: int, flags: int) -> Steps[None]:
     start = link.timetable.downlink_cell(rank) - link.timetable.train_slots // 2
-    return train(link, start, beacon_frequency(link.node, link.round), rank, SPREAD)
+    return train(link, start, beacon_frequency(waker, link.round), rank, flags)
 
 
 def _scans_for_a_train(link: Link) -> int:
@@ -89,6 +101,16 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
     return None
 
 
+def scan_for_deputy(link: Link, gateway: int) -> Steps[Beacon | None]:
+    """For a sensor that has the clock."""
+    if (delay := link.timetable.downlink_cell(0) - link.now) < 0:
+        return None
+    heard = yield SCAN, delay, 1, beacon_frequency(gateway, link.round)
+    link.now += delay + 1
+    beacon = yield from _read(link, heard)
+    return beacon if beacon and beacon.deputy else None
+
+
 def scan_blindly(link: Link, waker: int) -> Steps[Beacon]:
     """In each train's length it scans once on each of its own frequencies, and once on one of its waker's."""
     length, round_slots = link.timetable.train_slots, link.timetable.round_slots
@@ -117,10 +139,10 @@ def _read(link: Link, heard: Scanned | None) -> Steps[Beacon | None]:
     if not heard or heard[2] != BROADCAST or len(heard[3]) != 1 + _RANK_BYTES + BEACON_BYTES:
         return None
     payload = heard[3]
-    if payload[0] & ~(SPREAD | _HAIL) != frames.BEACON:
+    if payload[0] & ~(SPREAD | _HAIL | _DEPUTY) != frames.BEACON:
         return None
     link.enter(int.from_bytes(payload[-BEACON_BYTES:]))
     link.now += 1
     yield from link.take_time()
     sender = Neighbour(heard[1], int.from_bytes(payload[1:-BEACON_BYTES]))
-    return Beacon(sender, bool(payload[0] & SPREAD), bool(payload[0] & _HAIL))
+    return Beacon(sender, *(bool(payload[0] & flag) for flag in (SPREAD, _HAIL, _DEPUTY)))

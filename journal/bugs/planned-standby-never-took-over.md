@@ -1,17 +1,32 @@
-# On the planned mesh, no gateway takes over from a dead one (open)
+# On the planned mesh, a standby never took over from a dead gateway
 
 **Found by** a model testing gateways that stand by.
 
-**How it shows.** With a second gateway beside the first, every round after the first one's death is refused, until it is back or a revision retires it.
+**How it showed.** With a second gateway beside the first, every round after the first one's death was refused, until it was back or a revision retired it.
 
-**Cause.** A gateway plans only for the sensors that the survey gave it.
+**Cause.** A gateway served only the sensors that the survey gave it, and they knew no way to another.
 
-**Tests.** Expected to fail: one in `tests/mesh/planned/test_revised.py`, and two in `test_standby.py` beside it, for the next gateway along the deck and for one that has only
-lost the stations.
+**Fix.** The first attempt let a mesh change hands on the evidence of verdicts, which do not say who covered a sensor. Now it never does. The gateway beside it is a
+[*deputy*](../../docs/mesh-planned.md#a-dead-gateway): it writes no route, way or mend, and the mesh's own gateway takes no notice of it. The dead one's neighbours put the deputy in its place, in RAM only.
+They decide by radio when that ends: at their gateway's first word, or when the deputy says so or falls silent.
 
-## The attempt
+On `steel`, seed 11, with a standby on the same links, the gateway was off in rounds 110 to 174. Eight rounds were refused, and three more lacked 5,000.
+From then on the median round lacked 6 sensors, as against 4 before, and four lacked 100 to 430. The return cost none.
 
-Commit 563601e was undone, as [it lost the sensors of sound gateways](planned-takeover-lost-sound-meshes.md). It is kept as `benchmarks/alternatives/standby-takeover.patch`.
+**Cost.** A beacon has one more flag, a roster one more bit, and a relay that gets no call says who its parent is. A child of a silent gateway scans once more in a round.
+A mesh under a deputy keeps its last schedule, so its trunk takes no turns.
+
+**Tests.** `tests/mesh/planned/test_standby.py`, and one in `test_revised.py` beside it.
+
+**Still open,** with two tests there that are expected to fail. Nobody stands in for a gateway that has only lost the stations, or for one that has no other beside it.
+A deputy 10 m off, which heard half of the dead one's neighbours, lost a tenth to a fifth of the readings: cargo wanders among the others.
+
+**What failed on the way.** A deputy that was only one more way of the fallback, for the sensors that it had hailed, lost up to half of the readings.
+The dead gateway's neighbours handed their cargo round among themselves until the sweeps were over.
+
+## The attempt that was undone
+
+Commit 563601e was undone, as [it lost the sensors of sound gateways](planned-takeover-lost-sound-meshes.md).
 
 A mesh's *heir* was the other gateway with most links into it, if that reached all of it and three quarters were about as near to it.
 When eight verdicts running covered none of the mesh, the heir hailed its own neighbours there. Once three answered, it added the mesh to its graph, and the rest
