@@ -195,7 +195,8 @@ def test_a_wake_up_spreads_among_sensors_that_have_long_been_blind(tmp_path):
 
 @known_issue("those that a wake-up misses scan rarely, and requests to hail them are lost on the way")
 def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_150_rounds(tmp_path):
-    assert "complete" in unpowered_for_80_rounds(tmp_path, 100, 6, 3, 150)
+    for seed in 1, 2, 3:
+        assert "complete" in unpowered_for_80_rounds(tmp_path / str(seed), 100, 6, seed, 150)
 
 
 def test_a_sensor_that_nobody_could_hail_so_far_is_hailed_in_every_round(tmp_path):
@@ -280,3 +281,11 @@ def test_a_gateway_that_knows_nothing_of_the_clusters_is_told_whom_they_count(tm
     edit_site(tmp_path, tmp_path / "revisions/8", gateways=renamed, links=renamed)
     statuses = [decision.status for decision in play(load_site(site.folder), "planned").decisions]
     assert "complete" in statuses[9:14] and set(statuses[30:]) == {"complete"}
+
+
+def test_a_trunk_is_not_mended_for_want_of_those_that_missed_its_start(tmp_path):
+    """The gateway dies just as it has chosen the start, so it comes back to a schedule that nobody uses."""
+    site = random_site(tmp_path, "strip", 150, rounds=75, degree=12)
+    events = power(site, [150], 10, 0, "off") + power(site, [150], 45, 0, "on")
+    decisions = played(site, *events, protocol="planned").decisions
+    assert sum(len(unreached(each)) for each in decisions[50:]) <= 150 * 25 // 100

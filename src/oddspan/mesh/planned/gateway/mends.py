@@ -97,6 +97,8 @@ class Mends:
             node for node in aggregators.unheard(reports) if roles[node].parent in {*sound, *self._broken}
         }
         silent.difference_update(strays.left(shifts))
+        if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
+            silent -= shifts.ledger.owed
         self._broken = {
             node: self._broken.get(node, number) for node in (trailed - sound | silent) & roles.keys()
         }
