@@ -70,7 +70,8 @@ class DeskThread(Worker):
         if report.began and (self.desk.rewinds, *reached) > self._stage:
             self._stage, (age_ms, peers_ms) = (self.desk.rewinds, *reached), report.began
             self._epoch_s = wall_s() - time.monotonic()
-            self._pair.calendar.reported = Sighting(*report.saved) if report.saved else None
+            if report.saved:
+                self._pair.calendar.reported = Sighting(*report.saved)
             times_ms = [round(1000 * arrived_wall_s) - age_ms, peers_ms]
             if arrived_s - self._resumed_s > FRESH_S:  # Or the report may have waited through the pause.
                 times_ms.append(round(1000 * arrived_s) - age_ms)
