@@ -2,6 +2,8 @@
 
 import re
 from datetime import UTC, datetime, timedelta
+from itertools import product
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import polars as pl
@@ -234,3 +236,56 @@ def test_the_hour_that_spring_skips_is_no_gap_and_holds_no_record(load):
     assert column(site) == [0, 1]
     with pytest.raises(UserError, match=r"row 2: .* is skipped in Europe/Berlin"):
         load(counting(["2027-03-28 02:30:00"]), time_zone="Europe/Berlin")
+
+
+@pytest.mark.parametrize("settings", [{}, {"time_zone": "Europe/Berlin"}])
+@pytest.mark.parametrize(
+    "head, hour",
+    [("Date (UTC);Time (UTC)", 8), ("Date [GMT+02:00];Time [GMT+02:00]", 10), ("Date;Time (UTC)\n;UTC", 8)],
+)
+def test_a_zone_may_be_named_twice(load, head, hour, settings):
+    first, *units = head.split("\n")
+    site = load("\n".join([f"{first};007", *units, f"2027-03-02;{hour:02}:00:00;1\n"]), **settings)
+    assert site.start == START
+    assert ("not used, as the heading names" in site.notes) == bool(settings)
+
+
+@pytest.mark.parametrize("zones", [("UTC+1", "UTC"), ("UTC", "UTC+1"), ("BST/GMT", "GMT"), ("UTC+5.5",) * 2])
+def test_two_headings_do_not_make_an_unclear_zone_clear(load, zones):
+    with pytest.raises(UserError, match="may mean several zones"):
+        load(counting(["2027-03-02;08:00:00"], "Date ({});Time ({})".format(*zones)))
+
+
+@pytest.mark.parametrize("form", ["%y%m%d%H%M", "%Y%j%H%M%S", "%Y%m%d%H%M%S00"])
+def test_a_date_in_digits_is_not_taken_for_unix_time(load, form):
+    first = START.replace(year=2024)
+    text = counting((first + timedelta(minutes=10 * n)).strftime(form) for n in range(9))
+    with pytest.raises(UserError, match=r"could be a date .* or to a pattern"):
+        load(text)
+    site = load(text, time_format=form)
+    assert (site.start, column(site)) == (first, list(range(9)))
+
+
+@pytest.mark.parametrize("minutes", [90, 180, 300, 360, 1440])
+@pytest.mark.parametrize("rounds", [False, True])
+def test_a_record_of_the_repeated_hour_does_not_date_a_short_slow_file_by_a_guess(load, minutes, rounds):
+    step, read = timedelta(minutes=minutes), 0
+    for hour, (count, before) in product((0, 1), [(1, 0), (2, 0), (2, 1), (3, 0), (3, 1), (3, 2)]):
+        times = [datetime(2027, 10, 31, hour, 30, tzinfo=UTC) + (n - before) * step for n in range(count)]
+        local = (time.astimezone(ZoneInfo("Europe/Berlin")) for time in times)
+        stamps = [f"{n};" * rounds + f"{time:%F %T}" for n, time in enumerate(local)]
+        text = counting(stamps, "round;" * rounds + "time")
+        try:
+            site = load(text, time_zone="Europe/Berlin", interval_seconds=60 * minutes)
+        except UserError as error:
+            assert "occurs twice" in str(error)
+        else:
+            read += 1
+            assert [*map(site.time_of, range(site.rounds))] == times
+    assert read
+
+
+def test_a_record_of_the_repeated_hour_may_begin_a_file_whose_others_bear_out_its_time(load):
+    stamps = ["2027-10-31 02:30:00", *(f"2027-11-0{day} 01:30:00" for day in (1, 2, 3))]
+    site = load(counting(stamps), time_zone="Europe/Berlin")
+    assert (site.start, column(site)) == (datetime(2027, 10, 31, 0, 30, tzinfo=UTC), [0, 1, 2, 3])

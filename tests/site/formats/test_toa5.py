@@ -1,6 +1,8 @@
 import errno
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest.mock import patch
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
@@ -12,13 +14,14 @@ from oddspan.site.formats.toa5 import import_toa5
 from oddspan.site.load import load_site
 
 
-def logger(folder, name, fields, records, station="Pier", serial=1, unit="µm/m"):
+def logger(folder, name, fields, records, station="Pier", serial=1, unit="µm/m", first=0):
     """Each record is (a whole stamp, or the minute and second after eight o'clock; cells)."""
     lines = [f'"TOA5","{station}","CR1000X","{serial}","Std.05","CPU:bridge.CR1X","2","Fast"']
     lines.append('"TIMESTAMP","RECORD",' + ",".join(f'"{field}"' for field in fields))
     lines += ['"TS","RN"' + f',"{unit}"' * len(fields), '"",""' + ',""' * len(fields)]
     lines += [
-        f'"{"2027-03-02 08:" * (len(time) < 6)}{time}",{n},{cells}' for n, (time, cells) in enumerate(records)
+        f'"{"2027-03-02 08:" * (len(time) < 6)}{time}",{n},{cells}'
+        for n, (time, cells) in enumerate(records, first)
     ]
     (folder / name).write_bytes("\r\n".join(lines).encode())
     return folder / name
@@ -260,3 +263,57 @@ def test_an_import_that_filled_the_disk_can_be_repeated(tmp_path):
         import_toa5(tmp_path / "site", [file])
     import_toa5(tmp_path / "site", [file])
     assert_array_equal(values(tmp_path / "site")[1], [[1], [2]])
+
+
+BERLIN, AUTUMN = "Europe/Berlin", datetime(2027, 10, 31, tzinfo=UTC)
+"""The first pass of the repeated hour begins then."""
+
+
+def downloads(folder, start, minutes, spans, counted=True):
+    """Of a logger on Berlin's time, in which each record reads its number."""
+    times = [(start + timedelta(minutes=minutes * n)).astimezone(ZoneInfo(BERLIN)) for n in range(200)]
+    records = [(f"{time:%F %T}", str(n)) for n, time in enumerate(times)]
+    return [logger(folder, f"{a}-{b}.dat", ["SG"], records[a:b], first=a * counted) for a, b in spans]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    "before, minutes, spans",
+    [
+        (120, 10, [(n, n + 6) for n in range(0, 36, 6)]),
+        (120, 60, [(n, n + 1) for n in range(6)]),
+        (60, 10, [(0, 10), (7, 15), (8, 9), (13, 24)]),
+        (-45, 1, [(0, 25), (25, 50)]),
+    ],
+)
+def test_record_numbers_join_downloads_across_the_repeated_hour(tmp_path, before, minutes, spans, order):
+    start = AUTUMN - timedelta(minutes=before)
+    files = downloads(tmp_path, start, minutes, spans)[::order]
+    assert_array_equal(imported(tmp_path, *files, time_zone=BERLIN)[2], np.c_[: spans[-1][1]])
+    assert load_site(tmp_path / "site").start == start
+
+
+def test_the_order_in_which_files_are_named_dates_no_record(tmp_path):
+    files = downloads(tmp_path, AUTUMN + timedelta(minutes=45), 1, [(25, 50), (0, 25)], counted=False)
+    with pytest.raises(UserError, match=r"25-50.dat, row 5: .* occurs twice .* join the files"):
+        imported(tmp_path, *files, time_zone=BERLIN)
+    files[0].write_bytes(files[1].read_bytes() + b"\r\n" + files[0].read_bytes())
+    assert_array_equal(imported(tmp_path, files[0], time_zone=BERLIN)[2], np.c_[:50])
+
+
+def test_an_import_of_local_times_without_their_zone_is_told_to_be_repeated(tmp_path):
+    start, toml = datetime(2027, 3, 27, 20, tzinfo=UTC), tmp_path / "site/site.toml"
+    files = downloads(tmp_path, start, 60, [(0, 12)])
+    assert "if they are local, import again with --time-zone and --replace" in imported(tmp_path, *files)[0]
+    toml.write_text(f'{toml.read_text()}\n[readings]\ntime_zone = "{BERLIN}"\n')
+    with pytest.raises(UserError, match="if import-toa5 wrote this file, import again"):
+        load_site(tmp_path / "site").check()
+    assert_array_equal(imported(tmp_path, *files, replace=True)[2], np.c_[:12])
+    assert load_site(tmp_path / "site").start == start
+
+
+def test_fields_named_sensor_and_value_do_not_make_the_import_a_long_file(tmp_path):
+    file = logger(tmp_path, "a.dat", ["Sensor", "Value"], [("00:00", "1,2"), ("00:30", "3,4")])
+    _, names, table = imported(tmp_path, file)
+    assert names == ["Sensor", "Value"]
+    assert_array_equal(table, [[1, 2], [3, 4]])

@@ -13,6 +13,7 @@ NEAR_US: Final = 6 * 3600 * SECOND_US
 """The rows within this time of the hour show the order. Records further apart keep their round either way."""
 _OUT_OF_ORDER_US: Final = 120 * SECOND_US
 """The sensors' own clocks may differ by this much in a file that is in order."""
+_ON_GRID_US: Final = 900 * SECOND_US
 _UNTOLD: Final = (
     "occurs twice as summer time ends, and the rows around it do not show which is meant; "
     "put the rows in order of time, delete this row, or set time_zone to the offset that all the times have"
@@ -37,7 +38,7 @@ class RepeatedHour:
 
     def __init__(self, stamps: Stamps, indices: NDArray[np.int64], series: NDArray[np.int64]) -> None:
         first, second = stamps.first[indices], stamps.second[indices]
-        self._indices, self._first, self._second = indices, first, second
+        self._stamps, self._indices, self._first, self._second = stamps, indices, first, second
         self._passes = np.where(first == second, 1, 0)
         """1 or 2, or 0 where the rows do not show it."""
         for start in _hours(first, second):
@@ -53,8 +54,19 @@ class RepeatedHour:
     def require_told(self, timeline: Timeline, filled: NDArray[np.bool_] | bool = True) -> None:
         """Of the rows that are `filled` with a value. Raises BadStamp, with the index of the row."""
         matters = timeline.rounds(self._first) != timeline.rounds(self._second)
-        for row in np.flatnonzero((self._passes == 0) & matters & filled).tolist():
+        untold = (self._passes == 0) & filled
+        if untold.any() and not self._borne_out(timeline):
+            # The grid itself may have been laid through such a row.
+            matters |= np.isin(self._first, [self._stamps.first.min(), self._stamps.first.max()]) & (
+                np.abs(timeline.offsets(self._first)) < SECOND_US
+            )
+        for row in np.flatnonzero(untold & matters).tolist():
             raise BadStamp(row, _UNTOLD)
+
+    def _borne_out(self, timeline: Timeline) -> bool:
+        """Whether most of the times that have one meaning keep to this grid, and at least two."""
+        clear = np.unique(self._stamps.first[self._stamps.first == self._stamps.second])
+        return int(np.count_nonzero(np.abs(timeline.offsets(clear)) < _ON_GRID_US)) > max(1, len(clear) / 2)
 
     def _tell_apart(self, rows: NDArray[np.int64], series: NDArray[np.int64]) -> None:
         first, shift = self._first[rows], (self._second - self._first)[rows]
@@ -104,14 +116,12 @@ def _splits(on_clock: Times, twice: NDArray[np.bool_], hour_us: int) -> list[int
         return (
             [int((own < 0).argmax())] if np.count_nonzero(gaps < 0) == np.count_nonzero(own < 0) == 1 else []
         )
-    if not (gaps > 0).any():
+    if not (gaps > 0).any() or (len(on_clock) == 2 and gaps[1] >= hour_us / 2):
         return []
     # The clock never steps back, so the hour goes where it leaves the records at their usual interval.
     usual = np.median(gaps[gaps > 0])
-    odd, fits = (
-        ((np.abs(own - usual) > JITTER * usual) & (own != 0)),
-        ~(np.abs(own + hour_us - usual) > JITTER * usual),
-    )
+    slack = min(JITTER * usual, hour_us / 2)
+    odd, fits = (np.abs(own - usual) > slack) & (own != 0), ~(np.abs(own + hour_us - usual) > slack)
     splits = np.flatnonzero(fits & (odd.sum() == odd))
     between = splits[~np.isnan(own[splits])]
     return list(between if len(between) else splits)

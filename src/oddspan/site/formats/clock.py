@@ -43,6 +43,14 @@ _UNIX_US: Final = (1e15, 2.5e15)
 """2001 to 2049. No recording lasts so long, and the counts from 1900 and 1904 are beyond it."""
 _FIRST_SERIAL_DAY: Final = 30_000
 """Spreadsheets count days from 1900, so a number of days from here on may be a date."""
+_DAY, _MINUTE = r"(0[1-9]|1[012])(0[1-9]|[12]\d|3[01])", r"([01]\d|2[0-4])[0-5]\d"
+_IN_DIGITS: Final = (
+    r"20\d\d(0\d|1[012])[0-3]\d[012]\d",
+    rf"\d\d{_DAY}{_MINUTE}",
+    rf"20\d\d[0-3]\d\d{_MINUTE}[0-5]\d",
+    rf"20\d\d{_DAY}{_MINUTE}[0-5]\d\d\d",
+)
+"""Dates of the size of Unix time: yyyymmddhh, yymmddhhmm, yyyydddhhmmss and yyyymmddhhmmssff."""
 
 
 def read_stamps(
@@ -98,8 +106,7 @@ def _unit_of(counts: NDArray[np.float64], label: list[str], step_us: int) -> str
     units = {unit for unit, names in _UNIT_WORDS.items() for word in words if re.fullmatch(names, word)}
     typical, steps = np.median(counts), np.diff(np.unique(counts)) * SECOND_US / step_us
     if not units:
-        # Such as 2027031608, for eight o'clock.
-        spelt = all(re.fullmatch(r"20\d\d(0\d|1[012])[0-3]\d[012]\d", f"{count:.0f}") for count in counts)
+        spelt = any(all(re.fullmatch(form, f"{count:.0f}") for count in counts) for form in _IN_DIGITS)
         units = {
             u
             for u in ("s", "ms", "us", "ns")
@@ -109,7 +116,7 @@ def _unit_of(counts: NDArray[np.float64], label: list[str], step_us: int) -> str
         in_step = not len(steps) or (round(steps.min()) == 1 and np.abs(steps - steps.round()).max() <= 0.25)
         units = {"s"} if in_step and typical < _FIRST_SERIAL_DAY else set()
     if len(units) != 1 or (units == {"d"} and typical >= _FIRST_SERIAL_DAY):
-        choices = ", ".join([*TIME_UNITS_US, *CALENDARS])
+        choices = ", ".join([*TIME_UNITS_US, *CALENDARS, "or to a pattern such as %y%m%d%H%M"])
         raise BadStamp(0, f"could be a date or time elapsed; {how_to_set('time_format')} to one of {choices}")
     return units.pop()
 

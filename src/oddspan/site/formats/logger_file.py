@@ -5,6 +5,7 @@ has only the first two.
 """
 
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Final
 
@@ -41,6 +42,10 @@ class LoggerFile:
     @property
     def fields(self) -> list[int]:
         return sorted([*self.values, *self.faults])
+
+    @property
+    def counts_up(self) -> bool:
+        return all(before < after for before, after in pairwise([-1, *self.records]))
 
     def unit(self, column: int) -> str:
         letters = " ".join(self.table.units[column].split())

@@ -112,6 +112,8 @@ class TimedReadings:
     def _laid_out(self, series: list[Series]) -> Timeline:
         timeline, notices = lay_out(self.stamps, series, self._interval_us(series))
         self.notices += notices
+        if not self.stamps.zoned:
+            self.notices.append("the times are taken as UTC; if they are local, set time_zone in [readings]")
         return timeline
 
     def written(self, stamp: int) -> str:

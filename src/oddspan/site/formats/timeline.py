@@ -132,8 +132,6 @@ def lay_out(stamps: Stamps, records: Sequence[Series], interval_us: int) -> tupl
     if timeline.rounds(stamps.second).max() >= limits.MAX_ROUNDS:
         cause = f"is more than {limits.MAX_ROUNDS:,} rounds of {seconds(interval_us)} after the earliest"
         raise BadStamp(int(stamps.second.argmax()), cause)
-    if not stamps.zoned:
-        notices.append("the times are taken as UTC; if they are local, set time_zone in [readings]")
     return timeline, notices
 
 

@@ -25,13 +25,18 @@ _MICROSECOND: Final = timedelta(microseconds=1)
 _OF_A_ZONE: Final = re.compile(
     r"(?i:(?<![a-z])(utc|gmt)(?![a-z]))|[+-] ?\d\d?:?\d\d|[(\[] ?[+-] ?\d|\b[A-Z]{1,3}T\b"
 )
+_ZONE: Final = r"(?:utc|gmt)(?: ?[+-] ?\d\d?(?::?\d\d)?)?|[+-]\d\d:\d\d"
 _NAMES_A_ZONE: Final = re.compile(
-    r"(?:(?!utc|gmt|local|etc/).)*?(?P<zone>(utc|gmt)( ?[+-] ?\d\d?(:?\d\d)?)?|[+-]\d\d:\d\d)"
+    rf"(?:(?!utc|gmt|local|etc/).)*?(?P<zone>{_ZONE})"
     r"([^\w+-]|_|(?<=[ymd\W])-(?!\s*\d)|date|time|stamp|ts|[ymdhs])*"
 )
 """One zone, with nothing beside it that could change its meaning."""
 _AFTER_ANOTHER: Final = re.compile(r"(?<![a-z])[a-z]{1,2}[sde][tz]([\W_]|or|and)+(utc|gmt|[+-]\d)")
 """As in `BST/GMT` or `CET (UTC+1)`, where the clock may keep summer time."""
+_SKIPPED: Final = (
+    "if the logger kept winter time, give its offset instead; "
+    "if import-toa5 wrote this file, import again with --replace, now that the zone is set"
+)
 
 
 class BadStamp(ValueError):
@@ -72,7 +77,7 @@ def in_zone(times: Times, zone: tzinfo | None) -> Stamps:
     places = np.searchsorted(minutes, times, "right") - 1
     moves = ([as_us(as_datetime(m).replace(tzinfo=zone, fold=fold)) - m for m in minutes] for fold in (0, 1))
     first, second = (times + np.array(move, np.int64)[places] for move in moves)
-    require(second >= first, f"is skipped in {zone}; if the logger kept winter time, give its offset instead")
+    require(second >= first, f"is skipped in {zone}; {_SKIPPED}")
     return Stamps(first, second, dated=True, zoned=True)
 
 
@@ -83,7 +88,10 @@ def _joined(label: list[str]) -> str:
 def named_zone(label: list[str]) -> tzinfo | None:
     """The zone that a heading and its unit name, if that can mean only one."""
     text = _joined(label)
-    clear = _OF_A_ZONE.search(text) and _NAMES_A_ZONE.fullmatch(text.lower())
+    once, zones = text.lower(), re.findall(_ZONE, text.lower())
+    if len(zones) > 1 == len(set(zones)):
+        once = once.replace(zones[0], "", len(zones) - 1)
+    clear = _OF_A_ZONE.search(text) and _NAMES_A_ZONE.fullmatch(once)
     with suppress(ValueError):
         if clear and not _AFTER_ANOTHER.search(text.lower()):
             return time_zone(clear["zone"].replace(" ", ""))

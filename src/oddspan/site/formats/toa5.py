@@ -15,10 +15,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
-from oddspan.site.formats.autumn import RepeatedHour
+from oddspan.site.formats.autumn import NEAR_US, RepeatedHour
 from oddspan.site.formats.cells import Cells, Clash
 from oddspan.site.formats.clock import read_stamps
-from oddspan.site.formats.columns import mixed_units
+from oddspan.site.formats.columns import mixed_units, role
 from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.logger_file import LoggerFile, read_logger_file
 from oddspan.site.formats.numerals import is_number
@@ -97,7 +97,9 @@ def import_toa5(
         write_outline(folder, job.files[0].station, units, values)
         job.notes.append("wrote an outline of a site too: edit its positions, channels and queries")
     rows = _rows(timeline, values, job.zoned, stated.decimal_mark or ".")
-    write_csv(folder / "readings.csv", ["round", "time", *fields], rows, marked=bool(stated.encoding))
+    write_csv(
+        folder / "readings.csv", ["round", "time", *_headings(units)], rows, marked=bool(stated.encoding)
+    )
     for path in old:
         if not path.samefile(folder / "readings.csv"):
             path.unlink()
@@ -118,6 +120,11 @@ def _site(folder: Path, files: dict[str, Path]) -> tuple[ReadingsSettings, dict[
     roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings)
     channels = (settings.channels[channel].name for channel in roster.channel_of)
     return settings.readings, dict(zip(roster.names, channels, strict=False))
+
+
+def _headings(units: dict[str, str]) -> list[str]:
+    """A bare `Sensor` beside a `Value` would head a long file."""
+    return [f"{name}, {unit or '-'}" if role(name) == "sensor" else name for name, unit in units.items()]
 
 
 def _rows(timeline: Timeline, values: NDArray[np.float64], zoned: bool, mark: str) -> Iterator[list[object]]:
@@ -214,21 +221,33 @@ class _Import:
         """`groups` has each set of files that feed one sensor, with such sensors' names."""
         cells = [stamp for file in self.files for stamp in file.stamps]
         owners = np.repeat(np.arange(len(self.files)), [len(file.rows) for file in self.files])
+        records = np.concatenate([file.records for file in self.files])
         try:
             if is_number(cells[0]):
                 raise BadStamp(0, NOT_A_TIME)
             stamps = read_stamps(cells, [], settings, self.files[0].table.numerals, SECOND_US)
-            hour = RepeatedHour(stamps, np.arange(len(cells)), owners)
-            hour.settle(stamps)
-            times, self.zoned = hour.times, stamps.zoned
+            times, self.zoned, hours = stamps.first.copy(), stamps.zoned, []
+            for run in _runs(self.files, records, stamps.first):
+                # Downloads that overlap hold a record twice.
+                order = records[run] if self.files[owners[run[0]]].counts_up else run
+                _, firsts, places = np.unique(order, return_index=True, return_inverse=True)
+                hour = RepeatedHour(stamps, run[firsts], np.zeros_like(firsts))
+                times[run] = hour.times[places]
+                hours.append((hour, run[firsts]))
+            stamps.first[:] = times
             self._times = np.split(times, np.flatnonzero(np.diff(owners)) + 1)
             series = [
                 Series(np.unique(np.concatenate([self._times[file] for file in group])), len(names))
                 for group, names in groups.items()
             ]
             timeline, notices = lay_out(stamps, series, _interval_us(series, settings.interval_seconds))
-            hour.require_told(timeline)
-            counting_on = np.diff([record for file in self.files for record in file.records]) == 1
+            for hour, own in hours:
+                try:
+                    hour.require_told(timeline)
+                except BadStamp as bad:
+                    cure = "; or join the files into one, oldest first" * (len(self.files) > 1)
+                    raise BadStamp(own[bad.index], bad.cause + cure) from None
+            counting_on = np.diff(records) == 1
             for index in np.flatnonzero(counting_on & (np.diff(owners) == 0) & (np.diff(times) < 0)).tolist():
                 raise BadStamp(index + 1, f"is before the record above it: correct the times; or {SET_BACK}")
         except BadStamp as bad:
@@ -236,6 +255,9 @@ class _Import:
             cause = f"TIMESTAMP {shown(cells[bad.index])} {bad.cause}"
             raise self.files[owners[bad.index]].table.error(row, cause) from None
         self.notes += notices
+        if not self.zoned:
+            cure = "import again with --time-zone and --replace"
+            self.notes.append(f"the times are taken as UTC; if they are local, {cure}")
         for group, names in groups.items():
             self._keep_loggers_apart(group, names[-1])
         return timeline
@@ -279,6 +301,28 @@ class _Import:
                 "they are one record, so delete the altered row" if altered else why_twice(file.stamps[index])
             )
             raise file.table.error(file.rows[index], f"{cause}; {cure}") from None
+
+
+def _runs(files: list[LoggerFile], records: NDArray[np.int64], times: Times) -> list[NDArray[np.int64]]:
+    """The rows of all files, in groups through which one table's `RECORD` counts on without a gap."""
+    rows = np.split(np.arange(len(records)), np.cumsum([len(file.rows) for file in files[:-1]], dtype=int))
+    runs: list[list[NDArray[np.int64]]] = []
+    tables: dict[tuple[str, ...], list[list[NDArray[np.int64]]]] = {}
+
+    def continues(last: NDArray[np.int64], own: NDArray[np.int64]) -> bool:
+        _, ours, theirs = np.intersect1d(records[own], records[last], return_indices=True)
+        follows = records[own[0]] == records[last[-1]] + 1 and abs(times[own[0]] - times[last[-1]]) <= NEAR_US
+        return np.array_equal(times[own[ours]], times[last[theirs]]) if len(ours) else follows
+
+    for file, own in sorted(zip(files, rows, strict=True), key=lambda each: each[0].records[0]):
+        alike = tables.setdefault((*file.table.title, *file.table.header), []) if file.counts_up else []
+        # Each run ends with the file that reaches furthest.
+        if run := next((run for run in reversed(alike) if continues(run[-1], own)), None):
+            run.insert(len(run) - int(records[own[-1]] < records[run[-1][-1]]), own)
+        else:
+            alike.append(run := [own])
+            runs.append(run)
+    return list(map(np.concatenate, runs))
 
 
 def _interval_us(series: list[Series], stated_s: float | None) -> int:
