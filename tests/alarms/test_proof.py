@@ -1,5 +1,7 @@
 """An outlier alarm clears only on proof, and none is made up."""
 
+import itertools
+import sys
 from copy import copy
 
 import numpy as np
@@ -18,6 +20,7 @@ from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import wanted
 from oddspan.log.decision import Explanation
 from oddspan.log.values import Value
+from oddspan.site.load import load_site
 
 HANGERS, DECK, SLACK = 30, 20, 8
 FIVE = [2, 5, 11, 14, 17]
@@ -1240,3 +1243,21 @@ def test_home_does_not_follow_the_only_crowd_where_new_zeros_move_that(tmp_path,
     rows, edits = bridge(60, deck=0), {20: new_zeros(zero, {*range(HANGERS)} - {SLACK})}
     rows[5:, SLACK], rows[30:, SLACK] = 4000, then
     assert [*Played(tmp_path, rows, edits=edits).active] == active
+
+
+def test_the_proofs_of_a_flood_grow_with_its_outliers_and_not_with_their_square(tmp_path):
+    """One dead gauge makes each listing need a proof."""
+
+    def calls(sensors):
+        rows, count = np.tile(np.arange(sensors) * 100.0, (2, 1)), itertools.count()
+        rows[:, 0] = np.nan
+        played = Played(tmp_path / str(sensors), rows)
+        site, tracker = load_site(tmp_path / str(sensors)), Tracker()
+        sys.setprofile(lambda *_: next(count))
+        try:
+            tracker.take(played.saved[0], site)
+        finally:
+            sys.setprofile(None)
+        return next(count)
+
+    assert calls(800) < 5 * calls(200)

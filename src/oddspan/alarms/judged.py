@@ -6,7 +6,8 @@ from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from itertools import islice
-from typing import NamedTuple
+from operator import attrgetter
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -14,6 +15,8 @@ from oddspan.api.views import values_in_roster
 from oddspan.log.decision import Band, Decision, Explanation, Outlier, Ranges, ranges
 from oddspan.log.values import Value
 from oddspan.site.model import Site
+
+_VALUE: Final = attrgetter("value")
 
 
 class Span(NamedTuple):
@@ -70,6 +73,12 @@ class Judged:
         return parted
 
     @cached_property
+    def _rising(self) -> dict[int, list[Value]]:
+        return {
+            channel: sorted(each.values(), key=_VALUE) for channel, each in self.values_by_channel.items()
+        }
+
+    @cached_property
     def explanation(self) -> Explanation:
         return self.explain()
 
@@ -104,8 +113,9 @@ class Judged:
 
     def near(self, known: Value | Outlier) -> list[Value]:
         """The other saved readings within the threshold of this one, the nearest first."""
-        peers, threshold = self.values_by_channel[self.channel(known.sensor)], self.threshold(known.sensor)
-        near = (each for each in peers.values() if abs(each.value - known.value) < threshold)
+        peers, threshold = self._rising.get(self.channel(known.sensor), []), self.threshold(known.sensor)
+        low, high = known.value - threshold, known.value + threshold
+        near = peers[bisect(peers, low, key=_VALUE) : bisect_left(peers, high, key=_VALUE)]
         others = (each for each in near if each.sensor != known.sensor)
         return sorted(others, key=lambda each: (abs(each.value - known.value), each.sensor))
 
