@@ -90,9 +90,18 @@ def test_in_one_wide_crowd_every_sound_gauge_clears_and_no_repair_is_taken_for_g
     assert list(WideSite(tmp_path, seed).play()) == []
 
 
-@known_issue("the bands show a fast change of temperature only roughly until neighbours are watched")
 def test_a_sound_gauge_that_an_outage_lists_while_it_cools_fast_clears(tmp_path):
     assert list(WideSite(tmp_path, 5).play()) == []
+
+
+def test_a_mended_gauge_whose_neighbours_were_first_followed_under_a_lorry_clears(tmp_path):
+    assert list(WideSite(tmp_path, 50005).play()) == []
+
+
+@known_issue("where anchors do not tell, only the bands show a fast change until neighbours are watched")
+@pytest.mark.parametrize("seed", [50045, 50147], ids=["it stands", "it is raised again"])
+def test_a_rough_shift_neither_keeps_a_sound_gauge_in_alarm_nor_raises_it_again(tmp_path, seed):
+    assert list(WideSite(tmp_path, seed).play()) == []
 
 
 @pytest.mark.parametrize("seed", [*range(12), 53, 110, 159, 306])

@@ -199,6 +199,18 @@ class Origins(Struct, omit_defaults=True):
         off = self._off(sensor, round, now)
         return off is not None and abs(off) < LEAP * round.threshold(sensor)
 
+    def is_in_place(self, sensor: int, round: Judged, now: Outline) -> bool:
+        """Whether it is at its anchor, and most of its neighbours show that no load has put it there."""
+        off, threshold = self._off(sensor, round, now), round.threshold(sensor)
+        if (
+            off is None
+            or self.anchors[sensor].torn
+            or max(abs(off), abs(self.anchors[sensor].off)) > threshold
+        ):
+            return False
+        beside = [self._off(each, round, now) for each in nearest(round.site, sensor)]
+        return 2 * sum(each is not None and abs(each - off) <= threshold for each in beside) > len(beside)
+
     def _off(self, sensor: int, round: Judged, now: Outline | None) -> float | None:
         anchor, known = self.anchors.get(sensor), round.values.get(sensor)
         place = anchor.place(now, round.k(sensor), round.threshold(sensor)) if anchor and now else None

@@ -272,6 +272,7 @@ class Outliers(Episodic, tag=4):
             not proved and count_by_channel(round.site, home.lost)[round.channel(sensor)] >= home.wanting
         )
         home.find(before, now.crowds, lone if proved else None, left if proved else None, thinned)
+        home.own = before is not None and home.span is not None and home.span.gap(before) <= home.threshold
         if before is not None and lone:
             for place in self.origins.other_readings(sensor, round, now):
                 if not lone.gap(place):
@@ -368,8 +369,10 @@ class Outliers(Episodic, tag=4):
         belongs = home.newcomer or home.company or self.origins.is_anchored(sensor, round, view.outline)
         if excusable and belongs and grown is False and not torn:
             home.vouched = home.first.place
-        there = home.holds(known.value, crowds, lone, threshold)
-        doubted = home.warmth.doubted or (
+        # The shift may have gone astray before any neighbour was watched. Anchors need none.
+        placed = home.own and crowded and self.origins.is_in_place(sensor, round, view.outline)
+        there = placed or home.holds(known.value, crowds, lone, threshold)
+        doubted = (home.warmth.doubted and not placed) or (
             (sensor in self.courses or home.restored) and home.is_in_question(grown)
         )
         home.away = not (self._is_let_off(sensor, round) or (there and not doubted and not torn))
