@@ -12,4 +12,11 @@ raises there would then need a reset. With a channel for each kind of member, su
 
 **Test.** `test_a_hanger_whose_first_saved_value_is_among_the_decks_readings_has_no_home_there`, in `tests/alarms/test_proof.py`, is expected to fail.
 
-**Attempts that failed.** None was built.
+**Attempts that failed.** Two rules were built, for channels of several crowds. Each keeps the test's alarm, and each keeps sound gauges in alarm instead.
+Without them, 30 of 131 alarms stand on mended gauges in 40 seeds of `DamagedSite`.
+
+1. No alarm clears without a reset: 75 stand.
+2. None clears in a crowd in which none of its nearest neighbours reads: 40 stand, as does any hanger among deck gauges. Where the two kinds
+   alternate along the bridge, the slack hanger still clears.
+
+The sensor cannot supply what is missing. It keeps its reading for one round, and the test's hanger has none from before its damage.

@@ -18,5 +18,5 @@ but would move events that 0.2.0 has delivered.
 That mended them where the file had stayed the same. But the first file after the upgrade need not be the one that 0.2.0 played. Exports that had
 been right then went wrong for good, and an alarm lost its acknowledgement. It was undone.
 
-**Left to try.** Save the note only if the file's readings are shown to be those in the log, as `up` does to place a file, and read them under the
-revision of the old rounds. A running station's index would have to look for the note before it takes round 0.
+**One that was not built.** The note could be saved only if the file's readings are shown to be those in the log. But readings do not show an interval:
+the two files above both pass. If the elapsed times were corrected before the upgrade, the note would again make a right export wrong for good.

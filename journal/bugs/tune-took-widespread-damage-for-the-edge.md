@@ -18,3 +18,6 @@ and suggests a threshold that keeps it in alarm. Only a reading from before the 
 
 The present rule already leans that way. Of 300 seeded healthy channels of 400 gauges, it names a gauge in 3 with the test's triangular spread,
 and in 118 with a normal one. In 7 and 126 of them a gauge stands 3.5 times as high as the eleventh, as the test's does.
+
+A lower fence was tried. At 3.25 it names the test's gauge, and a sound one in 6 and 154 of 300 such channels, against 3 and 121 at 3.5.
+At 3 those are 21 and 183. That trades one wrong answer for another, so it was not kept.
