@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
+from harness.known import known_issue
 from harness.sites import edit_site, write_site
 from oddspan.alarms.notes import Stamp
 from oddspan.alarms.works import Schedule
@@ -306,3 +307,21 @@ def test_an_event_for_a_name_of_no_revision_is_noted(folder):
     (edit_site(folder, folder.parent / "after") / "events.csv").write_text(text)
     (note,) = restarted(folder, ["Old"], [], "round,S0\n0,1\n").unknown_names()
     assert note.endswith("events.csv: not read, as no revision has these names: 1 ('S-0')")
+
+
+@known_issue("a process reads its folder before it has the log's names", UserError)
+@pytest.mark.parametrize("name, own", [("S3 (spare)", "S3 (ue)"), ("Time_2", "S3")])
+def test_a_retired_column_that_only_the_log_explains_stops_no_start(folder, name, own):
+    text = f"time,S0,{name},S1,S2,{own}\n2027-03-02T08:00:00Z,0,400,1,2,3\n"
+    assert restarted(folder, [name], [], text).local.rounds == 1
+
+
+def test_headings_let_a_folder_start_beside_such_a_column(folder):
+    text = "time,S0,S3 (spare),S1,S2,S3 (ue)\n2027-03-02T08:00:00Z,0,400,1,2,3\n"
+    (folder / "readings.csv").write_text(text)
+    log = History.begin(load_site(edit_site(folder, folder, sensors=listing("S3 (spare)"))))
+    after = edit_site(folder, folder, sensors=lambda rows: rows[:-1])
+    revision = log.draft(files_of(after))
+    local = load_site(stating(after, after, 'headings = {3 = ""}'), lenient=True)
+    for site in local, History.begin(local, log.revisions[0]).then(revision).site:
+        assert_array_equal(site.readings(range(4))(0), range(4))
