@@ -55,6 +55,19 @@ def following(history):
     return follower
 
 
+def test_a_peer_without_a_clock_starts_under_the_revision_of_the_last_saved_round(site):
+    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
+    desk.lead(2, 0)
+    desk.receive(0, GatewayToStation(40 * site.round_slots), 0)
+    for judged in 0, 2:
+        desk.follow(history_of(site, 1, 2, 3), judged)
+    desk.peer_down(0)
+    follower = Follower(site)
+    desk.receive(0, report_of(follower.history, running=False), 1)
+    follower.take(desk.drain(1)[0][0][1])
+    assert (follower.in_force(0).revision, follower.due[3]) == (2, 42)
+
+
 @pytest.mark.parametrize("logged", [(), (1,), (7,), (1, 7), (7, 2, 3), (7, 8, 9, 10)])
 def test_a_peer_comes_back_to_a_restored_log(site, logged):
     follower, log = following(history_of(site, 1, 2, 3)), history_of(site, *logged)

@@ -3,6 +3,7 @@
 from contextlib import nullcontext
 from datetime import datetime, timedelta
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
@@ -183,3 +184,15 @@ def test_a_station_asks_a_running_host_for_its_specimen_until_it_has_it(tmp_path
     for now_s, specimen in enumerate([None, Specimen.of(site)]):
         desk.receive(0, host._stamped(HostToStation(0, specimen=specimen)), now_s)
         assert desk.drain(now_s)[0][0][1].wants_specimen == (specimen is None) and desk.playing == specimen
+
+
+@pytest.mark.parametrize(("day", "heard"), [(1, True), (2, False)])
+def test_a_host_hears_no_radio_of_a_neighbour_on_another_download(tmp_path, day, heard):
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10, data=str(tmp_path))
+    host, other = (
+        PacedHost(cluster, download(tmp_path / f"{index}/site", each, 9), index, tmp_path)
+        for index, each in enumerate((1, day))
+    )
+    other._endpoint = SimpleNamespace(send=lambda _, plays: host._meet(1, plays))
+    other._tell_neighbours([0])
+    assert host._admits(1, SimpleNamespace(frames=[(0,)])) == heard

@@ -68,3 +68,5 @@ class Plays(Struct, array_like=True, tag="plays"):
     """The revisions that may have written to its nodes' flash."""
     manner: str
     """The `[readings]` by which its sensors read."""
+    dated: str = ""
+    """How its readings date the rounds, if they do. Another download has other times."""

@@ -94,6 +94,10 @@ class Dispatch:
         self._due += [max(earliest, each.scripted or 0) for each in history.revisions[len(self._due) :]]
         self._history = history
 
+    def in_force(self, revision: int) -> None:
+        """A saved round has it. So a peer that starts may install it at once, though it has no clock yet."""
+        self._due[: revision + 1] = [0] * len(self._due[: revision + 1])
+
     def hear(self, index: int, report: GatewayToStation, now_s: float, whole: bool) -> bool:
         """Whether the peer's revisions are this log's, as far as both know them.
 

@@ -278,6 +278,7 @@ class ClockDesk(Desk[Report, Reply]):
     def _announce(self) -> None:
         earliest = self._latest // self._round_slots + LEAD_ROUNDS if self._running else 0
         self._dispatch.follow(self._logged, earliest)
+        self._dispatch.in_force(self._judged)
         self._due.update(self._running, self._ready)
 
     def _announce_afresh(self) -> None:

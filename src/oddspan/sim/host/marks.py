@@ -5,7 +5,7 @@ that may have written to its sensors' flash, though it may not know them all. If
 one, as after a restore, its nodes are installed afresh, and until then no better informed host hears them.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from oddspan.net.hostlink import Mark, Plays
 
@@ -30,6 +30,11 @@ class Marks:
 
     def note(self, host: int, plays: Plays) -> None:
         self._neighbours[host] = plays
+
+    def other_download(self, host: int, datings: Collection[str]) -> bool:
+        """Whether the neighbour's readings are dated in none of this host's ways. Empty ones tell nothing."""
+        dated = plays.dated if (plays := self._neighbours.get(host)) else ""
+        return bool(dated) and all(datings) and dated not in datings
 
     def admit(self, host: int, manner: str, digests: Sequence[bytes], informed: bool) -> list[Mark] | None:
         """The neighbour's marks, or None if it must not be heard.

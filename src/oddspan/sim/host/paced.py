@@ -136,8 +136,13 @@ class PacedHost(Host):
 
     def _enter(self, share: Share) -> None:
         super()._enter(share)
+        self._note_datings()
         if self._running:
             self._mark_own()
+
+    def _note_datings(self) -> None:
+        """A neighbour may come to the next revision a moment sooner."""
+        self._datings = {self._share.site.dating, self._history.site.dating}
 
     def _mark_own(self) -> None:
         revision, digests = self._share.site.revision, self._history.digests
@@ -145,8 +150,9 @@ class PacedHost(Host):
         self._tell_neighbours(self._border.neighbours)
 
     def _tell_neighbours(self, hosts: Iterable[int]) -> None:
+        plays = Plays(self._marks.held, self._share.world.manner, self._share.site.dating)
         for host in hosts:
-            self._endpoint.send(host_name(host), Plays(self._marks.held, self._share.world.manner))
+            self._endpoint.send(host_name(host), plays)
 
     def _install(self) -> None:
         """Ahead of time, for a start in round 0."""
@@ -235,6 +241,7 @@ class PacedHost(Host):
         with suppress(NoScratchError):  # Its nodes are ready, and the last one still tells the file.
             self._specimen = await asyncio.to_thread(Specimen.of, self._follower.history.site)
         self._history, self._stale, self._report_due_s = self._follower.history, False, -math.inf
+        self._note_datings()
 
     def _greet(self, host: int) -> None:
         """A new radio neighbour."""
@@ -482,6 +489,8 @@ class PacedHost(Host):
     def _admits(self, host: int, crossing: Crossing) -> bool:
         slot, digests = (crossing.frames or crossing.acks)[0][0], self._follower.history.digests
         world = self._medium.world_in(slot) if self._running else self._world
+        if self._marks.other_download(host, self._datings):
+            return False
         if (marks := self._marks.admit(host, world.manner, digests, self._informed)) is None:
             return False
         if self._marks.add(marks, digests):
