@@ -9,6 +9,7 @@ from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.log.election import Duty
 from oddspan.log.status import Status
+from oddspan.mesh.wire import Ask
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import GatewayToStation
@@ -219,3 +220,19 @@ def test_a_station_that_is_alone_on_a_backup_starts_no_host(site, outdated):
     desk = desk_for(site, 1)
     desk.era = Era(outdated=outdated)
     assert (tell(desk, 0, 0, 0, running=False)[0][0].clock is None) == outdated
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_round_stays_open_a_while_for_the_last_gateway_if_that_owes_an_answer(tmp_path, returns):
+    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
+    desk = gateway_desk(cluster, random_site(tmp_path, "star", 8))
+    desk.lead(3, 0)
+    reply, _ = report(desk, 0, 3, 300, told=[answer(0, 0)])
+    assert [type(word) for _, _, word in reply.words] == [Ask]
+    desk.peer_down(0)
+    assert desk.drain(7)[1] == []
+    if returns:
+        reply, decisions = report(desk, 0, 8, 800, told=[answer(0, 0)])
+        assert ([type(word) for _, _, word in reply.words], decisions) == ([Ask], [])
+    else:
+        assert [each.round for each in desk.drain(14)[1]] == [0]

@@ -255,6 +255,8 @@ class ClockDesk(Desk[Report, Reply]):
         self._unsure = False
         self._ran_s = -math.inf
         """When a running peer last reported."""
+        self._return_s = -math.inf
+        """Until when the round stays open for the last peer, which owed an Answer as it went."""
         self._met: set[int] = set()
         self._missed = 0
         """How many rounds the peers had begun when it first heard them."""
@@ -466,6 +468,8 @@ class ClockDesk(Desk[Report, Reply]):
 
     def peer_down(self, peer: int) -> None:
         super().peer_down(peer)
+        if self._running.keys() == {peer} and self._conductor.awaited():
+            self._return_s = self._ran_s + REPEATED_SLOTS / SLOTS_PER_SECOND
         self._dispatch.drop(peer)
         self._greeted.discard(peer)
         for table in self._running, self._ready, self._replied_s, self._relending:
@@ -519,7 +523,8 @@ class ClockDesk(Desk[Report, Reply]):
         if self.saving and not self._stands_in:
             self._loan.end()
             self._follow_loan()
-        words, decisions = self._conductor.drain() if self._gathered(now_s) else ([], [])
+        judging = (self._running or now_s >= self._return_s) and self._gathered(now_s)
+        words, decisions = self._conductor.drain() if judging else ([], [])
         if decisions := [*map(self._vouched, decisions)]:
             self._next_round, self._rewound = max(self._next_round, decisions[-1].round + 1), False
             if self.first_new == ENDLESS_ROUNDS:
