@@ -104,7 +104,8 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
         raise StoreError("disk I/O error")
 
     monkeypatch.setattr("oddspan.station.revisions.read_revisions", unreadable)
-    node = SimpleNamespace(status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)), reader=None)
+    reader = SimpleNamespace(note=lambda _: None)
+    node = SimpleNamespace(status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)), reader=reader)
     known, replies = Revisions(node, site), []
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
