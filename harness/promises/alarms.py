@@ -124,9 +124,9 @@ def episodes(history, truth):
         now = {}
         while revision < history.rounds[number]["revision"] and revision + 1 in truth.under:
             revision += 1
-            _revise(truth, truth.under[revision], timers, growths)
-            claims.revise(truth, truth.under[revision], number)
-            truth = truth.under[revision]
+            old, truth = truth.followed_by(truth.under[revision], number)
+            _revise(old, truth, timers, growths)
+            claims.revise(old, truth, number)
         listed = _listed(history.rounds[number], truth)
         for kind, (present, absent) in _evidence(history.rounds[number], truth).items():
             on = truth.alarms["on_rounds" if kind == "outlier" else "unreached_rounds"]

@@ -19,8 +19,10 @@ LETTER_ROUNDS = 20
 """After a revision, so many rounds may lack sensors that await their letters."""
 NEAR = 2.5
 """In thresholds: the 1.5 that count as back, and one by which a histogram may blur a crowd's edge."""
-MENDED = 0.5
-"""In thresholds from its earlier value: home reaches to within one of that, and 1.5 from home is back."""
+BACK, LEAP = 1.5, 2
+"""In thresholds: so far from home is back, and a move so far by itself gives a sensor two homes."""
+FETCH_ROUNDS = 10
+"""While the watch list has room, so many rounds may lack the value of a sensor that is put back."""
 
 
 @dataclass
@@ -39,7 +41,7 @@ class Case:
     excused: bool = False
     """A revision or an operator may have ended it."""
     sound: int | None = None
-    """The round before it was first listed, if that began the case."""
+    """The round before it was first listed, if that began the case and still tells its home."""
 
 
 @dataclass
@@ -47,10 +49,22 @@ class Retired:
     """A sensor that was retired in alarm. When it is put back it may alarm once more, unlisted."""
 
     zero: float
-    step: float
+    channel: str
+    first: int
     sound: int | None
-    heard: int = 0
-    """For how many rounds it has had a reading since."""
+    """Those of its case."""
+    owed: bool
+    """Nothing has happened that may have ended the case."""
+    wrong: int = 0
+    """The rounds since it was put back in which it may have been away."""
+    right: int = 0
+    """And those in which it may have been back."""
+    mended: int = 0
+    """For how many rounds running it has been plainly back, and watched."""
+    waited: int = 0
+    """And for how many it has not been."""
+    suspect: bool = False
+    """It may have been away when it was last heard."""
 
 
 class Claims:
@@ -61,17 +75,31 @@ class Claims:
             if event["alarm"].startswith("outlier"):
                 self.by_round[event["round"], event["change"]].add(int(event["alarm"].split("-")[1]))
         self.cases, self.revised = {}, -math.inf
-        self.retired = {}
+        self.retired, self.in_doubt = {}, defaultdict(set)
+        """By sensor. The latter has the rounds of all its cases."""
         self.calm = True
         """A mask of the sensors that have had no alarm. Their moves tell the temperature."""
 
     def revise(self, old, new, number):
+        """`old` is in the units of `new`."""
         self.revised = number
         for sensor, case in self.cases.items():
+            if case.raised is not None and old.in_use[sensor] and not new.in_use[sensor]:
+                terms = old.zero[sensor] / new.conversion[sensor], old.channel_of[sensor]
+                self.retired[sensor] = Retired(
+                    *terms, case.first, case.sound, case.proved and not case.excused
+                )
+            elif not _keeps(new, sensor, old.zero[sensor], old.channel_of[sensor]):
+                case.sound = None
             case.least, case.most = case.least * old.step[sensor] / new.step[sensor], math.inf
             case.excused = True
-            if case.raised is not None and old.in_use[sensor] and not new.in_use[sensor]:
-                self.retired[sensor] = Retired(old.zero[sensor], old.step[sensor], case.sound)
+        shifted = old.in_use & new.in_use & (np.abs(old.zero - new.zero) >= new.step)
+        for sensor, was in self.retired.items():
+            was.zero *= new.conversion[sensor]
+            was.wrong *= bool(new.in_use[sensor])
+            k = new.channels.get(was.channel, {"k": -1})["k"]
+            if (shifted & (new.channel_of == was.channel)).sum() > k:
+                was.sound = None
 
     def turns(self, round, truth, listed, up, streak, due):
         """The sensors whose alarms rise or clear in this round. `due` are those that the verdicts imply."""
@@ -85,10 +113,12 @@ class Claims:
             case.excused &= not certain
             if certain and not case.proved:
                 case.least, case.proved = min(case.least, distance), True
-        self._hear_retired(round, truth)
+        for sensor in self.cases:
+            self.in_doubt[sensor].add(number)
+        overdue = [*self._hear_retired(round, truth, listed, up)]
         raised, cleared = self.by_round[number, "raised"], self.by_round[number, "cleared"]
         for sensor in self.by_round[number - 1, "reset"] & self.cases.keys():
-            self.cases[sensor].excused = True
+            self.cases[sensor].excused, self.cases[sensor].sound = True, None
         for sensor in self.by_round[number, "hidden"] & self.cases.keys():
             self.cases[sensor].hidden = True
         for sensor in np.flatnonzero(due).tolist():
@@ -102,9 +132,13 @@ class Claims:
             else:
                 waited = streak[sensor] - truth.alarms["off_rounds"]
                 turned[sensor] = not case.hidden and waited > AWAITING_ROUNDS
-        for sensor in (each for each in raised if not (up[each] or due[each])):
-            turned[sensor] = self._is_restored(truth, sensor, number) or _hides(truth, sensor, number, up)
-            self.cases.setdefault(sensor, Case(number - truth.alarms["on_rounds"]))
+        for sensor in (each for each in {*raised, *overdue} if not (up[each] or due[each])):
+            was = self.retired.get(sensor)
+            if was and truth.in_use[sensor] and was.suspect and was.wrong >= truth.alarms["on_rounds"]:
+                turned[sensor], self.cases[sensor] = True, Case(was.first, sound=was.sound)
+            else:
+                turned[sensor] = _hides(truth, sensor, number, up)
+                self.cases.setdefault(sensor, Case(number - truth.alarms["on_rounds"]))
         for sensor in np.flatnonzero(turned & ~up).tolist():
             case, (_, distance, certain) = self.cases[sensor], listed.get(sensor, (0, math.inf, False))
             self.retired.pop(sensor, None)
@@ -112,24 +146,46 @@ class Claims:
             case.hidden, case.proved = sensor not in listed, case.proved or sensor not in listed
         return turned
 
-    def _hear_retired(self, round, truth):
-        """A new zero ends the case against one. So does the longest wait for its value."""
-        if self.retired and round["status"] in EXACT:
-            heard = truth.in_use & ~truth.mask(round["unreached"] + round["no_reading"])
-            for sensor, was in [(s, was) for s, was in self.retired.items() if heard[s]]:
-                was.heard += 1
-                converted = math.isclose(truth.zero[sensor] / truth.step[sensor], was.zero / was.step)
-                kept = converted or truth.zero[sensor] == was.zero
-                if not kept or was.heard > truth.alarms["on_rounds"] + AWAITING_ROUNDS:
-                    del self.retired[sensor]
+    def _hear_retired(self, round, truth, listed, up):
+        """Yields those whose alarms are overdue. A new zero ends a case, and so does a stay at home."""
+        if not self.retired or round["status"] not in EXACT:
+            return
+        number, watched = round["round"], truth.alarms.get("watched_sensors") != 0
+        heard = truth.in_use & ~truth.mask(round["unreached"] + round["no_reading"])
+        for sensor, was in [(s, was) for s, was in self.retired.items() if heard[s]]:
+            if truth.channel_of[sensor] != was.channel:
+                was.sound, was.owed = None, False
+            was.suspect = sensor in listed or not self._is_mended(truth, sensor, was, number, heard)
+            was.wrong += was.suspect
+            was.mended = 0 if was.suspect else was.mended + watched
+            was.waited = was.waited + watched if was.suspect else 0
+            unsound = up | truth.mask([truth.names[each] for each in self.retired])
+            was.right += was.owed and _is_back(truth, sensor, was.first, number, unsound, self.calm)
+            was.owed &= was.right < truth.alarms["off_rounds"] and "threshold" in truth.query(sensor)
+            late = was.waited > truth.alarms["on_rounds"] + AWAITING_ROUNDS
+            same = math.isclose(truth.zero[sensor], was.zero)
+            if same and late and was.owed:
+                yield sensor
+            elif not same or late or was.mended >= truth.alarms["off_rounds"] + FETCH_ROUNDS:
+                del self.retired[sensor]
 
-    def _is_restored(self, truth, sensor, number):
-        """It has been put back for `on_rounds`, and is not plainly where it was while it was sound."""
-        was = self.retired.get(sensor)
-        if not was or not truth.in_use[sensor] or was.heard < truth.alarms["on_rounds"]:
+    def _is_mended(self, truth, sensor, was, number, heard):
+        """It is plainly back: near its only home, in a crowd, and nothing puts that crowd in doubt."""
+        if was.sound is None:
             return False
-        moved = math.nan if was.sound is None else _own_move(truth, sensor, was.sound, number, self.calm)[1]
-        return not moved <= MENDED * truth.d(sensor)
+        d, k, peers = truth.d(sensor), truth.query(sensor)["k"], truth.peers(sensor)
+        # Home may be a threshold off its earlier value if it crept out, or if a histogram had to move it.
+        crept = not _own_move(truth, sensor, was.sound, was.first, self.calm)[0] >= LEAP * d
+        moves = (truth.steps[number] - truth.steps[was.sound])[peers & self.calm]
+        blur = d if crept or np.nanmax(np.abs(moves), initial=0) >= d / 2 else 0
+        if not _own_move(truth, sensor, was.sound, number, self.calm)[1] <= BACK * d - blur:
+            return False
+        earlier = (each for each in range(was.sound) if each not in self.in_doubt[sensor])
+        torn = any(_own_move(truth, sensor, each, number, self.calm)[1] >= LEAP * d for each in earlier)
+        crowded = (heard & self.calm)[_crowd(truth, sensor, number)].sum() > k
+        outage = (peers & ~heard).sum() > max(k, peers.sum() / 10)
+        first, then, now = (_crowds(truth, sensor, each) for each in (0, was.sound, number))
+        return crowded and not (torn or outage or first < min(then, now))
 
     def raised_again(self, round, truth, sensor, entry, implied):
         """For an active alarm. `implied` holds if its value's slow moves are all of temperature."""
@@ -145,6 +201,10 @@ class Claims:
         return returned or 2 * grown >= case.least
 
 
+def _keeps(truth, sensor, zero, channel):
+    return truth.channel_of[sensor] == channel and math.isclose(truth.zero[sensor], zero)
+
+
 def _own_move(truth, sensor, before, number, calm):
     """The least and the most by which it has moved, given how differently temperature moves its peers."""
     moves = truth.steps[number] - truth.steps[before]
@@ -158,12 +218,21 @@ def _reach(truth, sensor, since, number, calm):
     return max((each for each in moves if not math.isnan(each)), default=0)
 
 
-def _crowd(truth, sensor, number):
-    """The sensors that were linked to it by gaps below the threshold."""
+def _chains(truth, sensor, number):
+    """Its channel's sensors, and a number for each that those share which gaps below the threshold link."""
     peers = np.flatnonzero(truth.peers(sensor) & ~np.isnan(truth.steps[number]))
     peers = peers[np.argsort(truth.steps[number, peers])]
-    chains = np.cumsum(np.diff(truth.steps[number, peers], prepend=0) >= truth.d(sensor))
+    return peers, np.cumsum(np.diff(truth.steps[number, peers], prepend=0) >= truth.d(sensor))
+
+
+def _crowd(truth, sensor, number):
+    peers, chains = _chains(truth, sensor, number)
     return peers[np.isin(chains, chains[peers == sensor])]
+
+
+def _crowds(truth, sensor, number):
+    """How many its channel has."""
+    return (np.bincount(_chains(truth, sensor, number)[1]) > truth.query(sensor)["k"]).sum()
 
 
 def _is_back(truth, sensor, first, number, up, calm):

@@ -710,18 +710,18 @@ def test_the_checker_grants_the_stations_alarms_only_what_the_values_bear_out(hi
 
 
 @pytest.mark.parametrize(
-    ("value", "zero", "rise", "granted"),
+    ("value", "zero", "rise", "implied"),
     [
-        pytest.param(1500, 0, 22, True, id="it reads like the deck"),
-        pytest.param(6000, 0, 22, False, id="it is mended"),
-        pytest.param(1500, 7, 22, False, id="it has a new zero"),
-        pytest.param(1500, 0, 17, False, id="it is still retired"),
-        pytest.param(1500, 0, 21, False, id="too soon"),
-        pytest.param(1500, 0, 90, False, id="much later"),
+        pytest.param(1500, 0, 22, [22], id="it reads like the deck"),
+        pytest.param(6000, 0, 22, [], id="it is mended"),
+        pytest.param(1500, 7, 22, [], id="it has a new zero"),
+        pytest.param(1500, 0, 17, [83], id="it is still retired"),
+        pytest.param(1500, 0, 21, [83], id="too soon"),
+        pytest.param(1500, 0, 90, [83], id="much later"),
     ],
 )
-def test_the_checker_grants_a_put_back_sensor_only_the_promised_alarm(tmp_path, value, zero, rise, granted):
-    """S0 goes slack in round 5, is retired in round 15, and is put back in round 20."""
+def test_the_checker_grants_a_put_back_sensor_only_the_promised_alarm(tmp_path, value, zero, rise, implied):
+    """S0 goes slack in round 5, is retired in 15, and is put back in 20. By round 83 its alarm is overdue."""
     rows = np.tile(np.repeat([6000.0, 1500.0], 20), (100, 1))
     rows[5:, 0], rows[20:, 0] = 4000, value
     site = write_site(tmp_path / "site", rows, [(0, 40)], channels={"strain": {"k": 2, "threshold": 200}})
@@ -739,7 +739,7 @@ def test_the_checker_grants_a_put_back_sensor_only_the_promised_alarm(tmp_path, 
         "events", 100, events=[{"change": "raised", "alarm": f"outlier-0-{n}", "round": n} for n in (7, rise)]
     )
     found, _ = episodes(run.history(), truth)
-    assert list(found) == ["outlier-0-7"] + [f"outlier-0-{rise}"] * granted
+    assert list(found) == [f"outlier-0-{number}" for number in (7, *implied)]
 
 
 def test_a_host_that_stops_all_rounds_is_a_breach_also_where_deadlines_are_not_judged(truth):

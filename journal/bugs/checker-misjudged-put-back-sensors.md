@@ -1,0 +1,14 @@
+# The promise check misjudged sensors that are put back
+
+**Found by** a model that reviewed the checker's rule.
+
+**How it showed.** It disputed the right alarm of a hanger with two homes, of one that alarms after over 63 rounds, and of one whose zero was converted
+to a new unit. It accepted an alarm 0.75 d from home, and one after 30 rounds at home. A lost alarm passed.
+
+**Cause.** It held one value against one earlier value, only granted alarms, and compared zeros as bare numbers.
+
+**Fix.** Each round now tells whether the sensor is plainly back, plainly away, or either. An alarm needs `on_rounds` that are not plainly back, a
+stay at home ends the case, and 63 watched rounds away demand the alarm. Zeros and earlier readings follow a conversion of the unit, in all of the
+rules for alarms. The record lacks the saved values, so pins that fill the watch list would still be taken for a lost alarm.
+
+**Test.** `tests/promises/test_put_back.py`.
