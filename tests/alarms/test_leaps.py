@@ -198,6 +198,18 @@ def test_works_whose_start_a_wrong_clock_had_passed_keep_it_and_end_early_by_the
     assert works(cluster) == (("planned", 2 * DAY + 30) if length > DAY else ("over", DAY + length))
 
 
+@pytest.mark.parametrize("ahead", [1, 10])
+def test_such_works_are_in_force_from_that_very_start(cluster, ahead):
+    """Their state is that of the next round."""
+    plan(cluster, start="2027-03-03T08:30Z", seconds=2 * DAY)
+    play(cluster, DAY + 60, ahead)
+    play(cluster, 90 + 30 * ahead, 2)
+    for time_s, state in (DAY - 60, "planned"), (DAY - 30, "active"):
+        play(cluster, time_s, 1)
+        (only,) = answered(f"{cluster.urls[0]}/api/works")
+        assert (seconds(only["start"]), only["state"]) == (DAY, state)
+
+
 def test_works_that_began_in_a_standstill_do_not_begin_again_after_a_step_back_into_it(cluster):
     plan(cluster, start="2027-03-03T08:30Z", seconds=600)
     play(cluster, DAY + 60, 14)
