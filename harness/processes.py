@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -13,6 +14,7 @@ import httpx
 import numpy as np
 
 from oddspan.client import verdict
+from oddspan.launch.cluster import LOOPBACK
 
 ODDSPAN = [sys.executable, "-m", "oddspan"]
 
@@ -23,6 +25,15 @@ def until(condition, within_s=120):
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)
     return found
+
+
+def keeping_launchers_off(port):
+    """A launcher takes no port whose UDP twin is bound. Any number of test runs can bind it so at once."""
+    twin = socket.socket(type=socket.SOCK_DGRAM)
+    twin.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    with suppress(OSError):  # A launcher has it, and keeps the others off.
+        twin.bind((LOOPBACK, port))
+    return twin
 
 
 def gone(pid):
