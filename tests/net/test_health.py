@@ -32,6 +32,15 @@ def test_a_host_without_sensors_can_report():
     assert median_radio_uc([report]) is None
 
 
+@pytest.mark.filterwarnings("error")
+def test_a_sensor_that_has_only_just_got_power_has_no_life_to_project():
+    """Its one round is a one-off, and began without power, so nothing lasting has been metered."""
+    gauge = Gauge(0, np.arange(2), np.arange(0), np.array([1, 2]), 0)
+    for round, charge in enumerate([0] * 7 + [39_000]):
+        report = gauge.report(round, 1, 10, np.array([50.0, charge]), np.array([150.0, charge]))
+    assert [load.sensor for load in (*report.worst, *report.busiest)] == [0, 0]
+
+
 def recurring_uc(charges):
     """What a gauge makes of one sensor's radio charge in each round."""
     gauge = Gauge(0, np.arange(1), np.arange(0))

@@ -103,6 +103,8 @@ class Gauge:
             self._raw_bytes += raw_bytes
             self.record.add(radio_uc, total_uc)
         loads = self.record.loads(self._sensors, self._rings)
+        # One that has only just got power has met no cost but a one-off, so it has no life to project yet.
+        loads = loads.where(loads.radio_uc + loads.rest_uc > 0)
         left = np.broadcast_to(left_share, len(self._sensors))[np.isin(self._sensors, loads.sensor)]
         basis, rings = Basis(self.record.rounds, self._shift_rounds), life.rings_of(loads)
         soonest = np.argsort(left / life.projected_uc(loads, basis, rings), kind="stable")
