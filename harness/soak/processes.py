@@ -2,28 +2,43 @@
 
 import types
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from harness.soak.checks import require
 from oddspan.net.config import host_index, host_name
+from oddspan.net.kept import Content, KeptRevisions
 from oddspan.sim.host import host, paced
 from oddspan.station import desk_thread
 from oddspan.station.revisions import Revisions
 
 
 class Shelf:
-    """Stands in for a host's checkpoint file, and remembers all that it ever held."""
+    """Stands in for a host's folder, and remembers every checkpoint that it ever held."""
 
     def __init__(self):
         self.history = [None]
+        self.revisions = Content()
 
     def load(self):
         return self.history[-1]
 
     def save(self, checkpoint):
         self.history.append(checkpoint)
+
+
+class _ShelvedRevisions(KeptRevisions):
+    def __init__(self, shelf, folder, stations):
+        self._shelf = shelf
+        super().__init__(folder, stations)
+
+    def _load(self):
+        return self._shelf.revisions
+
+    def _write(self, content):
+        self._shelf.revisions = content
 
 
 class _Inline:
@@ -57,7 +72,8 @@ class SimulatedHost(paced.PacedHost):
 
     def __init__(self, cluster, site, index, shelf, network):
         self._lives, self._shelf = {}, shelf
-        super().__init__(cluster, site, index, Path())
+        with patch.object(paced, "KeptRevisions", partial(_ShelvedRevisions, shelf)):
+            super().__init__(cluster, site, index, Path())
         self._endpoint = network.attach(host_name(index), self._handlers())
         for peer in (*self._stations, *(host_name(each) for each in self._border.neighbours if each > index)):
             self._endpoint.dial(peer)

@@ -21,7 +21,7 @@ _FILE: Final = "revisions"
 _SEAL_BYTES: Final = 32
 
 
-class _Content(Struct, frozen=True):
+class Content(Struct, frozen=True):
     log: str = ""
     digests: tuple[bytes, ...] = ()
     revisions: tuple[Revision, ...] = ()
@@ -38,20 +38,20 @@ class KeptRevisions:
         self._path, self._stations = folder / _FILE, stations
         self._held = self._load()
 
-    def _load(self) -> _Content:
+    def _load(self) -> Content:
         try:
             content = self._path.read_bytes()
         except FileNotFoundError:
-            return _Content()
+            return Content()
         except OSError as error:
             log.warning("cannot read %s (%s); carrying on", self._path, error.strerror)
-            return _Content()
+            return Content()
         seal, body = content[:_SEAL_BYTES], content[_SEAL_BYTES:]
         if seal == hashlib.sha256(body).digest():
             with suppress(msgspec.DecodeError):
-                return msgspec.msgpack.decode(body, type=_Content)
+                return msgspec.msgpack.decode(body, type=Content)
         log.warning("%s is damaged; carrying on", self._path)
-        return _Content()
+        return Content()
 
     def _led(self, replies: Iterable[StationToGateway]) -> bool:
         return any(reply.leads(self._stations) for reply in replies)
@@ -75,8 +75,11 @@ class KeptRevisions:
 
     def save(self, log_id: str, history: History) -> None:
         later = (slim(history.revisions, number) for number in range(1, len(history.revisions)))
-        self._held = _Content(log_id, history.digests, tuple(later))
-        body = msgspec.msgpack.encode(self._held)
+        self._held = Content(log_id, history.digests, tuple(later))
+        self._write(self._held)
+
+    def _write(self, content: Content) -> None:
+        body = msgspec.msgpack.encode(content)
         try:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             write_whole(self._path, hashlib.sha256(body).digest() + body)
