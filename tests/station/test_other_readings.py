@@ -177,6 +177,20 @@ def test_no_host_starts_on_a_next_download_that_came_with_the_upgrade(tmp_path):
     assert all(reply.clock is None for _, reply in desk.drain(100)[0])
 
 
+@pytest.mark.parametrize("dated", [True, False])
+@pytest.mark.parametrize(("records", "heard"), [(range(30), True), (range(5, 25), False)])
+def test_neighbours_know_another_download_by_its_readings_too(tmp_path, records, heard, dated):
+    """A station can only drop that one, whose sensors would then report through this one's gateway."""
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10, data=str(tmp_path))
+    own, other = (
+        PacedHost(cluster, series(tmp_path / f"{index}/site", each, dated=dated), index, tmp_path)
+        for index, each in enumerate([range(20), records])
+    )
+    other._endpoint = SimpleNamespace(send=lambda _, plays: own._meet(1, plays))
+    other._tell_neighbours([0])
+    assert own._admits(1, SimpleNamespace(frames=[(0,)])) == heard
+
+
 def test_a_station_asks_a_running_host_for_its_specimen_until_it_has_it(tmp_path):
     cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
     desk, site = without_readings(tmp_path, cluster), series(tmp_path / "b/site", range(20))

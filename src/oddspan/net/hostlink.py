@@ -70,3 +70,5 @@ class Plays(Struct, array_like=True, tag="plays"):
     """The `[readings]` by which its sensors read."""
     dated: str = ""
     """How its readings date the rounds, if they do. Another download has other times."""
+    specimen: Specimen | None = None
+    """Of its readings file, which may have no dates."""

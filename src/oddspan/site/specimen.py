@@ -24,6 +24,7 @@ _ENDS: Final = 16
 """So many records are kept from each end. The last are those that a next download may overlap."""
 _BETWEEN: Final = [each << power for power in range(2, 22) for each in (4, 5, 6, 7)]
 """The same records in a file of any length."""
+_DATING: Final = "time_zone", "start_time", "date_order", "time_format", "interval_seconds"
 _ROUNDING: Final = timedelta(milliseconds=0.5)
 """A log's times are whole milliseconds."""
 
@@ -77,7 +78,7 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
     first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, le=MAX_ROUNDS)]
     length: _Records
     start: Annotated[datetime, Meta(tz=True)] | None
-    interval_s: Annotated[float, Meta(ge=1e-6)]
+    interval_s: Annotated[float, Meta(ge=1e-6, le=1e12)]
     dated_by: str
     """The settings that can move its dates."""
     records: tuple[_Records, ...]
@@ -107,7 +108,7 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
             length,
             site.start,
             float(site.interval_s),
-            ascii((stated.time_zone, stated.start_time, stated.date_order, stated.time_format)),
+            ascii([getattr(stated, key) for key in _DATING]),
             tuple(records),
             tuple(sensors[chosen].tolist()),
             values[:, chosen].astype("<f8").tobytes(),

@@ -1,4 +1,4 @@
-"""Which neighbours' radios a paced host may hear, when they do not all play the same revision. No I/O.
+"""Which neighbours' radios a paced host may hear, when they play other revisions or files. No I/O.
 
 Letters cross between hosts, and a sensor's stamp is only a number. So a host keeps track of every revision
 that may have written to its sensors' flash, though it may not know them all. If the log turns out to lack
@@ -8,6 +8,7 @@ one, as after a restore, its nodes are installed afresh, and until then no bette
 from collections.abc import Collection, Iterable, Sequence
 
 from oddspan.net.hostlink import Mark, Plays
+from oddspan.site.specimen import Specimen
 
 
 class Marks:
@@ -17,6 +18,14 @@ class Marks:
         self.held: list[Mark] = []
         """The last of its own history's, and all that are not."""
         self._neighbours: dict[int, Plays] = {}
+        self.specimen: Specimen | None = None
+        """Of this host's readings file."""
+        self._clashing: dict[int, bool] = {}
+
+    def play(self, specimen: Specimen | None) -> None:
+        self.specimen = specimen
+        for host, plays in self._neighbours.items():
+            self.note(host, plays)
 
     def add(self, marks: Iterable[Mark], digests: Sequence[bytes]) -> bool:
         """Returns whether the neighbours must be told."""
@@ -30,6 +39,9 @@ class Marks:
 
     def note(self, host: int, plays: Plays) -> None:
         self._neighbours[host] = plays
+        self._clashing[host] = bool(
+            self.specimen and plays.specimen and self.specimen.likeness(plays.specimen).other
+        )
 
     def other_download(self, host: int, datings: Collection[str]) -> bool:
         """Whether the neighbour's readings are dated in none of this host's ways. Empty ones tell nothing."""
@@ -46,4 +58,4 @@ class Marks:
         fitting = (
             mark.among(digests) or (mark.revision >= len(digests) and not informed) for mark in plays.marks
         )
-        return plays.marks if plays.manner == manner and all(fitting) else None
+        return plays.marks if plays.manner == manner and not self._clashing[host] and all(fitting) else None

@@ -99,7 +99,7 @@ class PacedHost(Host):
         self._furnish(0)
         self._renew_border()
         self._install()
-        self._specimen = Specimen.of(self._history.site)
+        self._marks.play(Specimen.of(self._history.site))
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
@@ -150,7 +150,8 @@ class PacedHost(Host):
         self._tell_neighbours(self._border.neighbours)
 
     def _tell_neighbours(self, hosts: Iterable[int]) -> None:
-        plays = Plays(self._marks.held, self._share.world.manner, self._share.site.dating)
+        share, marks = self._share, self._marks
+        plays = Plays(marks.held, share.world.manner, share.site.dating, marks.specimen)
         for host in hosts:
             self._endpoint.send(host_name(host), plays)
 
@@ -239,7 +240,10 @@ class PacedHost(Host):
         for host in self._border.neighbours.keys() - known:
             self._greet(host)
         with suppress(NoScratchError):  # Its nodes are ready, and the last one still tells the file.
-            self._specimen = await asyncio.to_thread(Specimen.of, self._follower.history.site)
+            specimen = await asyncio.to_thread(Specimen.of, self._follower.history.site)
+            if specimen != self._marks.specimen:
+                self._marks.play(specimen)
+                self._tell_neighbours(self._border.neighbours)
         self._history, self._stale, self._report_due_s = self._follower.history, False, -math.inf
         self._note_datings()
 
@@ -300,7 +304,7 @@ class PacedHost(Host):
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
         report.log, report.dated = self._log, self._history.site.dating
         if not report.running:
-            report.specimen = self._specimen
+            report.specimen = self._marks.specimen
         return report
 
     async def _change(self, within_s: float) -> None:
@@ -435,7 +439,7 @@ class PacedHost(Host):
         self._replies[station] = reply
         if self._running:
             revisions = lent(self._history, reply)
-            if revisions or (reply.wants_specimen and self._specimen):
+            if revisions or (reply.wants_specimen and self._marks.specimen):
                 self._repeat(station, revisions)
             if self._follows(station):
                 self._pace.hear(reply.pace)
@@ -457,7 +461,7 @@ class PacedHost(Host):
         """Tell one station where it stands."""
         told, waiting = [*self._answers], self._reported.waiting
         report = HostToStation(self._medium.now, told=told, revisions=revisions, waiting=waiting)
-        report.specimen = self._specimen
+        report.specimen = self._marks.specimen
         self._endpoint.send(station, self._stamped(self._dress(report)))
 
     def _station_up(self, station: str) -> None:
