@@ -150,6 +150,7 @@ class SimulatedDesk(desk_thread.DeskThread):
         pair = SimpleNamespace(
             replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None, busy_s=0
         )
+        pair.calendar = replica_node._calendar
         super().__init__(cluster, site, pair)
         self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})
         self._due_s = 0.0
