@@ -183,6 +183,7 @@ class FakeBackend:
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
         self.rounds_read, self.doubted, self.stalls = 0, 0, {}
+        self.recounted = 0
         self.lent = {}
 
     @property
@@ -238,6 +239,9 @@ class FakeBackend:
 
     def borrowed(self, seal):
         return self.lent.get(seal)
+
+    def recounts(self):
+        return self.recounted
 
     def first_unsaved(self):
         return self.doubted

@@ -175,6 +175,17 @@ def test_withheld_verdicts_raise_alarms_and_so_do_those_after_their_revision_is_
         assert [each["alarm"] for each in told] == ["outlier-4-2", "outlier-6-6"]
 
 
+def test_pending_rounds_raise_alarms_under_numbers_that_were_withdrawn(tmp_path):
+    with served(site := small_site(tmp_path), tmp_path) as cluster:
+        url = f"{cluster.urls[0]}/api/pending/alarms"
+        cluster.pending += [decide(site, number, [4]) for number in range(9)]
+        cluster.saving = False
+        assert [each["alarm"] for each in eventually(lambda: get(url))] == ["outlier-4-2"]
+        cluster.pending[:] = [decide(site, number, [6]) for number in range(4)]
+        cluster.backends[0].recounted += 1
+        assert [each["alarm"] for each in get(url)] == ["outlier-6-2"]
+
+
 def test_alarms_keep_their_ids_though_they_are_asked_for_before_a_revision_is_lent_again(tmp_path):
     with served(site := small_site(tmp_path), tmp_path) as cluster:
         url = f"{cluster.urls[0]}/api/pending/alarms"

@@ -93,13 +93,29 @@ def test_what_a_stand_in_goes_on_to_judge_under_its_old_numbers_is_saved(tmp_pat
         assert len(judged) > 5 and all(each in saved for each in judged)
 
 
-@known_issue("a stand-in cannot know that a pair has saved other rounds under its numbers")
-def test_it_skips_no_number_for_that(tmp_path):
-    with wired(tmp_path, 1, ROUND_S) as cluster:
+@pytest.mark.parametrize(
+    ("gateways", "restarted"),
+    [
+        (1, None),
+        (2, None),
+        (1, "c"),
+        pytest.param(1, 0, marks=known_issue("nothing that it reaches knows of the pair's rounds")),
+    ],
+)
+def test_it_skips_no_number_for_that(tmp_path, gateways, restarted):
+    with wired(tmp_path, gateways, ROUND_S) as cluster:
         renumber(cluster, 0)
         cluster.reach[0] = {"c"}
+        if restarted == "c":
+            cluster.stations.kill("c")
+            cluster.stations.start("c")
+        elif restarted == 0:
+            cluster.start(0)
+            cluster.run(30)
         cluster.run(8 * ROUND_S)
-        assert made_up(healed(cluster)) == []
+        log = healed(cluster)
+        assert made_up(log) == []
+        assert [each.time_ms for each in log] == sorted(each.time_ms for each in log)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -52,8 +52,8 @@ class UnsavedAlarms:
         self._indexer = indexer
         self._views = views
         self._lock = asyncio.Lock()
-        self._saved: tuple[int, int] | None = None
-        """The rounds and notes on which the rest is built."""
+        self._saved: tuple[int, int, int] | None = None
+        """The rounds, notes and recounts on which the rest is built."""
         self._tracker = Tracker()
         self._shelves: dict[str, Shelf] = {}
         self._raised: list[Change] = []
@@ -69,7 +69,8 @@ class UnsavedAlarms:
                 self._saved, self._raised = None, []
                 return []
             # Until the work is whole, an error or a cancellation must make the next call begin again.
-            built_on, self._saved, saved = self._saved, None, (self._watch.rounds, status.notes)
+            built_on, self._saved = self._saved, None
+            saved = self._watch.rounds, status.notes, self._backend.recounts()
             await self._go_on(afresh=built_on != saved)
             if any(map(self._backend.borrowed, self._unlent)):
                 await self._go_on(afresh=True)
@@ -121,6 +122,7 @@ class RecentAlarms:
         self._backend = backend
         self._views = views
         self._tracker: Tracker | None = None
+        self._recounts = 0
         self._first = 0
         """The rounds before it are taken to be delivered."""
         self._raised: list[Change] = []
@@ -129,7 +131,8 @@ class RecentAlarms:
         """By a log of so many rounds and notes and, if `pending`, by the rounds that wait."""
         # Until the work is whole, an error or a cancellation must make the next call begin again.
         tracker, self._tracker = self._tracker, None
-        if tracker is None:
+        before, self._recounts = self._recounts, self._backend.recounts()
+        if tracker is None or before != self._recounts:
             self._first = max(await asyncio.to_thread(self._delivered, notes), rounds - RECENT_ROUNDS)
             tracker, self._raised = Tracker(rounds=max(self._first - RECENT_ROUNDS, 0)), []
         while tracker.rounds < rounds or pending:

@@ -219,10 +219,10 @@ class Calendar:
         """
         return record is not None and self._after(record, round) == even_ms
 
-    def outruns(self, last: Sighting) -> bool:
-        """Whether the last pending round is ahead of the log in its number, but hardly in its time."""
-        return self.skips(last) or (
-            self.renumbers and self.saved is not None and last.time_ms < self.saved.time_ms
+    def outruns(self, last: Sighting, saved: Sighting | None) -> bool:
+        """Whether the last pending round is ahead of the last saved one in number, but hardly in time."""
+        return self._skips(last, saved) or (
+            self.renumbers and saved is not None and last.time_ms < saved.time_ms
         )
 
     def overtook(self, pending: Sighting) -> bool:
@@ -233,7 +233,10 @@ class Calendar:
 
     def skips(self, seen: Sighting) -> bool:
         """Whether a round began just after the log's last, under a later number. Any thread may ask."""
-        if (saved := self.saved) is None or not self.renumbers:
+        return self._skips(seen, self.saved)
+
+    def _skips(self, seen: Sighting, saved: Sighting | None) -> bool:
+        if saved is None or not self.renumbers:
             return False
         soon = 0 <= seen.time_ms - saved.time_ms <= LAG_ROUNDS * self.round_ms + AGREEMENT_MS
         return soon and self._after(saved, seen.round - 1) > seen.time_ms + AGREEMENT_MS

@@ -242,19 +242,37 @@ class Intake:
         for draft in drafts:
             unheard = draft.round < last and draft.merit[0] == _GRADES["refused"]
             if needless or unheard or _precedes(draft.body, self._saved_ms):
-                self.add_late(draft)
-                self._stale.add(draft.round)
-                self._unstored.pop(draft.round, None)
+                self._withdraw(draft)
             else:
                 end = draft.round + 1
         self._find_end(end)
         self._dated = None
 
-    def _outruns(self, frontier: int, time_ms: int | None, even_ms: int | None) -> bool:
-        calendar = self._calendar
-        if time_ms is None or calendar.leads_to(calendar.saved, frontier - 1, even_ms):
+    def overtaken(self, saved: Sighting) -> bool:
+        """A gateway tells of a saved round that this station lacks. Returns whether that ends its numbers."""
+        first = saved.round + 1
+        if first >= self.pending_end or not self._outruns(
+            self.pending_end, self.pending_ms, self.pending_even_ms, saved
+        ):
             return False
-        return calendar.outruns(Sighting(frontier - 1, time_ms))
+        for draft in list(self._drafts(first, self.pending_end)):
+            self._withdraw(draft)
+        self._find_end(first)
+        self._dated = None
+        return True
+
+    def _withdraw(self, draft: Draft) -> None:
+        self.add_late(draft)
+        self._stale.add(draft.round)
+        self._unstored.pop(draft.round, None)
+
+    def _outruns(
+        self, frontier: int, time_ms: int | None, even_ms: int | None, saved: Sighting | None = None
+    ) -> bool:
+        calendar, saved = self._calendar, saved or self._calendar.saved
+        if time_ms is None or calendar.leads_to(saved, frontier - 1, even_ms):
+            return False
+        return calendar.outruns(Sighting(frontier - 1, time_ms), saved)
 
     @property
     def _saved_ms(self) -> int | None:

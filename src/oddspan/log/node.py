@@ -86,6 +86,9 @@ class ReplicaNode:
         """Set this to the number of gateways that the station is connected to."""
         self.sighted: tuple[Sighting, ...] | None = None
         """In real time, set this to when the last round began: by its own, a host's and a steady clock."""
+        self.reported: Sighting | None = None
+        """Set this to the last saved round as told by a gateway whose clock is behind the pending rounds."""
+        self._considered: Sighting | None = None
         self.heeded: int | None = None
         """Set this to `status.recounts` once all that is decided and sighted takes account of that."""
         self.fit = True
@@ -281,7 +284,11 @@ class ReplicaNode:
                     self._add_draft(draft)
         self._take_decisions(now_s)
         last = intake.pending_end - 1
-        if intake.saved(replica.unstored):
+        given_up, reported = intake.saved(replica.unstored), self.reported
+        if reported and reported != self._considered and reported.round >= replica.state.saved.rounds:
+            given_up |= intake.overtaken(reported)
+        self._considered = reported
+        if given_up:
             self._recounts, self._given_up = self._recounts + 1, last
             self._calendar.forget()
 
@@ -719,6 +726,8 @@ class ReplicaNode:
             outdated=election.outdated,
             lost=replica.state.lost,
             last=self._calendar.saved,
+            frontier=election.frontier,
+            considered=self._considered,
             holding_back=election.patience.long,
             late=self._late,
             recounts=self._recounts,

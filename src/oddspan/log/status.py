@@ -48,6 +48,10 @@ class Status(Struct, frozen=True):
     """It is on a backup or an empty disk, and has not caught up."""
     last: Sighting | None = None
     """The last saved round, if that has a time."""
+    frontier: int = 0
+    """The first round after all that it has saved or holds as pending."""
+    considered: Sighting | None = None
+    """The `reported` round that all this takes account of."""
 
     @property
     def last_saved(self) -> int | None:

@@ -138,6 +138,9 @@ class StationBackend:
     def borrowed(self, seal: bytes) -> History | None:
         return self._desk.desk.borrowed.get(seal)
 
+    def recounts(self) -> int:
+        return self._replica_node.status.recounts
+
     def first_unsaved(self) -> int:
         return 0 if self._pair.caught_up else self._desk.desk.first_new
 

@@ -10,6 +10,7 @@ from typing import Final
 
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import AGREEMENT_MS, Sighting
+from oddspan.log.status import Status
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.port import GatewayToStation, StationToGateway, stage
 from oddspan.net.transport import Endpoint, Handler, stretch
@@ -86,6 +87,17 @@ class DeskThread(Worker):
         times_ms = round(1000 * wall_s()) - age_ms, peers_ms
         return all(self._pair.calendar.skips(Sighting(number, each)) for each in times_ms)
 
+    def _must_wait(self, report: GatewayToStation | None, status: Status) -> bool:
+        """A gateway would be moved on to numbers that its news may make this station give up."""
+        if not (report and report.saved) or status.stalled or self._pair.busy_s > FRESH_S:
+            return False
+        saved, behind = Sighting(*report.saved), report.slot // self._round_slots + 1 < status.frontier
+        if not behind or saved.round < status.rounds or saved == status.considered:
+            return False
+        self._pair.replica_node.reported = saved
+        self._pair.wake()
+        return True
+
     def _follow_revisions(self) -> bool:
         """Returns whether the log has said what the site is. A run waits for all of its revisions."""
         cluster, status = self._cluster, self._pair.replica_node.status
@@ -130,6 +142,8 @@ class DeskThread(Worker):
         current = self._pair.busy_s < FRESH_S and not self._pair.revisions.behind
         desk.saving, faults = bool(status.pair) and current, []
         for _ in range(len(self._reports)):
+            if self._must_wait(self._reports[0][1], status):
+                break
             peer, report, arrived_s, arrived_wall_s = self._reports.popleft()
             try:
                 if report is None:
