@@ -24,16 +24,16 @@ The port has two more fields, and a pending round one more flag. Saved rounds ar
 Those verdicts at first raised no alarm until they were saved. They now raise unsaved ones, as each is true under the revision that
 the gateways go by. If a restore has lost that revision, no saved alarm follows. A station that is rebuilding its alarms still passes over them.
 
-Still open: until they are saved, those rounds show as `refused`, as the revision may be a lost one.
+They also showed as `refused` until they were saved. `/api/pending` now shows each verdict. Only a restore loses a revision, so a station still withholds them
+if it is on a backup, or its log has been through an accepted loss.
 
 ## Test
 
-`tests/launch/test_lone_station.py`, and from `borrowing` on in `tests/station/test_reach.py`. One there is expected to fail.
+`tests/launch/test_lone_station.py`, and from `borrowing` on in `tests/station/test_reach.py`. Also `test_a_lone_station_shows_the_verdict_under_a_borrowed_revision_while_it_is_pending`.
 
 ## Attempts that failed
 
 None. Holding the verdicts in memory was weighed: a restart would lose them, and a leader could refuse their rounds first.
 
-Showing the verdict while it is pending was built in 58cd4b1, and undone when the promise check's `restore` failed on it. The station sees the same disk and the same reports whether it has missed
-the revision or a restore has lost it. In the second case the round must be saved as `refused`, which breaks the promise that an exact pending round is never
-saved as anything worse.
+Showing the verdict while it is pending was built in 58cd4b1, and undone when the promise check's `restore` failed on it. The checker was right: a station that had been rebuilt from a backup
+listed rounds as exact under the lost revision, and they were saved as `refused`. That station's disk did say that it had been restored, and the fix did not ask.

@@ -175,6 +175,18 @@ def test_withheld_verdicts_raise_alarms_and_so_do_those_after_their_revision_is_
         assert [each["alarm"] for each in told] == ["outlier-4-2", "outlier-6-6"]
 
 
+def test_a_lone_station_shows_the_verdict_under_a_borrowed_revision_while_it_is_pending(tmp_path):
+    with served(site := small_site(tmp_path), tmp_path) as cluster:
+        cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)
+        cluster.pending.append(withheld(site, 0, [4]))
+        cluster.saving = False
+        (shown,) = eventually(lambda: get(f"{cluster.urls[0]}/api/pending"))
+        listed = [each["sensor"] for channel in shown["channels"].values() for each in channel["threshold"]]
+        assert (shown["revision"], shown["status"], listed) == (1, "complete", [site.names[4]])
+        cluster.backends[0].from_backup = True
+        assert [each["status"] for each in get(f"{cluster.urls[0]}/api/pending")] == ["refused"]
+
+
 def test_pending_rounds_raise_alarms_under_numbers_that_were_withdrawn(tmp_path):
     with served(site := small_site(tmp_path), tmp_path) as cluster:
         url = f"{cluster.urls[0]}/api/pending/alarms"

@@ -10,7 +10,6 @@ from harness.known import known_issue
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
-from oddspan.log.decision import LACKS_REVISION
 from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, Notice, StationToGateway
 from oddspan.net.revisions import Loan
@@ -39,10 +38,10 @@ def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_p
     def pending():
         if processes.status(url := cluster["c"]["url"]).get("pending"):
             rounds = processes.http.get(f"{url}/api/pending").raise_for_status().json()
-            return (
-                len(heard := [each["round"] for each in rounds if each["reason"] == LACKS_REVISION]) > 12
-                and heard
-            )
+            heard = [
+                each["round"] for each in rounds if (each["status"], each["revision"]) == ("complete", 1)
+            ]
+            return len(heard) > 12 and heard
 
     alone = until(pending)
     lone.kill()

@@ -408,6 +408,20 @@ def test_a_station_that_starts_alone_on_a_backup_decides_rounds():
     assert stations.status("c").outdated
 
 
+@pytest.mark.parametrize(
+    ("lost", "kept", "restored"), [(False, None, False), (True, None, True), (False, 1, True)]
+)
+def test_a_station_knows_whether_a_restore_may_have_lost_a_revision(lost, kept, restored):
+    stations, _ = saving()
+    stations.kill(*"abc")
+    image = stations.machines["c"].disk.synced
+    state, disks = msgspec.structs.replace(image.state, lost=lost), image.disks.replacing("a", kept=kept)
+    stations.restore("c", replace(image, state=state, disks=disks))
+    stations.start("c")
+    stations.run(1)
+    assert stations.status("c").restored == restored
+
+
 def with_a_rejected_backup():
     stations, rounds = saving()
     image, replace_in = stations.machines["c"].disk.synced, msgspec.structs.replace

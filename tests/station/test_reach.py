@@ -5,7 +5,6 @@ from datetime import UTC, datetime
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
@@ -134,12 +133,6 @@ def test_it_dates_a_verdict_by_the_borrowed_revision(tmp_path):
     history = revised(History.begin(load_site(site.folder)), tmp_path / "other", {"T12:": "T11:"})
     verdict = Decision.decode(judged_alone(history).withheld.body)
     assert verdict.time_ms == 1000 * datetime(2026, 3, 2, 11, tzinfo=UTC).timestamp()
-
-
-@known_issue("it cannot know that no restore has lost the revision, so it withholds the verdict")
-def test_a_lone_station_shows_the_verdict_under_a_borrowed_revision_while_it_is_pending(history):
-    decision = judged_alone(history)
-    assert (decision.revision, decision.status) == (1, "complete")
 
 
 @pytest.mark.parametrize("revised_again", [False, True])

@@ -22,7 +22,7 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import DecodeError
-from oddspan.log.decision import LACKS_REVISION, Decision, dated, refused
+from oddspan.log.decision import LACKS_REVISION, Decision, refused
 from oddspan.site.history import History
 
 _BATCH: Final = 256
@@ -91,7 +91,7 @@ class UnsavedAlarms:
             history, views = logged, self._views
             if (held := decision.withheld) and (borrowed := self._backend.borrowed(held.seal)):
                 history, views = borrowed, views.by(borrowed)
-                decision = Decision.decode(dated(held.body, decision.time_ms))
+                decision = decision.opened()
             elif held:
                 self._unlent.add(held.seal)
             loan = self._loan

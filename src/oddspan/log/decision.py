@@ -112,6 +112,11 @@ class Decision(Struct, frozen=True):
     withheld: Withheld | None = None
     """Only in a refusal that is not saved yet."""
 
+    def opened(self) -> "Decision":
+        """The verdict that it withholds."""
+        assert self.withheld
+        return Decision.decode(dated(self.withheld.body, self.time_ms))
+
     def encode(self) -> bytes:
         out = Writer()
         out.fixed(self.version, 8)

@@ -50,6 +50,11 @@ class Disks(Struct, frozen=True, array_like=True):
     rejected: bool = False
     """This disk has lost data, and the last stations that it met held a log that does not go with its own."""
 
+    @property
+    def lost_records(self) -> bool:
+        """Whether a loss was ever accepted."""
+        return any(each.kept is not None for each in self.lineage)
+
     def parted_from(self, theirs: "Disks") -> bool:
         return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))
 

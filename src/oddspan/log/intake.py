@@ -171,7 +171,7 @@ class Intake:
         with suppress(StoreError):
             notes = (self._saved_notes.get(each) or self._store.note(each) for each in ids)
             if seal_of(note.body for note in notes if note) == held.seal:
-                return draft_of(Decision.decode(dated(held.body, refusal.time_ms)), draft.even_ms)
+                return draft_of(refusal.opened(), draft.even_ms)
         return draft_of(structs.replace(refusal, withheld=None), draft.even_ms)
 
     def _set_aside(self, draft: Draft) -> None:

@@ -46,6 +46,8 @@ class Status(Struct, frozen=True):
     """It is on a backup or an empty disk, and has heard no peer."""
     lost: bool = False
     """It is on a backup or an empty disk, and has not caught up."""
+    restored: bool = False
+    """That, or its log has gone on from an accepted loss. Either may lack a revision that gateways have."""
     last: Sighting | None = None
     """The last saved round, if that has a time."""
     frontier: int = 0

@@ -138,6 +138,9 @@ class StationBackend:
     def borrowed(self, seal: bytes) -> History | None:
         return self._desk.desk.borrowed.get(seal)
 
+    def restored(self) -> bool:
+        return self._replica_node.status.restored
+
     def recounts(self) -> int:
         return self._replica_node.status.recounts
 

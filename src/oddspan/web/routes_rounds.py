@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import replace
 from datetime import UTC, datetime
+from functools import cache
 from typing import Annotated, Any, Final
 
 from fastapi import APIRouter, Header, HTTPException, Query, Response
@@ -104,11 +105,14 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
     first = station.backend.first_unsaved()
     decisions = await station.backend.pending(min(limit, MAX_PAGE), first) if limit else []
 
+    restored = station.backend.restored()
+
     def render() -> list[bytes]:
         bodies: list[bytes] = []
-        size = 0
+        size, by = 0, cache(lambda seal: (lent := station.backend.borrowed(seal)) and station.views.by(lent))
         for decision in decisions:
-            bodies.append(station.views.pending(decision))
+            views = by(decision.withheld.seal) if decision.withheld and not restored else None
+            bodies.append(views.pending(decision.opened()) if views else station.views.pending(decision))
             if (size := size + len(bodies[-1])) >= PAGE_BYTES:
                 break
         return bodies
