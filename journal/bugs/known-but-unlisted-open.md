@@ -16,6 +16,18 @@
 | Planned: fades of 3 s; 150 deaths; a wrong survey | Up to 413 of 1,000, 157 of 850, and 78 of 1,500 live sensors unreached in a round |
 | Planned: a deep strip in the fault simulation | Two of eight seeds are not whole within 150 rounds |
 
+A second audit found more that had no test of their own:
+
+| site | seen |
+|---|---|
+| A strip of 3,000 | 40 channels take 26% of raw. A very low threshold leaves 2 of 34 rounds `incomplete`, and loses up to 25 readings in 16 others |
+| A disc of 6,000 with a k of 1,000 | A projected 3,343 µC a round |
+| A strip of 800 that has lost one of two gateways | A projected 3,278 µC a round, against 430 with both |
+| A strip of 700 | One death on the spine costs two other sensors a reading. The rest cost nothing |
+| A strip of 400, after a search | No errand passes a sensor that reports after its parent. [A fix was undone](../mesh-turns.md) |
+
+A relay's cap of 1,500 named values cost no reading on a disc of 3,000 that were all outliers.
+
 **Not seen again.** A gateway's sensors were all back 10 rounds after its 30 away, in 16 seeds of 16. Seed 50740 of the fault simulation passes with the
 cluster's faults too.
 
@@ -24,4 +36,4 @@ Losses begin in ring 26, where forwarders' slots run down to 0, and pass half fr
 
 **Cause and fix.** No other cause was traced and no fix was tried here. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
 
-**Test.** `tests/mesh/test_costly_sites.py` and `tests/mesh/planned/test_rough.py`, expected to fail while they are open.
+**Test.** `test_costly_sites.py`, `test_dear_queries.py` and `test_mending.py` in `tests/mesh`, and `tests/mesh/planned/test_rough.py`, expected to fail while they are open.

@@ -1,0 +1,37 @@
+"""Queries that cost a mesh more than is promised, with no fault. No verdict is wrong in any."""
+
+import numpy as np
+
+from harness.known import known_issue
+from harness.scenes import played
+from harness.sites import random_site
+from harness.workloads import WORKLOADS
+from oddspan.net.life import projected_uc
+from tests.mesh.test_hard_sites import share_of_raw
+from tests.mesh.test_limits import THREE_YEARS_UC
+
+
+def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, degree=14):
+    readings = WORKLOADS[workload](np.random.default_rng(seed), sensors, 34)[2][:rounds]
+    channels = {f"c{row}": query for row, query in enumerate(channels)}
+    return random_site(folder, shape, sensors, seed=seed, degree=degree, channels=channels, readings=readings)
+
+
+@known_issue("the passes that such a threshold needs do not always fit a round")
+def test_a_very_low_threshold_is_decided_in_a_deep_mesh(tmp_path):
+    site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 5}], 8, "low threshold", 201, 20)
+    assert {each.status for each in played(site, seed=201).decisions[1:]} == {"complete"}
+
+
+@known_issue("each channel has a summary of its own")
+def test_forty_channels_stay_under_a_fifth_of_raw(tmp_path):
+    site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 60, "top": 20}] * 40, 6)
+    assert share_of_raw(played(site).radio[2:]) < 0.2
+
+
+@known_issue("the gateway's neighbours carry summaries that grow with k")
+def test_batteries_last_three_years_with_a_k_of_1000(tmp_path):
+    meters = played(
+        asked(tmp_path, "disc", 6000, [{"k": 1000, "threshold": 60, "top": 20}], 16, degree=20), warmup=4
+    ).meters
+    assert projected_uc(meters.loads, meters.basis).max() < THREE_YEARS_UC
