@@ -27,4 +27,6 @@ records are passed over. A file that never varies is played again when its `star
 `test_slow_readings_that_carry_on_in_the_next_download_are_no_overlap`.
 
 **Attempts that failed.** Counting only the rounds with outliers [made a new download the old file](edit-replayed-a-cumulative-download.md) on one equal reading.
+Comparing exact values alone took a file that was saved with fewer decimals for another, as a model testing the fix found.
+Agreement to half a step now counts too: `test_a_file_that_is_saved_again_with_fewer_decimals_is_the_same`.
 A digest of each record was not tried: a new marker of no value, a mended gauge or a retired column would change every one.

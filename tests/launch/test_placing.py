@@ -430,6 +430,16 @@ def test_a_download_from_a_clock_that_was_set_back_to_the_last_ones_start_is_pla
     assert life.had == [*range(120), *range(120)]
 
 
+@pytest.mark.parametrize("kind", ["time", "time (s)"])
+def test_a_file_that_is_saved_again_with_fewer_decimals_is_the_same(tmp_path, kind):
+    life = Logger(tmp_path, kind)
+    whole, life.series = life.series, [[value + 0.123 for value in row] for row in life.series]
+    life.up(20)
+    life.series, life.error_h = whole, 1
+    life.up()
+    assert life.had == list(range(30))
+
+
 def test_a_download_that_was_never_played_is_no_evidence(tmp_path):
     life = Logger(tmp_path, "time")
     life.up(20)

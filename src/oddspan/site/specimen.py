@@ -53,7 +53,10 @@ class Cells:
         self.rounds, self.sensors, self.values, self.slack = rounds, sensors, values, slack
         self.telling = ~np.isnan(values) & (values != np.array([*map(_usual, values.T)]))
         """Only a change is evidence, as a steady gauge's reading fits any file at any place."""
-        self.telling[1:] &= values[1:] != values[:-1]
+        apart = 1.9 * np.broadcast_to(slack, values.shape)[1:]
+        self.telling[1:] &= ~(np.abs(values[1:] - values[:-1]) <= apart)
+        self.rounded: Cells | None = None
+        """The same to half a step, for a file that has been saved again with fewer decimals."""
 
     def likeness(self, found: Values, reached: NDArray[np.bool_]) -> Likeness:
         """`found` are a file's readings in the same cells. It must bear out most rounds that it `reached`."""
@@ -64,6 +67,8 @@ class Cells:
         most = 2 * len(borne_out) > int(np.count_nonzero(self.telling.any(axis=1) & reached))
         same = most and len({row.tobytes() for row in borne_out}) > 1 and agreeing >= MAJORITY * differing
         other = bool(differ.any(axis=1).sum() > 1) and differing > agreeing
+        if not same and self.rounded and (rough := self.rounded.likeness(found, reached)).same:
+            return rough
         return Likeness(agreeing, differing, same, other)
 
 
@@ -84,9 +89,11 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
     records: tuple[_Records, ...]
     sensors: tuple[Annotated[int, Meta(ge=0, le=2**40)], ...]
     values: bytes
+    resolutions: tuple[float, ...]
 
     def __post_init__(self) -> None:
-        if len(self.values) != 8 * len(self.records) * len(self.sensors):
+        sizes = len(self.values), len(self.resolutions)
+        if sizes != (8 * len(self.records) * len(self.sensors), len(self.sensors)):
             raise ValueError("a specimen's values do not fill its records")
 
     @classmethod
@@ -112,11 +119,14 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
             tuple(records),
             tuple(sensors[chosen].tolist()),
             values[:, chosen].astype("<f8").tobytes(),
+            tuple(map(float, site.resolutions(sensors[chosen]))),
         )
 
     def cells(self) -> Cells:
         values = np.frombuffer(self.values, "<f8").reshape(len(self.records), len(self.sensors))
-        return Cells(self.first_round + np.array(self.records, np.int64), np.array(self.sensors), values)
+        cells = Cells(self.first_round + np.array(self.records, np.int64), np.array(self.sensors), values)
+        cells.rounded = Cells(cells.rounds, cells.sensors, values, 0.501 * np.array(self.resolutions))
+        return cells
 
     def likeness(self, other: "Specimen") -> Likeness:
         """Of the records that both have kept, counted from the first."""
