@@ -514,6 +514,9 @@ class Duty:
             uplink.confirmations(way.feeds) + values.encode(news, link.node * relay.kinds.count),
         )
         self._aggregator |= grafted
+        if grafted and self._carrier and not self._done:  # It would take the calls, which come as post does.
+            self._carrier.stop()
+            self._carrier = None
         yield PAUSE, cell
         if self._aggregator:
             self._await_call(times.reply(link.timeline.top))

@@ -88,9 +88,13 @@ class Carrier:
 
     def __init__(self, relay: Relay, mailbox: Mailbox, jobs: Jobs) -> None:
         self._relay, self._mailbox, self._jobs = relay, mailbox, jobs
-        link = relay.link
+        link, self._own = relay.link, list[Job]()
         if listening(relay) or _any_within(link.post, [link.node]):
-            self._timer = jobs.start(self._give_up(jobs.start(self._carry())))
+            self._own = [jobs.start(self._carry()), jobs.start(self._give_up())]
+
+    def stop(self) -> None:
+        for job in self._own:
+            self._jobs.stop(job)
 
     def _carry(self) -> Steps[None]:
         link, tag, last = self._relay.link, 0, False
@@ -105,10 +109,10 @@ class Carrier:
             deliveries = split(self._relay, tag, letters, last)
             del letters, body  # A sensor has no room for them twice.
             yield from downlink.deliver(link, deliveries)
-        self._jobs.stop(self._timer)
+        self.stop()
 
-    def _give_up(self, carrying: Job) -> Steps[None]:
+    def _give_up(self) -> Steps[None]:
         """In time for the round's last train, unless the round is so short that the post needs all of it."""
         link = self._relay.link
         yield PAUSE, link.base + link.timeline.train() if len(link.timeline.windows) > 1 else link.end
-        self._jobs.stop(carrying)
+        self.stop()
