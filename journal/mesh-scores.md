@@ -46,6 +46,20 @@ a hail over a link that the planner leaves out. That form scored as follows.
 Two rows were worse, so the rule was made to need a second gateway, and no new rule applied to a site with one and no revision. The full rows were not played again.
 The first 50 rounds of `steel-fades` give the same bytes and coverage as before the fix.
 
+## After the mends of plans and post
+
+These are the fixes for [plans](bugs/deep-mesh-never-agreed-on-a-plan.md) and for [post](bugs/post-swallowed-a-query.md). Only `field` was scored, and the short runs
+were played with [a further change](bugs/mesh-repairs-open.md) that was then taken out: pricing a search by its true length.
+
+| seed | before: coverage, share of raw, years | rounds not exact | with all three | rounds not exact |
+|---|---|---|---|---|
+| 1 | 0.9997, 15.9%, 6.6 | 0 | 0.9979, 17.1%, 4.7 | 0 |
+| 2 | 0.9994, 17.8%, 4.2 | 0 | 0.9996, 17.8%, 3.8 | 0 |
+| 3 | 0.9984, 17.5%, 3.7 | 1 | 0.9966, 18.3%, 4.5 | 2 |
+
+The two fixes alone were played for about 300 rounds of each seed. They lost exactly as many readings as before, and seeds 1 and 2 sent the same share.
+But so did all three changes, so it is not known whether the worse rows come from the pricing, the fixes or chance. The fault simulation passed seeds 0 to 26.
+
 ## Days on fresh seeds
 
 [The manual's table](../docs/measurements.md#reference-sites) and [that of `steel`](../docs/mesh-planned.md#figures) were played at 14f365e. Since then the

@@ -8,11 +8,11 @@
 |---|---|
 | 3,000 sensors with 500 neighbours each | The median sensor spends 8,068 µC a round, where three years allow 2,283. With 1,500 sensors it stays below that |
 | 800 sensors with hubs, on two gateways | 48% of raw |
-| 40 channels on a strip of 3,000 | Coverage 0.90, with no fault |
-| A disc of 24,000 sensors | A quarter are unreached in round 27, and a seventh still in round 39, with no fault |
+| 40 channels on a strip of 3,000 | Coverage 0.90, with no fault. [Now mostly in grown trees](deep-mesh-never-agreed-on-a-plan.md) |
+| A disc of 24,000 sensors | A quarter are unreached in round 27, and a seventh still in round 39, with no fault. [Now only in a tree's first round](deep-mesh-never-agreed-on-a-plan.md) |
 | The bridge with a wrong survey | 160 of 6,000 unreached in round 2, with no fault. On 2,000, dead relays cost up to 5 others a round |
 | `burst_slots` revised from 2 to 500 | Coverage 0.27, ten rounds later. With 500 from the start, five readings are lost in 24 rounds. [Since fixed](revised-fades-missed-the-firmware.md) |
-| Retiring sensors, and a new survey | Untouched sensors lose the first round in 8 and 6 of 12 seeds, up to 58 of them |
+| Retiring sensors, and a new survey | Untouched sensors lose the first round in 8 and 6 of 12 seeds, up to 58 of them. [Now up to 4, in one seed of six](post-swallowed-a-query.md) |
 | Planned: fades of 3 s; 150 deaths; a wrong survey | Up to 413 of 1,000, 157 of 850, and 78 of 1,500 live sensors unreached in a round |
 | Planned: a deep strip in the fault simulation | Two of eight seeds are not whole within 150 rounds |
 
@@ -31,9 +31,6 @@ A relay's cap of 1,500 named values cost no reading on a disc of 3,000 that were
 **Not seen again.** A gateway's sensors were all back 10 rounds after its 30 away, in 16 seeds of 16. Seed 50740 of the fault simulation passes with the
 cluster's faults too.
 
-**The disc of 24,000.** Round 27 is the first of a grown tree. That is 59 hops deep on a survey of 38, and its nine spines end far from most of the rim.
-Losses begin in ring 26, where forwarders' slots run down to 0, and pass half from ring 43 on. Every sensor had joined, and nothing overflows. No fix was tried.
-
-**Cause and fix.** No other cause was traced and no fix was tried here. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
+**Cause and fix.** Only the rows with a link were traced. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
 
 **Test.** `test_costly_sites.py`, `test_dear_queries.py` and `test_mending.py` in `tests/mesh`, and `tests/mesh/planned/test_rough.py`, expected to fail while they are open.

@@ -15,4 +15,8 @@ runs of 2,880 rounds the dips are gone, and the highest ratio is unchanged. The 
 1.35 times its life in the first 100 rounds. Margins of 3 and 4 deviations brought that only to 1.28 and 1.23, and took
 the bridge from 0.61 of its life to 0.55 and 0.50.
 
+No rule that goes by a relay's share of the shifts can pass both tests of this. One wants a relay that has worked two shifts in eight taken at nearly its own mean. The other
+wants one that has worked two in three taken at less than that. No further rule was tried. The figure of 1.8 with 24,000 sensors holds a day's projection against the meters of
+596 rounds, about one rotation, so it does not show that a day's life was overstated.
+
 **Test.** `tests/net/test_life.py`, where the overstating is an expected failure.

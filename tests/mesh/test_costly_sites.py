@@ -1,12 +1,16 @@
 """Sites, queries and revisions that cost grown trees more than is promised. No verdict is wrong in any."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.known import known_issue
 from harness.scenes import played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from tests.mesh.test_hard_sites import bridge, coverage, share_of_raw
@@ -26,11 +30,23 @@ def test_links_that_follow_distance_stay_under_a_fifth_of_raw_with_two_gateways(
     assert share_of_raw(played(site_with_hubs(tmp_path, 800, 40, gateways=2)).radio[20:]) < 0.2
 
 
-@known_issue("a tenth of the readings are lost with no fault")
-def test_forty_channels_lose_no_reading_in_a_deep_mesh(tmp_path):
+def forty_channels(folder, rounds=6):
     channels = {f"c{row}": {"k": 10, "threshold": 60, "top": 20} for row in range(40)}
-    readings = WORKLOADS["4 modes"](np.random.default_rng(0), 3000, 12)[2][:6]
-    site = random_site(tmp_path, "strip", 3000, degree=14, channels=channels, readings=readings)
+    readings = WORKLOADS["4 modes"](np.random.default_rng(0), 3000, max(12, rounds))[2][:rounds]
+    return random_site(folder, "strip", 3000, degree=14, channels=channels, readings=readings)
+
+
+def test_forty_channels_lose_no_reading_in_a_deep_mesh(tmp_path):
+    site = forty_channels(tmp_path)
+    decisions, routes = played(site).decisions, routes_of(site)
+    assert coverage(site, decisions[2:]) >= 0.99
+    # Round 0 ends late, so round 1 begins with a briefing. It must serve the spine's far ends too.
+    assert not any(routes[node].spine for node in unreached(decisions[1]))
+
+
+@known_issue("in a grown tree, the passes that 40 channels need do not fit a round")
+def test_forty_channels_lose_no_reading_through_a_change_of_tree(tmp_path):
+    site = forty_channels(tmp_path, 32)
     assert coverage(site, played(site).decisions[2:]) >= 0.99
 
 
@@ -65,16 +81,29 @@ def test_a_revision_of_burst_slots_that_changes_no_timing_reboots_nobody(tmp_pat
     assert {each.status for each in play(load_site(tmp_path), protocol).decisions} == {"complete"}
 
 
-@known_issue("a relay or link goes before any letter can warn those behind it")
+@pytest.mark.parametrize("seed", [2, pytest.param(5, marks=known_issue("leaves in doubt take no search"))])
 @pytest.mark.parametrize("kind", ["retire_sensors", "new_survey"])
-def test_a_revision_that_takes_links_away_costs_no_sensor_that_it_does_not_touch(tmp_path, kind):
-    scenario, _, decisions = revised(tmp_path, kind, seed=2)
+def test_a_revision_that_takes_links_away_costs_no_sensor_that_it_does_not_touch(tmp_path, kind, seed):
+    scenario, _, decisions = revised(tmp_path, kind, seed=seed)
     assert all(unreached(each) <= touched(scenario) for each in decisions)
 
 
-@known_issue("from round 27 on, a quarter of the sensors are out with no fault")
+@known_issue("a new tree's first round has no time for the query that its planless aggregators need")
 def test_24_000_sensors_on_one_gateway_lose_under_one_reading_in_a_hundred(tmp_path):
     readings = WORKLOADS["4 modes"](np.random.default_rng(201), 24_000, 40)[2]
     channels = {"c0": {"k": 10, "threshold": 60, "top": 20}}
     site = random_site(tmp_path, "disc", 24_000, seed=201, degree=20, readings=readings, channels=channels)
     assert len(unreached(play(site, seed=201, rounds=28).decisions[-1])) <= site.sensors // 100
+
+
+def test_a_new_plan_does_not_undo_a_query_that_spread_the_last_one(tmp_path):
+    """The stations want another plan in every round, and each query takes the rest of its round."""
+    plans, close = [], Gateway._close
+
+    def restless(gateway, finish):
+        plans[:] = plans or [gateway.relay.plan[1], finish.plan]
+        close(gateway, replace(finish, plan=plans[gateway.relay.plan[1] == plans[0]]))
+
+    site = forty_channels(tmp_path)
+    with patch.object(Gateway, "_close", restless):
+        assert played(site, rounds=3).decisions[2].status == "complete"

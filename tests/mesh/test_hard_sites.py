@@ -1,6 +1,7 @@
 """Sites and weather on which the mesh is held to the same promises as on the built-in bridge."""
 
 import numpy as np
+import pytest
 
 from harness.known import known_issue
 from harness.scenes import event, played, power, routes_of, unreached, wrong_survey
@@ -34,8 +35,8 @@ def test_links_that_follow_distance_are_covered_for_under_a_fifth_of_raw(tmp_pat
     assert coverage(site, result.decisions[30:]) >= 0.99 and share_of_raw(result.radio[30:]) < 0.2
 
 
-@known_issue("a search cannot keep up with the zone")
-def test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off(tmp_path):
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=known_issue("a search cannot keep up with it"))])
+def test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off(tmp_path, seed):
     """It moves in from the bridge's end, and stops short of the gateway."""
     site = bridge(tmp_path, 2000, 22)
     x = site.positions(np.arange(site.sensors))[:, 0]
@@ -45,7 +46,7 @@ def test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off(tmp
         for later, loss in ((1, 0.05), (0, 1.0))
         for sensor, number in enumerate(reached.tolist())
     ]
-    decisions = played(site, *events).decisions
+    decisions = played(site, *events, seed=seed).decisions
     ahead = [
         len(unreached(each) & {*np.flatnonzero(reached > each.round + 1).tolist()}) for each in decisions
     ]
@@ -119,7 +120,6 @@ def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp
     assert not any(sensor % 2 == 0 for each in decisions for sensor in unreached(each))
 
 
-@known_issue("a pass that waits for one lost frame runs out of time")
 def test_a_chain_of_100_hops_loses_no_reading_without_a_fault(tmp_path):
     readings = WORKLOADS["4 modes"](np.random.default_rng(201), 400, 78)[2][:12]
     channels = {"c0": {"k": 10, "threshold": 60, "top": 20}}

@@ -200,6 +200,7 @@ class Duty:
                 feeds = relay.after_sweeps(feeds)
             cell = yield from uplink.gather(link, AGGREGATOR, start + link.route.slot, feeds, link.limit)
             relay.absorb_standing(feeds)
+            yield PAUSE, cell  # Its children are often in long before, and a briefing may yet come.
         self._memory.unsure_of_plan = True
         if relay.plan or swept or len(relay.named) > self._memory.digest.most_planless:
             relay.keep()
@@ -251,6 +252,8 @@ class Duty:
         self.reach, self._owed, memory.known = Reach.OPEN, False, memory.sent if call.confirms else None
         relay.named, link.route.gateway, link.keeps = {}, call.gateway, call.keeps
         link.post = call.post
+        if call.plan and call.queries:
+            relay.plan = call.plan, call.queries[0]
         self._note_beacon(call.errands)
         if self._pass:
             self.jobs.stop(self._pass)
@@ -272,8 +275,6 @@ class Duty:
             link.close_detours()
             self._await_post()
             memory.unsure_of_plan = call.plan is not None
-            if call.plan and call.queries:
-                relay.plan = call.plan, call.queries[0]
 
     def _await_post(self) -> bool:
         """Returns whether any child should await it too."""

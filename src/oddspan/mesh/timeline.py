@@ -241,6 +241,11 @@ class Timeline:
         """How long a call takes through leads that add up to this."""
         return _hurry(span, self.gap)
 
+    @cached_property
+    def tight_parts(self) -> int:
+        """Where gaps are narrow, a call of so many parts leaves a relay no slot before its child's beat."""
+        return self.descent(self.gap) * (self.gap < 2 * _HURRIED_GAP_SLOTS)
+
     def spine_slot(self, parent_slot: int, parent_ring: int, forks: int) -> int:
         """For a spine node's successor, after it has appointed `forks` others."""
         return max(0, parent_slot - self.gap * (1 + forks + _LEAD_GAPS * (parent_ring == 1)))

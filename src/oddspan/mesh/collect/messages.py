@@ -179,6 +179,7 @@ class Call(NamedTuple):
     queries: list[bytes] = []  # noqa: RUF012
     """Those of a QUERY, or a FINAL's plan."""
     plan: PlanId | None = None
+    """If the first query is the plan, and is to be kept as such."""
     forget: list[int] = []  # noqa: RUF012
     """Sensors that another gateway has counted."""
     errands: list[Errand] = []  # noqa: RUF012

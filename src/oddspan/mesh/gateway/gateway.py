@@ -84,6 +84,8 @@ class Gateway:
         """How late the last pass ended."""
         self._briefs = False
         """Whether the next round begins with a briefing."""
+        self._deferred = False
+        """Whether it turned the last round's new plan down."""
         self._usual_asks = 2
         """How many times the stations asked in the last round. A cold start takes two."""
         self._former: tuple[PlanId, bytes] | None = None
@@ -103,6 +105,8 @@ class Gateway:
         self._idle = self._stale = self._short = False
         self._dropped = False
         """A neighbour fell silent in the first rescue, so whoever joined it needs another."""
+        self._spread = False
+        """A query has taken the plan to those that lacked it."""
         self._errands: dict[int | None, list[Errand]] = {}
         """By window; under None, those of the final call."""
 
@@ -301,7 +305,9 @@ class Gateway:
         return end + self._overrun - link.now if self.relay.reports else 0
 
     def _query(self, queries: list[bytes]) -> Steps[None]:
-        link, call = self.link, self._next_query(queries)
+        link, call, plan = self.link, self._next_query(queries), self.relay.plan
+        if self._stale and plan and queries[:1] == [plan[1]]:  # It may leave no time for a final call.
+            call, self._spread = call._replace(plan=plan[0]), True
         feeds = self._call(call)
         cell = link.origin + call.start
         yield from self._gather(frames.called_pass(self._calls), cell, feeds)
@@ -365,6 +371,10 @@ class Gateway:
         changed = (
             finish is not None and bool(finish.plan) and (relay.plan is None or finish.plan != relay.plan[1])
         )
+        # Without time for a final call, a new plan would undo the query's work. It waits for one round.
+        late = link.end - link.now <= 2 * link.timeline.lag(0)
+        self._deferred = changed and self._spread and late and not self._deferred
+        changed &= not self._deferred
         if finish is not None and changed:
             self._former, relay.plan = relay.plan, ((self._row, link.round), finish.plan)
         self._usual_asks = max(self._asks, 2 * (relay.plan is None))

@@ -137,6 +137,7 @@ def receive(link: Link, earliest: int, last_tag: int) -> Steps[tuple[int, bytes]
             assembly, tag = Assembly(), frame[3][0]
         if body := assembly.add(frame[3]):
             # The parent tries again at once if this acknowledgement is lost.
-            yield LISTEN, link.now, _cells(link, link.now, 1)
+            if assembly.count != link.timeline.tight_parts:
+                yield LISTEN, link.now, _cells(link, link.now, 1)
             return tag, body
         count = _RUN_SLOTS
