@@ -37,7 +37,7 @@ class _ShelvedRevisions(KeptRevisions):
     def _load(self):
         return self._shelf.revisions
 
-    def _write(self, content):
+    def _store(self, content):
         self._shelf.revisions = content
 
 

@@ -8,7 +8,7 @@ saves a revision and a round under it, and then loses its own gateway.
 
 **Cause.** The log saves no round under an earlier revision than the last. Hosts and gateways held revisions only in memory, so one that had restarted lent none.
 
-**Fix and cost, for the restart.** Each host and gateway writes its revisions to its folder before it plays them. It takes them up again only when a station without
+**Fix and cost, for the restart.** Each host and gateway writes its revisions to its folder. It takes them up again only when a station without
 a pair starts it, which then borrows them. That costs one synced file for each revision, a folder for a real gateway, and a field on the port.
 
 A station on a backup does not ask for them. The log may be about to begin again from that backup, and verdicts under a lost revision

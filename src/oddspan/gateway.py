@@ -194,8 +194,7 @@ class Port:
         if self._zero_s is None and reply.clock is not None and not reply.more:
             missed = self._kept.missed(self._log, self._follower.history, [reply])
             self._follower.take(StationToGateway(revisions=missed))
-        if self._kept.outdated(self._log, self._follower.history, [reply]):
-            self._kept.save(self._log, self._follower.history)
+        self._kept.keep(self._log, self._follower.history, [reply])
         if (revisions := lent(self._follower.history, reply)) or reply.revisions or reply.kept:
             self._report([], revisions)
         if reply.clock is not None and (

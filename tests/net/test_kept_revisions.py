@@ -1,11 +1,15 @@
 """A gateway that restarts beside a station which has missed a revision."""
 
+import threading
 from types import SimpleNamespace
 
 import pytest
+from msgspec import structs
 
 from harness.sites import random_site
+from harness.web.helpers import eventually
 from oddspan.gateway import Port
+from oddspan.net import kept
 from oddspan.net.port import Notice, StationToGateway
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -33,6 +37,7 @@ def started(tmp_path, *replies):
     for reply in replies:
         port._receive("a", reply)
     port._report([])
+    port._kept._writer.shutdown()
     return reports[-1].revision, reports[-1].digest
 
 
@@ -67,6 +72,14 @@ def test_nor_once_a_leader_has_shown_that_a_restore_lost_them(tmp_path, history,
     assert started(tmp_path, ALONE) == (1, history.digests[1])
 
 
+def test_nor_for_a_station_whose_log_has_been_restored_since(tmp_path, history):
+    restored = structs.replace(ALONE, last_loss=7)
+    started(tmp_path, telling(history), restored)
+    assert started(tmp_path, restored)[0] == 0
+    started(tmp_path, telling(history, last_loss=7))
+    assert started(tmp_path, restored) == (2, history.digests[2])
+
+
 def test_nor_on_top_of_other_revisions(tmp_path, history):
     started(tmp_path, telling(history))
     other = revised(history.first(1), tmp_path / "other", {"k = 3": "k = 4"})
@@ -81,6 +94,16 @@ def test_a_damaged_file_stops_no_gateway(tmp_path, history, caplog):
     assert f"{file} is damaged" in caplog.text
 
 
+def test_nor_does_a_disk_that_hangs(tmp_path, history, monkeypatch):
+    told, waited = threading.Event(), []
+    monkeypatch.setattr(kept, "write_whole", lambda *_: waited.append(told.wait(20)))
+    port = Port(tmp_path / "cluster.toml")
+    port._uplink = SimpleNamespace(send=lambda report: told.set())
+    port._receive("a", telling(history))
+    eventually(lambda: waited)
+    assert waited == [True]
+
+
 def test_nor_does_a_folder_that_cannot_be_made(tmp_path, history, caplog):
     (tmp_path / "data").touch()
     assert started(tmp_path, telling(history))[0] == 2
@@ -90,5 +113,6 @@ def test_nor_does_a_folder_that_cannot_be_made(tmp_path, history, caplog):
 @pytest.mark.parametrize(("term", "lost", "alone"), [(2, False, True), (2, True, False), (3, False, False)])
 def test_a_station_asks_for_them_only_without_a_pair_and_on_its_own_disk(history, term, lost, alone):
     desk = wired(history.first(1), term)
-    desk.era = Era(lost=lost)
-    assert report(desk, 0, 0, 0, running=False)[0].alone == alone
+    desk.era = Era(lost=lost, last_loss=7)
+    reply = report(desk, 0, 0, 0, running=False)[0]
+    assert (reply.alone, reply.last_loss) == (alone, 7)

@@ -51,9 +51,9 @@ class Disks(Struct, frozen=True, array_like=True):
     """This disk has lost data, and the last stations that it met held a log that does not go with its own."""
 
     @property
-    def lost_records(self) -> bool:
-        """Whether a loss was ever accepted."""
-        return any(each.kept is not None for each in self.lineage)
+    def last_loss(self) -> int:
+        """The mark of the last replacement that accepted a loss, or 0."""
+        return next((each.mark for each in reversed(self.lineage) if each.kept is not None), 0)
 
     def parted_from(self, theirs: "Disks") -> bool:
         return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))

@@ -538,7 +538,7 @@ class ReplicaNode:
                     recounts=self._recounts,
                     given_up=self._given_up,
                     lost=state.lost,
-                    restored=state.lost or self._disks.lost_records,
+                    last_loss=self._disks.last_loss,
                 )
             return False
         self._synced, self._stuck, self._wrote_s = head, None, now_s
@@ -726,7 +726,7 @@ class ReplicaNode:
             absent=bool(election.absent),
             outdated=election.outdated,
             lost=replica.state.lost,
-            restored=replica.state.lost or self._disks.lost_records,
+            last_loss=self._disks.last_loss,
             last=self._calendar.saved,
             frontier=election.frontier,
             considered=self._considered,

@@ -46,14 +46,19 @@ class Status(Struct, frozen=True):
     """It is on a backup or an empty disk, and has heard no peer."""
     lost: bool = False
     """It is on a backup or an empty disk, and has not caught up."""
-    restored: bool = False
-    """That, or its log has gone on from an accepted loss. Either may lack a revision that gateways have."""
+    last_loss: int = 0
+    """As in `Disks`."""
     last: Sighting | None = None
     """The last saved round, if that has a time."""
     frontier: int = 0
     """The first round after all that it has saved or holds as pending."""
     considered: Sighting | None = None
     """The `reported` round that all this takes account of."""
+
+    @property
+    def restored(self) -> bool:
+        """Whether a revision that it lacks may be one that the log has lost."""
+        return self.lost or bool(self.last_loss)
 
     @property
     def last_saved(self) -> int | None:

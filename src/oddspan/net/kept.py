@@ -3,6 +3,7 @@
 import hashlib
 import logging
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -26,17 +27,19 @@ class Content(Struct, frozen=True):
     digests: tuple[bytes, ...] = ()
     revisions: tuple[Revision, ...] = ()
     """From revision 1 on. A file that is as in the one before is left empty."""
+    last_loss: int = 0
+    """As the last leader told it."""
 
 
 class KeptRevisions:
     """A restore may have lost them, so they count only where no leader can be asked.
 
-    No failure here stops the peer. It then starts with the revisions of the station that starts it.
+    No slow or failing disk stops the peer. It then starts with the revisions of the station that starts it.
     """
 
     def __init__(self, folder: Path, stations: int) -> None:
         self._path, self._stations = folder / _FILE, stations
-        self._held = self._load()
+        self._held, self._writer = self._load(), ThreadPoolExecutor(1, "revisions")
 
     def _load(self) -> Content:
         try:
@@ -53,30 +56,36 @@ class KeptRevisions:
         log.warning("%s is damaged; carrying on", self._path)
         return Content()
 
-    def _led(self, replies: Iterable[StationToGateway]) -> bool:
-        return any(reply.leads(self._stations) for reply in replies)
+    def _leader(self, replies: Iterable[StationToGateway]) -> StationToGateway | None:
+        return next((reply for reply in replies if reply.leads(self._stations)), None)
 
     def _covers(self, log_id: str, history: History) -> bool:
         return log_id == self._held.log and self._held.digests[: len(history.digests)] == history.digests
 
     def missed(self, log_id: str, history: History, replies: list[StationToGateway]) -> list[Notice]:
         """What a peer that is about to start takes on top of the `history` that these stations have told."""
-        if self._led(replies) or not (any(each.alone for each in replies) and self._covers(log_id, history)):
+        wanted = any(each.alone and each.last_loss == self._held.last_loss for each in replies)
+        if self._leader(replies) or not (wanted and self._covers(log_id, history)):
             return []
         return [Notice(each, each.scripted or 0) for each in self._held.revisions[history.site.revision :]]
 
-    def outdated(self, log_id: str, history: History, replies: list[StationToGateway]) -> bool:
-        """Whether to `save` the history that these stations have told. Only a leader takes any back."""
+    def keep(self, log_id: str, history: History, replies: list[StationToGateway]) -> None:
+        """These stations have told this history. Only a leader takes any back, or shows that none is lost."""
         if not replies or any(each.more for each in replies):
-            return False
+            return
+        held, leader = self._held, self._leader(replies)
+        last_loss = (leader or held).last_loss
         if self._covers(log_id, history):
-            return len(history.digests) < len(self._held.digests) and self._led(replies)
-        return history.site.revision > 0
-
-    def save(self, log_id: str, history: History) -> None:
+            if not leader or (history.digests, last_loss) == (held.digests, held.last_loss):
+                return
+        elif not history.site.revision:
+            return
         later = (slim(history.revisions, number) for number in range(1, len(history.revisions)))
-        self._held = Content(log_id, history.digests, tuple(later))
-        self._write(self._held)
+        self._held = Content(log_id, history.digests, tuple(later), last_loss)
+        self._store(self._held)
+
+    def _store(self, content: Content) -> None:
+        self._writer.submit(self._write, content)
 
     def _write(self, content: Content) -> None:
         body = msgspec.msgpack.encode(content)

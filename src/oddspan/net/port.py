@@ -96,6 +96,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """Only for a real gateway."""
     alone: bool = False
     """It conducts without a pair, and not from a backup. So it may have missed revisions that a peer kept."""
+    last_loss: int = 0
+    """It changes whenever the log may have lost revisions, as in a restore."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

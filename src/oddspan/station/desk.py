@@ -60,6 +60,7 @@ class Era(NamedTuple):
     last: Saved | None = None
     lost: bool = False
     """This station's copy is from a backup, with which the log may be about to begin again."""
+    last_loss: int = 0
 
 
 Report = TypeVar("Report", bound=GatewayToStation)
@@ -537,7 +538,8 @@ class ClockDesk(Desk[Report, Reply]):
 
     def _port_reply(self, now_s: float) -> StationToGateway:
         clock = self._latest if self._running else self._start_slot(now_s)
-        return StationToGateway(self._term, clock=clock, alone=self._stands_in and not self.era.lost)
+        alone = self._stands_in and not self.era.lost
+        return StationToGateway(self._term, clock=clock, alone=alone, last_loss=self.era.last_loss)
 
     def _start_slot(self, now_s: float) -> int | None:
         """With no peer running, time goes on from the first round that nobody is known to have begun."""

@@ -126,7 +126,14 @@ class DeskThread(Worker):
         if identity := status.identity:
             age_s = wall_s() - identity.start_s
             desk.era = Era(
-                identity.log, status.rounds, age_s, self._skips, status.outdated, status.last, status.lost
+                identity.log,
+                status.rounds,
+                age_s,
+                self._skips,
+                status.outdated,
+                status.last,
+                status.lost,
+                status.last_loss,
             )
         if status.recounts > self._recounts:
             self._recounts, self._term = status.recounts, None

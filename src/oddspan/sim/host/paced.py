@@ -198,8 +198,8 @@ class PacedHost(Host):
         if starting and self._awaits_revisions():
             return False
         self._informed = bool(self._replies) and not self._awaits_revisions()
-        if self._informed and self._kept.outdated(self._log, self._follower.history, self._told):
-            await asyncio.to_thread(self._kept.save, self._log, self._follower.history)
+        if self._informed:
+            self._kept.keep(self._log, self._follower.history, self._told)
         self._stale |= self._informed and self._marks.foreign(self._follower.history.digests)
         if (replaced or self._stale) and self._running:
             self._lived, self._running = max(self._lived, self._medium.now + 1), False
