@@ -6,8 +6,8 @@
 
 **Cause.** Home moved with the only crowd, also where a revision had moved that.
 
-**Fix and cost.** Once new zeros displace most of a channel, only temperature since then moves home. There is no cost.
+**Fix and cost.** Once new zeros have displaced more than k of its channel since the listing, in any number of revisions, only temperature since then moves home.
 
-**Test.** `test_home_does_not_follow_the_only_crowd_where_new_zeros_move_that`, in `tests/alarms/test_proof.py`.
+**Test.** `test_home_does_not_follow_the_only_crowd_where_new_zeros_move_that`, and the next, in `tests/alarms/test_proof.py`.
 
-**Attempts that failed.** None.
+**An attempt that failed.** The first fix looked at one revision, and asked whether it moved most. A model testing it cleared the alarm with zeros that came a third at a time.

@@ -1,6 +1,6 @@
 # A jam still gives a sound gauge two homes (open)
 
-**Found by** a model testing the fix for [a jam](jam-gave-two-homes.md). It is what remains of that bug, and of [another](jam-whose-end-was-not-saved.md).
+**Found by** a model testing the fix for [a jam](jam-gave-two-homes.md). It is what remains of that bug, and of [another](jam-whose-end-was-not-saved-open.md).
 
 **How it shows.** A gauge is saved through a jam of five rounds, and none of its neighbours is. It later spikes and returns, and needs a reset.
 

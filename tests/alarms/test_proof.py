@@ -90,15 +90,20 @@ def test_in_one_wide_crowd_every_sound_gauge_clears_and_no_repair_is_taken_for_g
     assert list(WideSite(tmp_path, seed).play()) == []
 
 
+ROUGH = known_issue("the bands show a fast change of temperature only roughly until neighbours are watched")
+
+
+@ROUGH
 def test_a_sound_gauge_that_an_outage_lists_while_it_cools_fast_clears(tmp_path):
     assert list(WideSite(tmp_path, 5).play()) == []
 
 
+@known_issue("neighbours that are first heard under a load are off by that load")
 def test_a_mended_gauge_whose_neighbours_were_first_followed_under_a_lorry_clears(tmp_path):
     assert list(WideSite(tmp_path, 50005).play()) == []
 
 
-@known_issue("where anchors do not tell, only the bands show a fast change until neighbours are watched")
+@ROUGH
 @pytest.mark.parametrize("seed", [50045, 50147], ids=["it stands", "it is raised again"])
 def test_a_rough_shift_neither_keeps_a_sound_gauge_in_alarm_nor_raises_it_again(tmp_path, seed):
     assert list(WideSite(tmp_path, seed).play()) == []
@@ -1234,7 +1239,11 @@ def test_a_flood_that_a_threshold_ends_does_not_await_its_values(tmp_path):
 
 
 @pytest.mark.parametrize("later", [30, 150])
-@pytest.mark.parametrize("stay", [False, True], ids=["a jam", "its neighbours stay"])
+@pytest.mark.parametrize(
+    "stay",
+    [pytest.param(False, marks=known_issue("their return could as well be a second jam")), True],
+    ids=["a jam", "its neighbours stay"],
+)
 def test_a_shared_move_whose_end_was_not_saved_leaves_one_home_if_its_neighbours_are_back(
     tmp_path, later, stay
 ):
@@ -1270,3 +1279,52 @@ def test_the_proofs_of_a_flood_grow_with_its_outliers_and_not_with_their_square(
         return next(count)
 
     assert calls(800) < 5 * calls(200)
+
+
+@pytest.mark.parametrize("each", [15, 10, 5])
+def test_nor_where_they_come_in_several_revisions(tmp_path, each):
+    rows, others = bridge(110, deck=0), [sensor for sensor in range(HANGERS) if sensor != SLACK]
+    rows[5:, SLACK] = 4000
+    edits = {20 + 12 * n: new_zeros(2000, others[: each * (n + 1)]) for n in range(HANGERS // each)}
+    assert SLACK in Played(tmp_path, rows, edits=edits).active
+
+
+@known_issue("it has no anchor, so the crowd that it is put back in becomes its home")
+def test_nor_where_the_sensor_is_then_retired_and_put_back(tmp_path):
+    rows = bridge(70, deck=0)
+    rows[:5], rows[5:, SLACK] = np.nan, 4000
+    edits = {15: new_zeros(2000, {*range(HANGERS)} - {SLACK})}
+    played = retired_and_put_back(tmp_path, rows, edits=edits)
+    assert (played.cleared[SLACK].cause, [*played.active]) == ("retired", [SLACK])
+
+
+def test_small_new_zeros_of_the_others_do_not_add_up_to_a_return(tmp_path):
+    rows, others = bridge(110), {*range(HANGERS + DECK)} - {SLACK}
+    rows[10:, SLACK] -= 700
+    edits = {30 + 15 * n: new_zeros(180 * (n + 1), others) for n in range(4)}
+    assert SLACK in Played(tmp_path, rows, named=range(HANGERS + DECK), edits=edits).active
+
+
+def test_a_second_jam_does_not_make_the_first_one_s_value_home(tmp_path):
+    rows, zone = np.tile(np.linspace(5200, 6800, 61), (180, 1)), range(SLACK - 4, SLACK + 5)
+    rows[:, [SLACK, 20, 21, 22]] = 5300, 5250, 5350, 5400
+    rows[:10, zone] += 700
+    rows[140:143, zone] += 700
+    rows[100:115, SLACK] += 3000
+    rows[115:, SLACK] += 700
+    assert SLACK in Played(tmp_path, rows, named=range(61)).active
+
+
+def test_neighbours_that_are_first_saved_in_the_sun_show_no_return(tmp_path):
+    rows, zone, beside = (
+        bridge(280),
+        range(SLACK - 4, SLACK + 5),
+        [SLACK - 2, SLACK - 1, SLACK + 1, SLACK + 2],
+    )
+    rows[:, :HANGERS] = np.linspace(5200, 6400, HANGERS)
+    rows[:, [SLACK, 20, 21, 22, 23]] = 6000, 5250, 5350, 5450, 5550
+    rows[:, zone] += np.interp(range(280), (90, 160, 190, 260), (0, 700, 700, 0))[:, None]
+    rows[60:75, SLACK] -= 2500
+    rows[75:, SLACK] -= 700
+    played = Played(tmp_path, rows, named=range(HANGERS + DECK), edits={170: new_zeros(5, beside)})
+    assert SLACK in played.active

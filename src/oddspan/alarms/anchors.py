@@ -4,11 +4,9 @@ A sensor can move by itself with no round listing it, in one leap or in small st
 repair, and no value tells which. So it then has two possible homes, and is back at neither.
 """
 
-from collections.abc import Mapping
-from statistics import median
 from typing import Final
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from oddspan.alarms.outline import Outline
 from oddspan.alarms.warmth import LEAP
@@ -40,8 +38,6 @@ class Anchor(Struct, array_like=True):
     """How many of its values have been saved since `told`."""
     lapsed: bool = False
     """Since `told` it has gone unsaved for long, or been retired, and may have moved by any amount."""
-    sharers: dict[int, float] = field(default_factory=dict)
-    """If most of its saved neighbours were away with it when it was last saved, by how much each was."""
 
     def place(self, now: Outline, k: int, threshold: int) -> float | None:
         """Moved as its crowd has moved. None if that is not known."""
@@ -71,25 +67,15 @@ class Anchor(Struct, array_like=True):
         elif self.left is None:
             self.left = round
 
-    def compare(self, beside: Mapping[int, float], round: int, threshold: int) -> None:
-        """While it is away, and as it returns. `beside` is how far saved neighbours are from theirs."""
-        apart, self.sharers = abs(self.off - median(beside.values() or [0])) >= LEAP * threshold, {}
+    def compare(self, beside: float, round: int, threshold: int) -> None:
+        """While it is away, and as it returns. `beside` is how far most neighbours are from their anchors."""
         if self.left is not None and self.told == round and round - self.left >= LOAD_ROUNDS:
-            self.torn |= apart
+            self.torn |= abs(self.off - beside) >= LEAP * threshold
         if abs(self.off) < LEAP * threshold:
             self.left = None
-        elif self.told == round and not apart:
-            sharers = {each: off for each, off in beside.items() if off / self.off > 1 / 2}
-            self.sharers = sharers if 2 * len(sharers) > len(beside) else {}
-
-    def unload(self) -> None:
-        """Where it was last saved, a load had put it."""
-        self.left, self.off, self.sharers = None, 0, {}
 
     def gainsays(self, value: int, now: Outline, k: int, threshold: int) -> bool:
         """Whether that value may be damage, whatever the sensor's later values say."""
-        if self.sharers:
-            return True
         place = self.place(now, k, threshold)
         if place is None:
             return self.torn or self.lapsed
@@ -103,7 +89,6 @@ class Anchor(Struct, array_like=True):
     def scale(self, scale: float) -> None:
         self.value, self.off = self.value * scale, self.off * scale
         self.outline = self.outline and self.outline.scaled(scale)
-        self.sharers = {each: off * scale for each, off in self.sharers.items()}
 
     def cross(self, before: Outline | None, after: Outline, threshold: int) -> None:
         """A revision may have moved the crowds. It goes on by them only if all are seen to have stayed."""

@@ -79,8 +79,8 @@ class Home(Struct, omit_defaults=True):
     span: Span | None = None
     crowd: Span | None = None
     """Its channel's only crowd when it was first listed. That tells temperature too."""
-    own: bool = False
-    """It rests on the sensor's own earlier value."""
+    rezeroed: int = 0
+    """How many new zeros have displaced its peers since. More than k can have moved that crowd."""
     crowded: bool = False
     """A crowd lay at its home then, so it is back only in one."""
     grown: bool | None = False
@@ -274,7 +274,7 @@ class Home(Struct, omit_defaults=True):
         """A revision has changed its own value, by `jump` if it is the same gauge."""
         if jump is None or self.crowd:
             self.span = None
-        self.crowd, self.vouched, self.own = None, None, False
+        self.crowd = self.vouched = None
         self.jump, self.company = jump and jump + (self.jump or 0), []
 
     def take_jump(self, moved: float, slack: float) -> float:

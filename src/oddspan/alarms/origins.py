@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Container, Iterator, Set
 from copy import copy
 from functools import cache
+from statistics import median
 from typing import Final, NamedTuple
 
 from msgspec import Struct, field
@@ -101,10 +102,8 @@ class Origins(Struct, omit_defaults=True):
             self._note(sensor, value, number, views(round.channel(sensor)).outline, round)
         for sensor in noted:
             if (anchor := self.anchors[sensor]).left is not None:
-                beside = {
-                    each: self.anchors[each].off for each in nearest(round.site, sensor) if each in noted
-                }
-                anchor.compare(beside, number, round.threshold(sensor))
+                beside = [self.anchors[each].off for each in nearest(round.site, sensor) if each in noted]
+                anchor.compare(median(beside or [0]), number, round.threshold(sensor))
         if not round.has_verdict:
             return
         counted, self.counts, self.missing = self.counts, {}, round.missing
@@ -141,7 +140,7 @@ class Origins(Struct, omit_defaults=True):
             if sensor not in suspect:
                 then = self._outline_at(seen, sensor, round) or Outline([], 0, [])
                 self._note(sensor, value, seen, then, round)
-                self.anchors[sensor].compare({}, seen, round.threshold(sensor))
+                self.anchors[sensor].compare(0, seen, round.threshold(sensor))
 
     def is_torn(self, sensor: int, round: Judged, now: Outline) -> bool:
         """As it is first listed: whether it has two possible homes. A load's value is taken off record."""
@@ -149,14 +148,10 @@ class Origins(Struct, omit_defaults=True):
         if anchor and self.before(sensor, round) is None:
             anchor.lapsed = True
         if anchor and anchor.left is not None and not anchor.torn:
-            if self._was_loaded(sensor, round, now):
-                anchor.unload()
+            anchor.torn = not self._was_loaded(sensor, round, now)
+            if not anchor.torn:
+                anchor.left, anchor.off = None, 0
                 self.recent[sensor] = self.leapt_from.pop(sensor)
-            elif anchor.sharers:  # Their return may yet show it.
-                self.recent.pop(sensor, None)
-                self.leapt_from.pop(sensor, None)
-            else:
-                anchor.torn = True
         return anchor is not None and anchor.torn
 
     def _was_loaded(self, sensor: int, round: Judged, now: Outline) -> bool:
@@ -181,40 +176,13 @@ class Origins(Struct, omit_defaults=True):
     def gainsays(self, sensor: int, round: Judged, now: Outline) -> bool:
         """Whether the first of its saved values keeps the round's from showing that it is back."""
         anchor, value = self.anchors.get(sensor), round.values[sensor].value
-        if anchor and anchor.sharers and self._are_back(anchor, round, now):
-            anchor.unload()
         return anchor is not None and anchor.gainsays(value, now, round.k(sensor), round.threshold(sensor))
-
-    def _are_back(self, anchor: Anchor, round: Judged, now: Outline) -> bool:
-        """Whether most of those that shared its move have undone theirs, as when a jam has passed."""
-        back = (
-            (was - off) / anchor.off > 1 / 2 and self.anchors[each].first < (anchor.left or 0)
-            for each, was in anchor.sharers.items()
-            if (off := self._off(each, round, now)) is not None
-        )
-        return 2 * sum(back) > len(anchor.sharers)
 
     def is_anchored(self, sensor: int, round: Judged, now: Outline | None) -> bool:
         """Whether the round shows it to be at its anchor."""
-        off = self._off(sensor, round, now)
-        return off is not None and abs(off) < LEAP * round.threshold(sensor)
-
-    def is_in_place(self, sensor: int, round: Judged, now: Outline) -> bool:
-        """Whether it is at its anchor, and most of its neighbours show that no load has put it there."""
-        off, threshold = self._off(sensor, round, now), round.threshold(sensor)
-        if (
-            off is None
-            or self.anchors[sensor].torn
-            or max(abs(off), abs(self.anchors[sensor].off)) > threshold
-        ):
-            return False
-        beside = [self._off(each, round, now) for each in nearest(round.site, sensor)]
-        return 2 * sum(each is not None and abs(each - off) <= threshold for each in beside) > len(beside)
-
-    def _off(self, sensor: int, round: Judged, now: Outline | None) -> float | None:
         anchor, known = self.anchors.get(sensor), round.values.get(sensor)
         place = anchor.place(now, round.k(sensor), round.threshold(sensor)) if anchor and now else None
-        return known.value - place if known and place is not None else None
+        return bool(known and place is not None and abs(known.value - place) < LEAP * round.threshold(sensor))
 
     def left(self, round: Judged, channel: int) -> Span | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""

@@ -224,8 +224,10 @@ class Outliers(Episodic, tag=4):
             home.last = home.last._replace(missing=ranges((), [*home.last.missing, *terms.moved.ranges]))
             if sensor in terms.moved:
                 home.forget(terms.jump(sensor))
-            elif home.crowd and terms.moves_most(sensor):
-                home.crowd = None
+            elif home.crowd:
+                site, home.rezeroed = terms.sites[1], home.rezeroed + terms.rezeroed(sensor)
+                if home.rezeroed > site.channels[site.channel_of[sensor]].k:
+                    home.crowd = None
 
     def revise(self, sensor: int, terms: Terms) -> Cause | None:
         """What could now end an active alarm, if this revision is the one to name for that."""
@@ -272,7 +274,6 @@ class Outliers(Episodic, tag=4):
             not proved and count_by_channel(round.site, home.lost)[round.channel(sensor)] >= home.wanting
         )
         home.find(before, now.crowds, lone if proved else None, left if proved else None, thinned)
-        home.own = before is not None and home.span is not None and home.span.gap(before) <= home.threshold
         if before is not None and lone:
             for place in self.origins.other_readings(sensor, round, now):
                 if not lone.gap(place):
@@ -369,10 +370,8 @@ class Outliers(Episodic, tag=4):
         belongs = home.newcomer or home.company or self.origins.is_anchored(sensor, round, view.outline)
         if excusable and belongs and grown is False and not torn:
             home.vouched = home.first.place
-        # The shift may have gone astray before any neighbour was watched. Anchors need none.
-        placed = home.own and crowded and self.origins.is_in_place(sensor, round, view.outline)
-        there = placed or home.holds(known.value, crowds, lone, threshold)
-        doubted = (home.warmth.doubted and not placed) or (
+        there = home.holds(known.value, crowds, lone, threshold)
+        doubted = home.warmth.doubted or (
             (sensor in self.courses or home.restored) and home.is_in_question(grown)
         )
         home.away = not (self._is_let_off(sensor, round) or (there and not doubted and not torn))

@@ -178,10 +178,10 @@ class Terms:
         before, after = self._channels(sensor)
         return after.name in self.kept_crowds and self.kept_crowds[after.name][0] == before.name
 
-    def moves_most(self, sensor: int) -> bool:
-        """Whether new zeros displace most of its channel."""
+    def rezeroed(self, sensor: int) -> int:
+        """How many of its channel new zeros displace."""
         name = self._channels(sensor)[1].name
-        return any(each.after.name == name and each.rezeroed > each.stayed for each in self.successions)
+        return sum(each.rezeroed for each in self.successions if each.after.name == name)
 
     def carry(self, course: Course, sensor: int) -> Course:
         """The sensor's course in the new steps."""
