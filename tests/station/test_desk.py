@@ -311,3 +311,13 @@ def test_hosts_report_at_the_last_call_of_a_round_that_still_waits(cut):
     call = tell(desk, home, 28, 2800)[0][home].call
     assert 2800 < call < ROUND - 50
     assert [len(tell(desk, home, 29, slot)[1]) for slot in (call - 1, call)] == [0, 1]
+
+
+def test_a_host_that_keeps_restarting_does_not_prolong_the_wait_for_one_that_is_down(tmp_path):
+    desk = desk_for(random_site(tmp_path, "star", 9, gateways=3, rounds=100), 3)
+    for now_s in range(int(GATHER_S) + 2):
+        if not now_s % 8:
+            desk.peer_down(1)
+        tell(desk, 1, now_s, 0, running=False)
+        replies, _ = tell(desk, 0, now_s, 0, running=False)
+    assert replies[0].clock == 0

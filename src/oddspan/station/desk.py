@@ -243,6 +243,8 @@ class ClockDesk(Desk[Report, Reply]):
         self._running: dict[int, Report] = {}
         self._ready: dict[int, int] = {}
         self._ready_s = 0.0
+        self._waited_s: dict[int, float] = {}
+        """When each was last ready, since any ran. One that only reconnects does not prolong the wait."""
         self._replied_s: dict[int, float] = {}
         self._term: int | None = None
         self._next_round = 0
@@ -432,9 +434,9 @@ class ClockDesk(Desk[Report, Reply]):
             self._replied_s[peer] = now_s
             self._due.add(peer)
         if not report.running:
-            if peer not in self._ready:
+            if peer not in self._ready and now_s - self._waited_s.get(peer, -math.inf) > GATHER_S:
                 self._ready_s = now_s
-            self._ready[peer] = report.slot
+            self._ready[peer], self._waited_s[peer] = report.slot, now_s
             return
         started_here = self._start is not None and report.slot >= self._start
         if not started_here and self._recounts(peer, report, now_s):
@@ -445,6 +447,7 @@ class ClockDesk(Desk[Report, Reply]):
             left = self._clock if self._ticked else None
             self._gathering = _Gathering(set(self._peer_of), now_s + self._gather_s, left=left)
         self._ready.pop(peer, None)
+        self._waited_s.clear()
         self._start, self._ran_s = None, now_s
         self._running[peer] = report
         self._review(peer)
