@@ -9,7 +9,7 @@ from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import Roster
-from oddspan.mesh.planned.routes import Cluster
+from oddspan.mesh.planned.routes import Cluster, Neighbour
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.sim.local import play
@@ -102,12 +102,41 @@ def test_a_standby_takes_over_again_after_its_own_reboot(tmp_path):
     assert not missing(site, *away(site, 150, 8), *away(site, 151, 35, 37))[-1]
 
 
-def test_one_of_two_gateways_that_share_a_mesh_serves_all_of_it(tmp_path):
-    def shared(rows):
-        both = twinned(rows)
-        own = [row for row in both if "G0" in row.values()]
-        return [row | {"loss": 0.1} if row in own[::2] else row for row in both]
+def shared(rows):
+    both = twinned(rows)
+    own = [row for row in both if "G0" in row.values()]
+    return [row | {"loss": 0.1} if row in own[::2] else row for row in both]
 
+
+def test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh(tmp_path, firmware):
+    """One without a seat would keep it for good, and its own gateway would never hear what it needs."""
+    site = with_a_standby(tmp_path, 50, links=shared)
+    members = site.members(0).tolist()
+    played(
+        site,
+        *away(site, 150, 8),
+        *(each for node in members for each in away(site, node, 30, 31)),
+        protocol="planned",
+    )
+    helpers = {helper.node for node in members if (helper := firmware[node]._helper)}
+    assert helpers <= {*members}
+
+
+def test_a_sensor_that_overheard_the_standbys_hail_leaves_it_for_its_own_gateway(tmp_path, firmware):
+    def overhear(decision):
+        if decision.round == 30:
+            sensor = next(
+                each
+                for node, each in firmware.items()
+                if node < 150 and each._gateway() and each.held.route.seat is None
+            )
+            sensor._helper = Neighbour(151, 0)
+
+    play(with_a_standby(tmp_path, 35), "planned", on_decision=overhear)
+    assert Neighbour(151, 0) not in [firmware[node]._helper for node in range(150)]
+
+
+def test_one_of_two_gateways_that_share_a_mesh_serves_all_of_it(tmp_path):
     site = with_a_standby(tmp_path, 60, links=shared)
     assert len(site.members(0)) and len(site.members(1))
     assert not any(missing(site, *away(site, 150, 30))[50:])

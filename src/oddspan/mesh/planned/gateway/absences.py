@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.mesh.planned.mac.hopping import draw
-from oddspan.mesh.planned.planner.graph import Floats, Graph
+from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planned.timetable import TRAIN_LANES
 from oddspan.mesh.planned.updates import Hail
 
@@ -39,8 +39,9 @@ _EXPECTED_ROUNDS: Final = 2
 
 
 class Absences:
-    def __init__(self, graph: Graph) -> None:
-        self._graph = graph
+    def __init__(self, graph: Graph, homes: Ints | None = None) -> None:
+        """`homes` are by position, where the graph joins several meshes."""
+        self._graph, self._homes = graph, np.zeros(graph.size, np.int64) if homes is None else homes
         self.own = frozenset(graph.addresses[:-1])
         self.since: dict[int, int] = {}
         """The missing sensors, each with the first round that lacked it."""
@@ -130,11 +131,17 @@ class Absences:
     def _helpers(
         self, sensor: int, number: int, tries: Floats, excess: Floats, busy: Container[int], taken: Set[int]
     ) -> list[int]:
-        """Its neighbours that are there, the best first. Those `taken` have had a request in this round."""
-        graph, costs = self._graph, dict[int, float]()
+        """Its neighbours that are there, the best first. Those `taken` have had a request in this round.
+
+        A helper becomes one of its ways, so none is of another mesh.
+        """
+        graph, costs, home = self._graph, dict[int, float](), self._homes[self._graph.positions[sensor]]
         edges = graph.edges(graph.positions[sensor])
         for at, etx in zip(graph.heads[edges].tolist(), tries[edges].tolist(), strict=True):
-            if (node := graph.addresses[at]) not in self.since and (at == graph.root or node not in taken):
+            node = graph.addresses[at]
+            if node not in self.since and (
+                at == graph.root or (node not in taken and self._homes[at] == home)
+            ):
                 costs[node] = (
                     etx + max(0, excess[at] + 1) / 4 + (node in busy) + draw(100, node, number) / 250
                 )

@@ -52,9 +52,11 @@ def train(link: Link, start: int, on: int, rank: int, flags: int) -> Steps[None]
         yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
 
 
-def hail(link: Link, sensor: int, lane: int, rank: int, spread: bool) -> Steps[None]:
+def hail(link: Link, sensor: int, lane: int, rank: int, spread: bool, deputy: bool = False) -> Steps[None]:
+    """A sensor keeps whoever has hailed it as one more way, but a `deputy` only while that stands in."""
     start = link.timetable.trains + lane * link.timetable.train_slots
-    return train(link, start, beacon_frequency(sensor, link.round + lane), rank, _HAIL | SPREAD * spread)
+    flags = (_DEPUTY if deputy else _HAIL) | SPREAD * spread
+    return train(link, start, beacon_frequency(sensor, link.round + lane), rank, flags)
 
 
 def wake_up(link: Link, rank: int) -> Steps[None]:
