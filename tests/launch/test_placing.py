@@ -8,7 +8,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue
 from harness.sites import random_site
+from oddspan.errors import UserError
 from oddspan.launch.placing import Join, outliers
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
 from oddspan.site.history import History
@@ -448,3 +450,45 @@ def test_a_download_that_was_never_played_is_no_evidence(tmp_path):
     life.skipped, life.error_h = 0, 1
     life.up()
     assert life.had == list(range(30))
+
+
+def test_mending_records_that_were_never_played_does_not_make_it_another_file(tmp_path):
+    life = Logger(tmp_path, "time")
+    life.count = 400
+    life.up(12)
+    life.series[25:] = [[value + 50 for value in row] for row in life.series[25:]]
+    life.error_h = 5
+    life.up()
+    assert life.had == list(range(400))
+
+
+def over_the_start_of_summer_time(folder, played):
+    """Its clock leaps by an hour, or 120 rounds, before record 16. The zone that knows it is set later."""
+    life = Calm(folder)
+    life.zone, life.count, before_s = "+00:00", 2000, 28 * 86_400 + 7200 - 16 * 30
+    life.late = {record: before_s + 3600 * (record >= 16) for record in range(life.count)}
+    life.up(played)
+    life.zone = "Europe/Berlin"
+    life.up(5)
+    return life
+
+
+def test_a_zone_that_closes_a_gap_which_is_yet_to_come_plays_no_record_again(tmp_path):
+    assert over_the_start_of_summer_time(tmp_path, 12).judged() == list(range(17))
+
+
+@known_issue("the file keeps its first round, though the records after the gap have moved")
+def test_nor_does_one_skip_records_if_the_log_has_passed_that_gap(tmp_path):
+    assert over_the_start_of_summer_time(tmp_path, 160).judged()[160:] == list(range(40, 45))
+
+
+def test_an_overlapping_download_under_the_last_one_s_start_time_is_refused_with_its_own(tmp_path):
+    life = Logger(tmp_path, "time (s)")
+    life.up()
+    life.skipped, life.count = 20, 40
+    life.error_h = -20 * 30 / 3600
+    with pytest.raises(UserError, match=r'set start_time = "2026-03-01T00:10:00\+00:00"'):
+        life.up()
+    life.error_h = 0
+    life.up()
+    assert life.had == list(range(60))

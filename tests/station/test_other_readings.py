@@ -145,6 +145,7 @@ def test_hosts_on_downloads_without_dates_are_compared_by_their_readings(tmp_pat
         pytest.param(range(5), "", None, id="older"),
         pytest.param(range(25, 60), "", 5, id="overlaps"),
         pytest.param(range(30, 60), "", 10, id="follows"),
+        pytest.param(range(30, 60), 'time_zone = "+00:04"', 10, id="follows, in a zone that was corrected"),
         pytest.param(range(90, 99), "", 11, id="after a gap"),
         pytest.param(range(60), "", -20, id="begins earlier"),
     ],

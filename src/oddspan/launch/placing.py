@@ -6,14 +6,14 @@ without those the rounds' numbers.
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import cached_property
 from typing import Final
 
 import numpy as np
 from msgspec import structs
 
-from oddspan.errors import DecodeError
+from oddspan.errors import DecodeError, UserError
 from oddspan.log.decision import Decision, revision_of, time_of
 from oddspan.log.store import Reader, StoreError
 from oddspan.site.formats.cache import NoScratchError
@@ -136,9 +136,12 @@ class Join:
         self._then = history.sites[min(revision_of(body), self._site.revision)].settings.readings
         known = self._specimen and self._specimen.cells(), *listed
         self._comparisons = [Comparison(self._site, each) for each in known if each]
+        self._had = self._specimen and Comparison(self._site, self._specimen.cells(before=self._next))
 
     def _likeness(self, first: int) -> Likeness:
-        """The outliers count where the specimen cannot decide."""
+        """Records that were never played deny nothing. Outliers count where the specimen cannot decide."""
+        if self._had and (had := self._had.at(first)).same:
+            return had
         found = [comparison.at(first) for comparison in self._comparisons]
         unsure = Likeness(differing=sum(each.differing for each in found))
         return next((each for each in found if each.same or each.other), unsure)
@@ -209,7 +212,14 @@ class Join:
     def _passed(self, first: int) -> str:
         return f"first {max(self._next - first, 0):,} records are passed over"
 
-    def _overlapping(self, first: int) -> tuple[int, str]:
+    def _overlapping(self, first: int, dated: float = np.inf) -> tuple[int, str]:
+        stated = self._now.start_time
+        if first > dated and self._last and stated and stated == self._then.start_time:
+            start = self._last - timedelta(seconds=(self._next - 1 - first) * self._site.interval_s)
+            raise UserError(
+                "the readings file is a later download, but start_time is still the last one's, so the log's"
+                f' times would go back. By their shared readings, set start_time = "{start.isoformat()}"'
+            )
         return first, f"the file's readings overlap the last one's, so its {self._passed(first)}"
 
     def _by_numbers(self) -> tuple[int, str]:
@@ -237,7 +247,7 @@ class Join:
                 return kept, _REDATED
             moved = not later and (at_kept.differing or not at_kept.same) and (redated or at_dates.other)
             if moved and (found := self._search()) is not None:
-                return self._overlapping(found)
+                return self._overlapping(found, dated)
             if at_kept.same and not later:
                 return kept, _REDATED
             if redated and now.interval_seconds == then.interval_seconds:
@@ -245,7 +255,7 @@ class Join:
                 former = None if now.start_time or then.start_time else self._dated(then)
                 first = max(dated, former if former is not None else dated if at_kept.other else kept)
         elif at_dates.other and now.start_time and (found := self._search()) is not None:
-            return self._overlapping(found)
+            return self._overlapping(found, dated)
 
         length, until = self._site.rounds - self._site.first_round, f"{self._last:%F %T} UTC"
         if first + length < self._next:

@@ -122,20 +122,23 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
             tuple(map(float, site.resolutions(sensors[chosen]))),
         )
 
-    def cells(self) -> Cells:
+    def cells(self, before: float = np.inf) -> Cells:
+        """Of the rounds before that one."""
         values = np.frombuffer(self.values, "<f8").reshape(len(self.records), len(self.sensors))
-        cells = Cells(self.first_round + np.array(self.records, np.int64), np.array(self.sensors), values)
+        rounds = self.first_round + np.array(self.records, np.int64)
+        values = np.where(rounds[:, None] < before, values, np.nan)
+        cells = Cells(rounds, np.array(self.sensors), values)
         cells.rounded = Cells(cells.rounds, cells.sensors, values, 0.501 * np.array(self.resolutions))
         return cells
 
-    def likeness(self, other: "Specimen") -> Likeness:
-        """Of the records that both have kept, counted from the first."""
-        own = self.cells()
+    def likeness(self, other: "Specimen", begins: int = 0) -> Likeness:
+        """Of the records that both have kept, if the other `begins` with that one of these."""
+        own, its = self.cells(), np.array(other.records, np.int64) + begins
         found = np.full(own.values.shape, np.nan)
-        _, rows, its_rows = np.intersect1d(self.records, other.records, return_indices=True)
+        _, rows, its_rows = np.intersect1d(self.records, its, return_indices=True)
         _, columns, its_columns = np.intersect1d(self.sensors, other.sensors, return_indices=True)
         found[np.ix_(rows, columns)] = other.cells().values[np.ix_(its_rows, its_columns)]
-        return own.likeness(found, np.isin(self.records, other.records))
+        return own.likeness(found, np.isin(self.records, its))
 
     def time_of(self, number: int) -> datetime | None:
         return self.start and self.start + timedelta(seconds=(number - self.first_round) * self.interval_s)

@@ -66,6 +66,8 @@ def due_round(played: Specimen, file: Specimen, next_round: int) -> int | None:
     if not (moved or (likeness.other and file.interval_s != played.interval_s)):
         return None
     new = likeness.other or (file.dated_by == played.dated_by and (had <= 0 or not likeness.same))
+    if file.dated_by != played.dated_by and played.likeness(file, next_round - had - first).other:
+        had = min(had, 0)  # The two files were dated by other settings, and their readings deny an overlap.
     spent = min(had, next_round - first) >= file.length
     return next_round - had if new and not spent and had != next_round - first else None
 

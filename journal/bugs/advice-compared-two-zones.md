@@ -1,0 +1,11 @@
+# The status named a `first_round` that skipped records
+
+**Found by** a model testing [the hold on hosts that are started by hand](next-download-skipped-without-up.md), which caused it.
+
+**How it showed.** The zone was revised after one download had ended. On the next, the status named 8 in place of 20, and 12 records were skipped.
+
+**Cause.** It held the old zone's last time against the new zone's first, and so saw an overlap.
+
+**Fix and cost.** Where the two files were dated by other settings, an overlap that their readings deny counts for nothing. One that shares under two records with the specimens is still believed.
+
+**Test.** The case "follows, in a zone that was corrected" of `test_no_host_starts_where_it_would_skip_or_repeat_records`. No attempt failed.
