@@ -33,7 +33,7 @@ These are the fixes for [added sensors](bugs/many-added-sensors-join-slowly.md) 
 
 ## After the takeover
 
-[That fix](bugs/planned-standby-never-took-over.md) changed only the planned mesh, and was undone. A first form also sent a sensor straight to its only gateway, after it had overheard
+[The first attempt](bugs/planned-standby-never-took-over.md) changed only the planned mesh, and was undone. A first form also sent a sensor straight to its only gateway, after it had overheard
 a hail over a link that the planner leaves out. That form scored as follows.
 
 | site, seed | first form | rounds not exact |
@@ -59,6 +59,18 @@ were played with [a further change](bugs/mesh-repairs-open.md) that was then tak
 
 The two fixes alone were played for about 300 rounds of each seed. They lost exactly as many readings as before, and seeds 1 and 2 sent the same share.
 But so did all three changes, so it is not known whether the worse rows come from the pricing, the fixes or chance. The fault simulation passed seeds 0 to 26.
+
+## After the deputy
+
+These have [the takeover that was kept](bugs/planned-standby-never-took-over.md), and [fewer mends](bugs/planned-trunk-mended-before-it-was-in-place.md). "Before" is from the sections above,
+and was not played again. No verdict was wrong. Any change of a frame sends a run another way, so single rows say little, but three of the four lives are shorter.
+
+| site, seed | before | now | rounds not exact, before and now |
+|---|---|---|---|
+| `steel`, 1 | 0.9978, 17.3%, 3.2 | 0.9993, 17.3%, 2.7 | 1, 0 |
+| `steel`, 2 | 0.9986, 15.9%, 2.9 | 0.9991, 16.0%, 2.7 | 0, 0 |
+| `steel`, 3 | 0.989, 14.5%, 3.0 | 0.9994, 14.1%, 3.2 | 6, 0 |
+| `steel-fades`, 1 | 0.949, 35.7%, 1.3 | 0.945, 35.2%, 1.2 | not recorded, 2 |
 
 ## Days on fresh seeds
 

@@ -13,8 +13,13 @@ They decide by radio when that ends: at their gateway's first word, or when the 
 On `steel`, seed 11, with a standby on the same links, the gateway was off in rounds 110 to 174. Eight rounds were refused, and three more lacked 5,000.
 From then on the median round lacked 6 sensors, as against 4 before, and four lacked 100 to 430. The return cost none.
 
+Random sites of 150 to 220 sensors, with revisions, outages and cuts from the stations, were played with the old code and the new. In the first 53, the new lost 382,160
+readings against 559,645, but one ended with a sensor out. That had no seat, and had overheard a hail of the standby, which it then kept as its first way.
+So a sensor now leaves any other gateway once it hears its own, and a deputy's hails leave no way behind. Of 25 further sites, none ended worse: 166,727 against 217,135.
+Four of them lost up to 4% more on the way.
+
 **Cost.** A beacon has one more flag, a roster one more bit, and a relay that gets no call says who its parent is. A child of a silent gateway scans once more in a round.
-A mesh under a deputy keeps its last schedule, so its trunk takes no turns.
+A mesh under a deputy keeps its last schedule, so its trunk takes no turns. [The scores](../mesh-scores.md#after-the-deputy) show sites with one gateway.
 
 **Tests.** `tests/mesh/planned/test_standby.py`, and one in `test_revised.py` beside it.
 

@@ -6,6 +6,7 @@ import pytest
 from msgspec import structs
 
 from harness.log.stations import Stations
+from harness.known import known_issue
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
@@ -148,6 +149,13 @@ def test_a_verdict_under_a_revision_that_a_restore_has_lost_is_never_saved(histo
         LACKS_REVISION,
         None,
     )
+
+
+@known_issue("a restore may have lost a borrowed revision, so the station passes it on to nobody")
+def test_a_lone_station_covers_a_gateway_that_has_missed_the_borrowed_revision_too(history, tmp_path):
+    desk, *_ = borrowing(revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"}))
+    reply, _ = report(desk, 1, 2, 200, digest=history.digests[0])
+    assert [each.revision.number for each in reply.revisions] == [1]
 
 
 def test_a_borrowed_revision_is_passed_to_no_gateway_and_ranks_below_a_saved_one(history):

@@ -162,7 +162,6 @@ def test_a_station_that_missed_rounds_keeps_its_verdicts_though_all_clocks_were_
         cluster.run(3 * ROUND_S)
         stations.kill("a", "b")
         cluster.stop(0)
-        cluster.run(1)
         cluster.errors_s, taken = dict.fromkeys([*"abc", 0], -back_s), len(stations.rounds)
         stations.start("c")
         cluster.start(0)
