@@ -160,6 +160,20 @@ def test_no_station_starts_on_what_an_interrupted_try_has_given_up(cluster, tmp_
     start()
 
 
+def test_an_interrupted_try_is_neither_sound_nor_backed_up(cluster, tmp_path, monkeypatch):
+    stations, _ = cluster("ab")
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "DELETE FROM rounds WHERE number = 3")
+    interrupted(stations, tmp_path, monkeypatch)
+    [fault] = verify(tmp_path / "b").faults
+    assert "did not finish: repeat that command" in fault
+    with pytest.raises(UserError, match="did not finish"):
+        backup(tmp_path / "b", tmp_path / "copy")
+    assert replace(stations, tmp_path, "b", accept_loss=True)
+    assert not verify(tmp_path / "b").faults
+    assert backup(tmp_path / "b", tmp_path / "copy") == verify(tmp_path / "b").saved
+
+
 def test_a_repeat_gives_up_no_revision(cluster, tmp_path, monkeypatch):
     history = History.begin(site := random_site(tmp_path / "site", "star", 8))
     edited = edit_site(site.folder, tmp_path / "edited", toml={"k = 3": "k = 2"})

@@ -36,7 +36,15 @@ from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
 from oddspan.log.standin import StandIn
 from oddspan.log.status import Status, hindrance
-from oddspan.log.store import BrokenStoreError, DisplacedStoreError, Span, Store, StoreError, Write
+from oddspan.log.store import (
+    UNFINISHED,
+    BrokenStoreError,
+    DisplacedStoreError,
+    Span,
+    Store,
+    StoreError,
+    Write,
+)
 from oddspan.log.transfer import Transfer
 from oddspan.log.trouble import Trouble, failed_write
 
@@ -53,7 +61,6 @@ NOBODY_DECIDED: Final = "no station that could be reached had decided this round
 _STALLING: Final = "this station takes no part, and keeps trying"
 _REPLACING: Final = "it will be set aside, and the log copied from the other stations"
 _REOPENING: Final = "this station starts again from what is in its folder"
-_UNFINISHED: Final = "is from a `replace-station --accept-loss` that did not finish: repeat that command"
 _REPLACED: Final = (
     "is from before `oddspan replace-station` gave this station another disk, and may hold other rounds."
     " Leave this station stopped. If it is to take the place of its replacement, give it an empty folder"
@@ -178,7 +185,7 @@ class ReplicaNode:
     def _start(self, now_s: float) -> None:
         identity, state = self._head()
         if self._store.unfinished():
-            raise UserError(f"{self._store.path.parent} {_UNFINISHED}")
+            raise UserError(f"{self._store.path.parent} {UNFINISHED}")
         self._disks = disks = self._store.disks()
         # A log that has its revision 0, or may yet copy one, needs no folder to say what its site is.
         site = None if state.lost or disks.own or self._store.has_note(revision_id(0)) else self._site

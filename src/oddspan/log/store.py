@@ -42,6 +42,7 @@ from oddspan.log.replica import State
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
+UNFINISHED: Final = "is from a `replace-station --accept-loss` that did not finish: repeat that command"
 FILE: Final = "log.sqlite"
 VERSION: Final = 1
 _SCHEMA: Final = (

@@ -22,6 +22,7 @@ from oddspan.log.revisions import read_revisions, revision_id
 from oddspan.log.salvage import Ask, Salvage
 from oddspan.log.store import (
     FILE,
+    UNFINISHED,
     BrokenStoreError,
     DamagedRecordError,
     Reader,
@@ -70,6 +71,8 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
         saved = state.saved
         reader.disks()
         reader.gaps()
+        if reader.unfinished():
+            faults.append(f"it {UNFINISHED}")
         for chain in get_args(Chain):
             for fault in _chain_faults(reader, chain, Tip.origin(identity), saved, progress):
                 faults.append(fault)
