@@ -7,6 +7,7 @@ from itertools import permutations
 import msgspec
 import pytest
 
+from harness.known import known_issue
 from harness.log.disk import Image
 from harness.log.stations import Stations
 from harness.log.workload import SENSORS, Rounds, exact
@@ -16,6 +17,7 @@ from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
 from oddspan.log.node import NOBODY_DECIDED
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, Tip
 from oddspan.log.store import StoreError
+from oddspan.net.transport import SILENT_BEATS
 
 
 def saving(names="abc", round_s=1.0):
@@ -163,6 +165,15 @@ def test_a_leader_that_reaches_fewer_gateways_gives_way_once():
     stations.machines["a"].replica_node.gateways = 3
     stations.run(8, rounds)
     assert (stations.leader(), stations.status("b").term) == ("b", term)
+
+
+@known_issue("the wait before it gives way starts only when its silent connections have been dropped")
+def test_a_leader_that_is_cut_off_from_the_gateways_gives_way_within_five_seconds():
+    stations, rounds = saving()
+    for name, gateways in zip("abc", (0, 3, 3), strict=True):
+        stations.machines[name].replica_node.gateways = gateways
+    stations.run(5 - SILENT_BEATS, rounds)  # A cut connection counts for that many beats of a second.
+    assert stations.leader() in ("b", "c")
 
 
 def test_a_leader_that_is_unfit_gives_way_once_and_no_round_is_lost():
