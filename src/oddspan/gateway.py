@@ -216,7 +216,7 @@ class Port:
     def _forget_clock(self) -> None:
         self._zero_s, self._void, self._told = None, True, []
         self._words.clear()
-        self._follower.due = [0] * len(self._follower.due)
+        self._follower.forget_clock()
 
     def _forget(self, station: str) -> None:
         self._terms.pop(station, None)

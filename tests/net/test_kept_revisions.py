@@ -116,3 +116,13 @@ def test_a_station_asks_for_them_only_without_a_pair_and_on_its_own_disk(history
     desk.era = Era(lost=lost, last_loss=7)
     reply = report(desk, 0, 0, 0, running=False)[0]
     assert (reply.alone, reply.last_loss) == (alone, 7)
+
+
+def test_a_gateway_that_is_started_afresh_plays_no_scripted_revision_early(tmp_path, history):
+    first, second = history.revisions[1], structs.replace(history.revisions[2], scripted=50)
+    port = Port(tmp_path / "cluster.toml")
+    port._uplink = SimpleNamespace(send=lambda report: None)
+    notices = [Notice(first, 45), Notice(second, 50)]
+    port._receive("a", StationToGateway(3, clock=44 * port.site.round_slots, revisions=notices, log="log"))
+    port._receive("a", StationToGateway(3, clock=20 * port.site.round_slots, log="log", afresh=True))
+    assert [port._follower.in_force(number).revision for number in (21, 49, 50)] == [1, 1, 2]

@@ -9,6 +9,7 @@ tell that from having missed some, so it borrows them.
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import Final
 
 from msgspec import structs
@@ -202,6 +203,10 @@ class Follower:
             replaced |= number < len(self.due)
             self.due[number:] = [max([notice.due, *self.due[:number]]) if number else 0]
         return replaced
+
+    def forget_clock(self) -> None:
+        """Only a script's rounds hold under any clock."""
+        self.due = list(accumulate((each.scripted or 0 for each in self.history.revisions), max))
 
     def in_force(self, number: int) -> Site:
         """In this round."""
