@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 import pytest
 from msgspec import structs
 
-from harness.log.stations import Stations
 from harness.known import known_issue
+from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
