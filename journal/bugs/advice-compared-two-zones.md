@@ -6,6 +6,7 @@
 
 **Cause.** It held the old zone's last time against the new zone's first, and so saw an overlap.
 
-**Fix and cost.** Where the two files were dated by other settings, an overlap that their readings deny counts for nothing. One that shares under two records with the specimens is still believed.
+**Fix and cost.** Where the two files were dated by other settings, an overlap that their readings deny counts for nothing. Where the specimens share too little to tell, the later of the file's starts in the two zones counts, as in `up`.
+For that, a host reads its file once more for each zone that an earlier revision had.
 
-**Test.** The case "follows, in a zone that was corrected" of `test_no_host_starts_where_it_would_skip_or_repeat_records`. No attempt failed.
+**Test.** The case "follows, in a zone that was corrected" of `test_no_host_starts_where_it_would_skip_or_repeat_records`, and `test_the_advice_skips_no_record_after_a_revised_time_zone`. No attempt failed.

@@ -6,6 +6,6 @@
 
 **Cause.** The readings placed the file, and its stale `start_time` dated it.
 
-**Fix and cost.** `up` refuses to start, and names the `start_time` that the shared readings give.
+**Fix and cost.** `up` refuses to start, and names the `start_time` that the shared readings give. So it does for a download that begins earlier, whose rounds would be dated too late.
 
-**Test.** `test_an_overlapping_download_under_the_last_one_s_start_time_is_refused_with_its_own`. No attempt failed.
+**Test.** `test_an_overlapping_download_under_the_last_one_s_start_time_is_refused_with_its_own` and `test_a_download_that_begins_earlier_is_not_dated_by_the_last_one_s_start_time`. No attempt failed.

@@ -6,6 +6,6 @@
 
 **Cause.** The specimen covers the whole file, and most of it lay beyond the log's end.
 
-**Fix and cost.** A file is the same if it bears out the part that was played. There is no cost.
+**Fix and cost.** A file is the same if it bears out the part that was played, for `up` and for the stations. There is no cost.
 
-**Tests.** `test_mending_records_that_were_never_played_does_not_make_it_another_file` and `test_a_zone_that_closes_a_gap_which_is_yet_to_come_plays_no_record_again`. No attempt failed.
+**Tests.** `test_a_file_whose_unplayed_records_were_mended_is_no_next_download`, `test_mending_records_that_were_never_played_does_not_make_it_another_file` and `test_a_zone_that_closes_a_gap_which_is_yet_to_come_plays_no_record_again`. No attempt failed.

@@ -4,6 +4,7 @@ import random
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 from unittest.mock import patch
+from zoneinfo import ZoneInfo
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import UserError
-from oddspan.launch.placing import Join, outliers
+from oddspan.launch.placing import Comparison, Join, outliers
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -196,6 +197,9 @@ def test_a_revised_start_time_holds_for_a_stale_folder(tmp_path, file):
         readings.write_text(readings.read_text().replace("\n570,", "\n570,1"))
     local = load_site(tmp_path)
     history = History.begin(local, life.revisions[0]).then(life.revisions[1])
+    likeness = Comparison(history.site, life.noted.specimen.cells()).at(0)
+    assert (likeness.same, likeness.other) == ("next" not in file, "next" in file)
+    assert (likeness.differing > 0 or history.site.rounds < len(life.bodies)) == (file != "appended")
     assert history.restated() == {"start_time"} and not life.join(history).outlived()
 
 
@@ -477,7 +481,6 @@ def test_a_zone_that_closes_a_gap_which_is_yet_to_come_plays_no_record_again(tmp
     assert over_the_start_of_summer_time(tmp_path, 12).judged() == list(range(17))
 
 
-@known_issue("the file keeps its first round, though the records after the gap have moved")
 def test_nor_does_one_skip_records_if_the_log_has_passed_that_gap(tmp_path):
     assert over_the_start_of_summer_time(tmp_path, 160).judged()[160:] == list(range(40, 45))
 
@@ -492,3 +495,94 @@ def test_an_overlapping_download_under_the_last_one_s_start_time_is_refused_with
     life.error_h = 0
     life.up()
     assert life.had == list(range(60))
+
+
+@pytest.mark.parametrize("kind", ["time", "time (s)"])
+@pytest.mark.parametrize("hours", [-5, 5])
+def test_mended_records_that_were_never_played_do_not_make_it_another_file(tmp_path, kind, hours):
+    life = Logger(tmp_path, kind)
+    life.count = 400
+    life.up(12)
+    life.series[25:], life.error_h = [[value + 5 for value in row] for row in life.series[25:]], hours
+    life.up(5)
+    life.error_h += 1
+    life.up()
+    assert life.had == list(range(400))
+
+
+class Spring(Logger):
+    """Its clock is put forward for summer time at the record 30, and `had` goes by the readings."""
+
+    zone = "UTC"
+
+    def write(self):
+        lines = [",".join(["time", *self.names])]
+        for record in range(self.count):
+            time = datetime(2026, 3, 29, 2) + timedelta(minutes=5 * (record - 30) + 60 * (record >= 30))
+            lines.append(",".join(map(str, [time, record, *self.series[record][1:]])))
+        (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
+        (self.folder / "site.toml").write_text(f'{self.toml}\n[readings]\ntime_zone = "{self.zone}"')
+
+    def up(self, most=1000):
+        before = len(self.bodies)
+        Life.up(self, most)
+        read = self.history().site.values([0])
+        values = [read(number)[0] for number in range(before, len(self.bodies))]
+        self.had += [int(value) for value in values if value >= 0]
+
+
+@pytest.mark.parametrize("zones", [("UTC", "Europe/Berlin"), ("Europe/Berlin", "UTC")])
+@pytest.mark.parametrize("played", [12, 35, 46, 300])
+def test_a_zone_that_closes_or_opens_the_gap_of_summer_time_plays_each_record_once(tmp_path, zones, played):
+    life = Spring(tmp_path, "time")
+    life.count, life.zone = 900, zones[0]
+    life.up(played)
+    life.zone = zones[1]
+    life.up()
+    assert life.had == list(range(900))
+
+
+def test_a_download_that_begins_earlier_is_not_dated_by_the_last_one_s_start_time(tmp_path):
+    life = Logger(tmp_path, "time (s)")
+    life.skipped = 20
+    life.up()
+    life.skipped, life.count, life.error_h = 0, 80, 20 / 120
+    with pytest.raises(UserError, match='start_time = "2026-03-01T00:00:00'):
+        life.up()
+    life.error_h = 0
+    life.up()
+    assert life.had == list(range(20, 80))
+
+
+@known_issue("the search for an overlap takes only exact values")
+def test_an_overlapping_download_with_fewer_decimals_and_a_corrected_zone_plays_each_record_once(tmp_path):
+    life = Logger(tmp_path, "time")
+    whole, life.series = life.series, [[value + 0.123 for value in row] for row in life.series]
+    life.up()
+    life.series, life.error_h, life.skipped = whole, 1, 15
+    life.up()
+    assert life.had == list(range(45))
+
+
+@known_issue("to half a step, its readings never vary")
+def test_a_redated_file_that_was_rounded_and_varied_by_less_than_a_step_plays_each_record_once(tmp_path):
+    life = Logger(tmp_path, "time (s)")
+    life.series = [[5.01 + value / 25 for value in row] for row in life.series]
+    life.up(20)
+    life.series, life.error_h = [[5] * SENSORS for _ in life.series], 1
+    life.up()
+    assert life.had == list(range(30))
+
+
+@known_issue("the zone changes neither the file's start nor its length")
+def test_a_zone_that_moves_only_the_summer_of_a_file_skips_no_record(tmp_path):
+    life, london = Calm(tmp_path), ZoneInfo("Europe/London")
+    life.zone, life.count = "UTC", 6000
+    for record in range(life.count):
+        hours = record + 2 * (record >= 5712)  # Read as UTC, autumn's repeated hour would be refused.
+        clock = (DAY + timedelta(hours=hours)).astimezone(london).replace(tzinfo=UTC)
+        life.late[record] = (clock - DAY).total_seconds() - 30 * record
+    life.up(700)
+    life.zone = "Europe/London"
+    life.up(2)
+    assert life.judged()[700:] == [699, 700]

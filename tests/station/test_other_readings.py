@@ -18,7 +18,7 @@ from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 from oddspan.site.specimen import Specimen
 from oddspan.station.pacing import gateway_desk
-from oddspan.station.placement import dates_of
+from oddspan.station.placement import Played, due_round, placed_at
 
 STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
 
@@ -167,7 +167,28 @@ def test_no_host_starts_where_it_would_skip_or_repeat_records(tmp_path, records,
     if due is not None:
         assert f"set first_round = {due} " in reason
         assert start(cluster, load_site(site.folder, first_round=due))[0]
-        assert start(structs.replace(cluster, placed=dates_of(site)), site)[0]
+        assert start(structs.replace(cluster, placed=placed_at(site, 0)), site)[0]
+        assert f'set placed = "{placed_at(site, 0)}"' in reason
+        # Left from an earlier download with these dates, which had another place.
+        assert not start(structs.replace(cluster, placed=placed_at(site, -7)), site)[0]
+
+
+@pytest.mark.parametrize(("zone", "due"), [("+01:00", 700), ("-01:00", 820)])
+def test_the_advice_skips_no_record_after_a_revised_time_zone(tmp_path, zone, due):
+    """The specimens share too few records to deny an overlap of an hour."""
+    old = series(tmp_path / "old/site", range(700))
+    new = series(tmp_path / "new/site", range(700, 900), f'time_zone = "{zone}"')
+    history = History.begin(new, Revision(0, old.files)).then(Revision(1, new.files))
+    assert due_round(Specimen.of(old), Specimen.of(history.site), 700) == due
+
+
+def test_a_file_whose_unplayed_records_were_mended_is_no_next_download(tmp_path):
+    played = Specimen.of(series(tmp_path / "old/site", range(400)))
+    file = Specimen.of(series(tmp_path / "new/site", range(400), 'time_zone = "-05:00"'))
+    head = file.values[: 8 * 12 * len(file.sensors)]
+    file = structs.replace(file, values=head + bytes(len(file.values) - len(head)))
+    assert played.likeness(file).other and due_round(played, file, 12) is None
+    assert not Played().then(played, 0).then(file, 13).beheaded
 
 
 @known_issue("a log of 0.2.0 has no specimen")

@@ -19,8 +19,8 @@ from oddspan.log.store import Reader, StoreError
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.site.settings import ReadingsSettings
-from oddspan.site.specimen import MAJORITY, SENSORS, Cells, Likeness, Values, records_until, without_gap
+from oddspan.site.settings import ReadingsSettings, time_zone
+from oddspan.site.specimen import ENDS, MAJORITY, SENSORS, Cells, Likeness, Values, records_until, without_gap
 from oddspan.station.placement import Played
 
 _SCANNED: Final = 2000
@@ -30,6 +30,8 @@ _LISTING: Final = 32
 _SURE: Final = 6
 """Fewer records might agree by chance at some place, as where slow readings carry on in a next download."""
 _BLOCK: Final = 4096
+_SUMMER_S: Final = 7200
+"""No zone puts its clocks forward by more."""
 _OTHER: Final = "the readings file may not be the one that the log has played"
 _REDATED: Final = "the log holds this file's readings under other times, so it goes on where it stopped"
 
@@ -179,6 +181,31 @@ class Join:
         starts = (self._start(each) for each in (self._now, *earlier) if not each.start_time)
         return any(abs((self._last - start).total_seconds() - passed_s) < 0.001 for start in starts if start)
 
+    def _rezoned(self) -> int:
+        """The last file's place. It moves if the log has passed a clock change that only one zone has."""
+        site, kept, now, then, known = self._site, self._kept, self._now, self._then, self._specimen
+        if now.time_zone == then.time_zone or now.start_time or then.start_time:
+            return kept
+        if not (known and site.recording and (start := site.start) and (last := self._last)):
+            return kept
+        old, new = site.recording.contents(then), site.recording.contents(now)
+        if (old.start, old.interval_s) != (known.start, new.interval_s):
+            return kept
+        if (old.start, old.rounds) == (start, new.rounds):  # Its times name their own zone.
+            return kept
+        if not Comparison(site, known.cells(before=min(self._next, kept + ENDS))).at(kept).same:
+            return kept
+        old_zone, new_zone = (time_zone(each.time_zone or "UTC") for each in (then, now))
+
+        def had(record: int) -> bool:
+            clock = (start + timedelta(seconds=record * site.interval_s)).astimezone(new_zone)
+            return records_until(last, clock.replace(tzinfo=old_zone).astimezone(UTC), site.interval_s) > 0
+
+        if start.astimezone(new_zone).replace(tzinfo=old_zone).astimezone(UTC) != known.start:
+            return kept
+        records = reversed(range(self._next - kept + int(_SUMMER_S / site.interval_s)))
+        return self._next - 1 - next(filter(had, records), self._next - 1 - kept)
+
     def outlived(self) -> list[str]:
         """The keys of `[readings]` that the folder states otherwise, and that were revised for another file.
 
@@ -203,6 +230,8 @@ class Join:
         # 0.2.0 dated numbered rounds by the clock, in spite of a start_time.
         if dated is None or (site.numbered and not kept and self._now.start_time == self._then.start_time):
             first, note = self._by_numbers()
+        elif (first := self._rezoned()) != kept:
+            note = _REDATED
         else:
             first, note = self._by_dates(dated)
         if note:
@@ -212,15 +241,17 @@ class Join:
     def _passed(self, first: int) -> str:
         return f"first {max(self._next - first, 0):,} records are passed over"
 
-    def _overlapping(self, first: int, dated: float = np.inf) -> tuple[int, str]:
-        stated = self._now.start_time
-        if first > dated and self._last and stated and stated == self._then.start_time:
-            start = self._last - timedelta(seconds=(self._next - 1 - first) * self._site.interval_s)
+    def _overlapping(self, first: int) -> tuple[int, str]:
+        """Raises UserError if the last file's `start_time` would date this one's records."""
+        overlap, now = "the file's readings overlap the last one's", self._now
+        if self._last and now.start_time and self._dated(now) == self._dated(self._then) == self._kept:
+            start = self._last + timedelta(seconds=(first + 1 - self._next) * self._site.interval_s)
             raise UserError(
-                "the readings file is a later download, but start_time is still the last one's, so the log's"
-                f' times would go back. By their shared readings, set start_time = "{start.isoformat()}"'
+                f"{overlap}, but it still has that one's `start_time`, so its records would be saved under"
+                f' wrong times. By the log, set start_time = "{start.isoformat()}" in [readings]'
             )
-        return first, f"the file's readings overlap the last one's, so its {self._passed(first)}"
+        check = ". Check `start_time`" * bool(now.start_time and first != self._dated(now))
+        return first, f"{overlap}, so its {self._passed(first)}{check}"
 
     def _by_numbers(self) -> tuple[int, str]:
         kept, likeness = self._kept, self._likeness(self._kept)
@@ -247,7 +278,7 @@ class Join:
                 return kept, _REDATED
             moved = not later and (at_kept.differing or not at_kept.same) and (redated or at_dates.other)
             if moved and (found := self._search()) is not None:
-                return self._overlapping(found, dated)
+                return self._overlapping(found)
             if at_kept.same and not later:
                 return kept, _REDATED
             if redated and now.interval_seconds == then.interval_seconds:
@@ -255,7 +286,7 @@ class Join:
                 former = None if now.start_time or then.start_time else self._dated(then)
                 first = max(dated, former if former is not None else dated if at_kept.other else kept)
         elif at_dates.other and now.start_time and (found := self._search()) is not None:
-            return self._overlapping(found, dated)
+            return self._overlapping(found)
 
         length, until = self._site.rounds - self._site.first_round, f"{self._last:%F %T} UTC"
         if first + length < self._next:

@@ -22,7 +22,7 @@ from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
 from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.model import Site
-from oddspan.station.placement import dates_of
+from oddspan.station.placement import placed_at
 
 USUAL_PORT: Final = 8400
 PATIENCE_S: Final = 10.0
@@ -60,7 +60,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
         for note in history.unknown_names():
             tell(f"Note: {note}")
         first = first_round(history, folder, earlier or cluster, tell)
-        cluster = structs.replace(cluster, first_round=first, placed=dates_of(history.site))
+        cluster = structs.replace(cluster, first_round=first, placed=placed_at(history.site, first))
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

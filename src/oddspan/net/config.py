@@ -158,7 +158,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, lt=MAX_ROUNDS)] = 0
     """The round that plays the readings file's first record. `up` works it out from the log."""
     placed: str = ""
-    """Set by `up`: the dating of the file for which it has done so. Stations do not doubt that place."""
+    """Set by `up`: the dates and the place of the file that it has placed. Stations do not doubt that."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:

@@ -4,15 +4,17 @@ They are compared cell by cell, so a mended cell, a marker of no value or a colu
 only its own part of the evidence.
 """
 
+from collections.abc import Iterator
 from datetime import datetime, timedelta
 from typing import Annotated, Final, NamedTuple, Self
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 from numpy.typing import NDArray
 
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
+from oddspan.site.settings import ReadingsSettings
 
 SENSORS: Final = 16
 MAJORITY: Final = 2
@@ -20,7 +22,7 @@ MAJORITY: Final = 2
 _CANDIDATES: Final = 1024
 """The sensors are chosen among so many, with a preference for those whose readings vary."""
 _SCATTER: Final = 2654435761
-_ENDS: Final = 16
+ENDS: Final = 16
 """So many records are kept from each end. The last are those that a next download may overlap."""
 _BETWEEN: Final = [each << power for power in range(2, 22) for each in (4, 5, 6, 7)]
 """The same records in a file of any length."""
@@ -77,6 +79,19 @@ def _usual(values: Values) -> float:
     return float(distinct[counts.argmax()]) if counts.max(initial=0) > 1 else np.nan
 
 
+def _dated_by(stated: ReadingsSettings) -> str:
+    return ascii([getattr(stated, key) for key in _DATING])
+
+
+def _former_starts(site: Site) -> Iterator[tuple[str, datetime]]:
+    now = site.reads_by
+    if site.recording and site.start and not now.start_time:
+        for zone in dict.fromkeys(each.settings.readings.time_zone for each in site.lineage()):
+            stated = structs.replace(now, time_zone=zone)
+            if zone != now.time_zone and (start := site.recording.contents(stated).start):
+                yield _dated_by(stated), start
+
+
 class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
     """A readings file, as a host plays it."""
 
@@ -90,6 +105,8 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
     sensors: tuple[Annotated[int, Meta(ge=0, le=2**40)], ...]
     values: bytes
     resolutions: tuple[float, ...]
+    former_starts: tuple[tuple[str, Annotated[datetime, Meta(tz=True)]], ...] = ()
+    """Its `dated_by` and `start` in each time zone that an earlier revision had."""
 
     def __post_init__(self) -> None:
         sizes = len(self.values), len(self.resolutions)
@@ -101,8 +118,8 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
         """None without a readings file. Raises NoScratchError."""
         if not site.recording:
             return None
-        length, stated = site.rounds - site.first_round, site.reads_by
-        wanted = {*range(_ENDS), *_BETWEEN, *range(length - _ENDS, length)}
+        length = site.rounds - site.first_round
+        wanted = {*range(ENDS), *_BETWEEN, *range(length - ENDS, length)}
         records = sorted(each for each in wanted if 0 <= each < length)
         sensors = np.flatnonzero(site.in_use(np.arange(site.sensors)))
         sensors = sensors[np.argsort(sensors * _SCATTER % 2**32)[:_CANDIDATES]]
@@ -115,11 +132,12 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
             length,
             site.start,
             float(site.interval_s),
-            ascii([getattr(stated, key) for key in _DATING]),
+            _dated_by(site.reads_by),
             tuple(records),
             tuple(sensors[chosen].tolist()),
             values[:, chosen].astype("<f8").tobytes(),
             tuple(map(float, site.resolutions(sensors[chosen]))),
+            tuple(_former_starts(site)),
         )
 
     def cells(self, before: float = np.inf) -> Cells:
@@ -131,14 +149,19 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
         cells.rounded = Cells(cells.rounds, cells.sensors, values, 0.501 * np.array(self.resolutions))
         return cells
 
-    def likeness(self, other: "Specimen", begins: int = 0) -> Likeness:
+    def likeness(self, other: "Specimen", begins: int = 0, before: float = np.inf) -> Likeness:
         """Of the records that both have kept, if the other `begins` with that one of these."""
-        own, its = self.cells(), np.array(other.records, np.int64) + begins
+        own, its = self.cells(before), np.array(other.records, np.int64) + begins
         found = np.full(own.values.shape, np.nan)
         _, rows, its_rows = np.intersect1d(self.records, its, return_indices=True)
         _, columns, its_columns = np.intersect1d(self.sensors, other.sensors, return_indices=True)
         found[np.ix_(rows, columns)] = other.cells().values[np.ix_(its_rows, its_columns)]
         return own.likeness(found, np.isin(self.records, its))
+
+    def likeness_in_log(self, other: "Specimen", end: int) -> Likeness:
+        """A file that has what was played before `end` is the same, whatever has become of the rest."""
+        played = self.likeness(other, before=end)
+        return played if played.same else self.likeness(other)
 
     def time_of(self, number: int) -> datetime | None:
         return self.start and self.start + timedelta(seconds=(number - self.first_round) * self.interval_s)

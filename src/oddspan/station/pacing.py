@@ -16,7 +16,7 @@ from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.site.specimen import Specimen, without_gap
 from oddspan.station.desk import ClockDesk, Desk, PortDesk
-from oddspan.station.placement import dates_of, due_round
+from oddspan.station.placement import due_round, placed_at
 from oddspan.station.turns import Turns
 
 
@@ -127,7 +127,8 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
     def _holds(self, peer: int, report: HostToStation, file: Specimen) -> bool:
         """Whether a host that waits to start would skip or repeat records of a next download."""
         next_round, first = max(self._next_round, self.era.saved), file.first_round
-        unchecked = self._running or report.running or dates_of(file) == self._cluster.placed
+        placed = placed_at(file, first)
+        unchecked = self._running or report.running or placed == self._cluster.placed
         if unchecked or not self.played or (due := due_round(self.played, file, next_round)) is None:
             self._held.pop(peer, None)
             return False
@@ -137,7 +138,7 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
             f"no host may start: the readings file is new, and would {'skip' if due > first else 'repeat'}"
             f" records. To go on with the first that is later than the log, set first_round = {due} in the"
             " cluster file, and restart every process. If it is the last file after all, with mended times,"
-            f' set placed = "{dates_of(file)}" instead'
+            f' set placed = "{placed}" instead'
         )
         self._ready.pop(peer, None)
         self._unchecked.add(peer)

@@ -32,7 +32,7 @@ class Played(NamedTuple):
         """After a note that follows so many rounds."""
         if not (self.specimen and specimen and self.specimen.first_round == specimen.first_round):
             return Played(self.notes + 1, specimen, rounds)
-        other = self.specimen.likeness(specimen).other
+        other = self.specimen.likeness_in_log(specimen, rounds).other
         return Played(self.notes + 1, specimen, rounds if other else self.since, self.beheaded or other)
 
     def latest(self, reader: Reader) -> "Played":
@@ -48,9 +48,10 @@ class Played(NamedTuple):
         return f"played-{self.notes}"
 
 
-def dates_of(file: Site | Specimen) -> str:
-    """As the cluster file's `placed` has them."""
-    return f"{file.start.isoformat()} every {file.interval_s:g} s" if file.start else ""
+def placed_at(file: Site | Specimen, first_round: int) -> str:
+    """The cluster file's `placed`. It vouches for one place, and lapses when `first_round` is changed."""
+    start = file.start
+    return f"{start.isoformat()} in round {first_round}, every {file.interval_s:g} s" if start else ""
 
 
 def due_round(played: Specimen, file: Specimen, next_round: int) -> int | None:
@@ -61,13 +62,17 @@ def due_round(played: Specimen, file: Specimen, next_round: int) -> int | None:
     last, first = played.time_of(next_round - 1), file.first_round
     if not (last and played.start and file.start) or first != played.first_round:
         return None
-    had, likeness = records_until(last, file.start, file.interval_s), played.likeness(file)
+    had = records_until(last, file.start, file.interval_s)
+    likeness = played.likeness_in_log(file, next_round)
     moved = abs((file.start - played.start).total_seconds()) >= played.interval_s / 2
     if not (moved or (likeness.other and file.interval_s != played.interval_s)):
         return None
     new = likeness.other or (file.dated_by == played.dated_by and (had <= 0 or not likeness.same))
-    if file.dated_by != played.dated_by and played.likeness(file, next_round - had - first).other:
+    shared = played.likeness(file, next_round - had - first)
+    if file.dated_by != played.dated_by and shared.other:
         had = min(had, 0)  # The two files were dated by other settings, and their readings deny an overlap.
+    elif not shared.same and (former := dict(file.former_starts).get(played.dated_by)):
+        had = min(had, records_until(last, former, file.interval_s))  # Either dating may be the log's.
     spent = min(had, next_round - first) >= file.length
     return next_round - had if new and not spent and had != next_round - first else None
 
