@@ -9,3 +9,5 @@
 **Fix and cost.** `up` refuses to start, and names the `start_time` that the shared readings give. So it does for a download that begins earlier, whose rounds would be dated too late.
 
 **Test.** `test_an_overlapping_download_under_the_last_one_s_start_time_is_refused_with_its_own` and `test_a_download_that_begins_earlier_is_not_dated_by_the_last_one_s_start_time`. No attempt failed.
+
+The first refusal named the time of the first record, which is late where elapsed times do not begin at 0. The test has that case too.

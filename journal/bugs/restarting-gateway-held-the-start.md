@@ -6,6 +6,8 @@
 
 **Cause.** The stations wait 30 s from the last arrival for those that are missing, and took each reconnection for an arrival.
 
-**Fix and cost.** A peer that was ready within the last 30 s does not begin the wait again. There is no cost.
+**Fix and cost.** A peer that was ready within the last 30 s does not begin the wait for round 0 again. There is no cost.
 
-**Test.** `test_a_host_that_keeps_restarting_does_not_prolong_the_wait_for_one_that_is_down`. No attempt failed.
+**Test.** `test_a_host_that_keeps_restarting_does_not_prolong_the_wait_for_one_that_is_down`. The first form [cut other waits short](second-restart-skipped-the-wait.md).
+
+Two programs on one row still make almost no round at a first start. The status names that cause.

@@ -1328,3 +1328,11 @@ def test_neighbours_that_are_first_saved_in_the_sun_show_no_return(tmp_path):
     rows[75:, SLACK] -= 700
     played = Played(tmp_path, rows, named=range(HANGERS + DECK), edits={170: new_zeros(5, beside)})
     assert SLACK in played.active
+
+
+@known_issue("only a new zero that moves a sensor by over half a threshold is counted")
+def test_nor_do_still_smaller_ones_in_a_channel_of_one_crowd(tmp_path):
+    rows, others = bridge(140, deck=0), {*range(HANGERS)} - {SLACK}
+    rows[10:, SLACK] -= 700
+    edits = {30 + 8 * n: new_zeros(100 * (n + 1), others) for n in range(7)}
+    assert SLACK in Played(tmp_path, rows, edits=edits).active

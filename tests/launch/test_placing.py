@@ -365,6 +365,8 @@ def test_a_slower_download_that_follows_within_half_its_interval_is_played_whole
 class Logger(Life):
     """A healthy site, whose log holds no reading. Its file is a part of one series, on a clock that errs."""
 
+    lead_s = 0
+
     def __init__(self, folder, kind, changes=1.0):
         super().__init__(folder, kind)
         self.listing, self.count, self.error_h, self.late_from = False, 30, 0, 10**6
@@ -378,7 +380,7 @@ class Logger(Life):
         lines = [",".join([self.kind, *(self.names[each] for each in columns)])]
         for row, record in enumerate(range(self.skipped, self.skipped + self.count)):
             time = DAY + timedelta(seconds=30 * record + (record >= self.late_from))
-            stamp = {"round": row, "time (s)": 30 * row, "time": f"{time:%F %T}"}[self.kind]
+            stamp = {"round": row, "time (s)": 30 * row + self.lead_s, "time": f"{time:%F %T}"}[self.kind]
             values = [self.series[record][each] * (1 + (each in self.scaled)) for each in columns]
             values[0] += 500 * (record in self.mended)
             lines.append(",".join(map(str, [stamp, *values])))
@@ -446,6 +448,16 @@ def test_a_file_that_is_saved_again_with_fewer_decimals_is_the_same(tmp_path, ki
     assert life.had == list(range(30))
 
 
+def test_a_next_download_of_quiet_gauges_is_not_the_last_one_rounded(tmp_path):
+    life, rng = Logger(tmp_path, "time (s)"), random.Random(0)
+    life.series = [[round(rng.uniform(-0.1, 0.1), 3) for _ in range(SENSORS)] for _ in range(60)]
+    life.series[5][3] += 8
+    life.up()
+    life.skipped = 30
+    life.up()
+    assert life.had == list(range(60))
+
+
 def test_a_download_that_was_never_played_is_no_evidence(tmp_path):
     life = Logger(tmp_path, "time")
     life.up(20)
@@ -467,10 +479,10 @@ def test_mending_records_that_were_never_played_does_not_make_it_another_file(tm
 
 
 def over_the_start_of_summer_time(folder, played):
-    """Its clock leaps by an hour, or 120 rounds, before record 16. The zone that knows it is set later."""
+    """Its clock leaps by an hour, or 120 rounds, before record 8. The zone that knows it is set later."""
     life = Calm(folder)
-    life.zone, life.count, before_s = "+00:00", 2000, 28 * 86_400 + 7200 - 16 * 30
-    life.late = {record: before_s + 3600 * (record >= 16) for record in range(life.count)}
+    life.zone, life.count, before_s = "+00:00", 2000, 28 * 86_400 + 7200 - 8 * 30
+    life.late = {record: before_s + 3600 * (record >= 8) for record in range(life.count)}
     life.up(played)
     life.zone = "Europe/Berlin"
     life.up(5)
@@ -478,15 +490,17 @@ def over_the_start_of_summer_time(folder, played):
 
 
 def test_a_zone_that_closes_a_gap_which_is_yet_to_come_plays_no_record_again(tmp_path):
-    assert over_the_start_of_summer_time(tmp_path, 12).judged() == list(range(17))
+    assert over_the_start_of_summer_time(tmp_path, 6).judged() == list(range(11))
 
 
 def test_nor_does_one_skip_records_if_the_log_has_passed_that_gap(tmp_path):
     assert over_the_start_of_summer_time(tmp_path, 160).judged()[160:] == list(range(40, 45))
 
 
-def test_an_overlapping_download_under_the_last_one_s_start_time_is_refused_with_its_own(tmp_path):
+@pytest.mark.parametrize("lead_s", [0, 30])
+def test_an_overlapping_download_under_the_last_one_s_start_time_is_refused_with_its_own(tmp_path, lead_s):
     life = Logger(tmp_path, "time (s)")
+    life.lead_s = lead_s
     life.up()
     life.skipped, life.count = 20, 40
     life.error_h = -20 * 30 / 3600

@@ -321,3 +321,10 @@ def test_a_host_that_keeps_restarting_does_not_prolong_the_wait_for_one_that_is_
         tell(desk, 1, now_s, 0, running=False)
         replies, _ = tell(desk, 0, now_s, 0, running=False)
     assert replies[0].clock == 0
+
+
+def test_hosts_that_restart_again_are_awaited_afresh_once_the_log_has_begun(desk):
+    tell(desk, 0, 0, ROUND, running=False)
+    desk.peer_down(0)
+    assert tell(desk, 0, 20, ROUND, running=False)[0][0].clock is None
+    assert tell(desk, 0, 20 + REGATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND

@@ -232,3 +232,13 @@ def test_a_host_hears_no_radio_of_a_neighbour_on_another_download(tmp_path, day,
     other._endpoint = SimpleNamespace(send=lambda _, plays: host._meet(1, plays))
     other._tell_neighbours([0])
     assert host._admits(1, SimpleNamespace(frames=[(0,)])) == heard
+
+
+@pytest.mark.parametrize(
+    "late_s", [1, pytest.param(-3600, marks=known_issue("only the offsets beside the dates' own are tried"))]
+)
+def test_the_advice_repeats_no_record_of_an_overlap_that_is_dated_otherwise(tmp_path, late_s):
+    played = Specimen.of(series(tmp_path / "old/site", range(30)))
+    file = Specimen.of(series(tmp_path / "b/site", range(10, 200)))
+    file = structs.replace(file, dated_by="otherwise", start=file.start + timedelta(seconds=late_s))
+    assert due_round(played, file, 30) == 10

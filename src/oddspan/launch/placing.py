@@ -245,7 +245,9 @@ class Join:
         """Raises UserError if the last file's `start_time` would date this one's records."""
         overlap, now = "the file's readings overlap the last one's", self._now
         if self._last and now.start_time and self._dated(now) == self._dated(self._then) == self._kept:
-            start = self._last + timedelta(seconds=(first + 1 - self._next) * self._site.interval_s)
+            stale = datetime.fromisoformat(now.start_time)
+            stale = stale.replace(tzinfo=stale.tzinfo or time_zone(now.time_zone or "UTC")).astimezone(UTC)
+            start = stale + timedelta(seconds=(first - self._kept) * self._site.interval_s)
             raise UserError(
                 f"{overlap}, but it still has that one's `start_time`, so its records would be saved under"
                 f' wrong times. By the log, set start_time = "{start.isoformat()}" in [readings]'

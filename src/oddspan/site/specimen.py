@@ -69,9 +69,17 @@ class Cells:
         most = 2 * len(borne_out) > int(np.count_nonzero(self.telling.any(axis=1) & reached))
         same = most and len({row.tobytes() for row in borne_out}) > 1 and agreeing >= MAJORITY * differing
         other = bool(differ.any(axis=1).sum() > 1) and differing > agreeing
-        if not same and self.rounded and (rough := self.rounded.likeness(found, reached)).same:
-            return rough
+        if not same and self.rounded:
+            unexplained = errors > 0.501 * np.array([*map(_last_place, found.T)])
+            if (rough := self.rounded.likeness(np.where(unexplained, np.inf, found), reached)).same:
+                return rough
         return Likeness(agreeing, differing, same, other)
+
+
+def _last_place(values: Values) -> float:
+    """The unit of the last decimal that any of them has."""
+    values = values[np.isfinite(values)]
+    return next((10.0**-n for n in range(12) if np.allclose(values.round(n), values, 1e-14, 0)), 0)
 
 
 def _usual(values: Values) -> float:

@@ -242,9 +242,9 @@ class ClockDesk(Desk[Report, Reply]):
         self._gathering: _Gathering | None = None
         self._running: dict[int, Report] = {}
         self._ready: dict[int, int] = {}
-        self._ready_s = 0.0
+        self._ready_s = self._arrived_s = 0.0
         self._waited_s: dict[int, float] = {}
-        """When each was last ready, since any ran. One that only reconnects does not prolong the wait."""
+        """When each was last ready, since any ran. One that only reconnects does not hold up round 0."""
         self._replied_s: dict[int, float] = {}
         self._term: int | None = None
         self._next_round = 0
@@ -434,8 +434,10 @@ class ClockDesk(Desk[Report, Reply]):
             self._replied_s[peer] = now_s
             self._due.add(peer)
         if not report.running:
-            if peer not in self._ready and now_s - self._waited_s.get(peer, -math.inf) > GATHER_S:
+            if peer not in self._ready:
                 self._ready_s = now_s
+                if now_s - self._waited_s.get(peer, -math.inf) > GATHER_S:
+                    self._arrived_s = now_s
             self._ready[peer], self._waited_s[peer] = report.slot, now_s
             return
         started_here = self._start is not None and report.slot >= self._start
@@ -556,7 +558,8 @@ class ClockDesk(Desk[Report, Reply]):
             most_s = GATHER_S - REGATHER_S * holds
             if forgot and now_s - self._ready_s < min(self._ready_s - self._ran_s, most_s):
                 return None
-            if len(self._ready) == self._peers or now_s - self._ready_s > (REGATHER_S if known else GATHER_S):
+            until_s = self._ready_s + REGATHER_S if known else self._arrived_s + GATHER_S
+            if len(self._ready) == self._peers or now_s > until_s:
                 self._start = known + -known % self._round_slots
                 self._due.update(self._ready)
                 self._ticked = False

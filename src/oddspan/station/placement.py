@@ -70,7 +70,9 @@ def due_round(played: Specimen, file: Specimen, next_round: int) -> int | None:
     new = likeness.other or (file.dated_by == played.dated_by and (had <= 0 or not likeness.same))
     shared = played.likeness(file, next_round - had - first)
     if file.dated_by != played.dated_by and shared.other:
-        had = min(had, 0)  # The two files were dated by other settings, and their readings deny an overlap.
+        # The two files were dated by other settings, and their readings deny that overlap.
+        near = (each for each in (had - 1, had + 1) if played.likeness(file, next_round - each - first).same)
+        had = next(near, min(had, 0))
     elif not shared.same and (former := dict(file.former_starts).get(played.dated_by)):
         had = min(had, records_until(last, former, file.interval_s))  # Either dating may be the log's.
     spent = min(had, next_round - first) >= file.length
