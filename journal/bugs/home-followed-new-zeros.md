@@ -6,7 +6,7 @@
 
 **Cause.** Home moved with the only crowd, also where a revision had moved that.
 
-**Fix and cost.** Once new zeros have displaced more than k of its channel since the listing, in any number of revisions, only temperature since then moves home.
+**Fix and cost.** Once more than k of its channel have had [any new zero](small-new-zeros-moved-home.md) since the listing, in any number of revisions, only temperature since then moves home.
 
 **Test.** `test_home_does_not_follow_the_only_crowd_where_new_zeros_move_that`, and the next, in `tests/alarms/test_proof.py`.
 

@@ -1330,7 +1330,6 @@ def test_neighbours_that_are_first_saved_in_the_sun_show_no_return(tmp_path):
     assert SLACK in played.active
 
 
-@known_issue("only a new zero that moves a sensor by over half a threshold is counted")
 def test_nor_do_still_smaller_ones_in_a_channel_of_one_crowd(tmp_path):
     rows, others = bridge(140, deck=0), {*range(HANGERS)} - {SLACK}
     rows[10:, SLACK] -= 700

@@ -80,7 +80,7 @@ class Home(Struct, omit_defaults=True):
     crowd: Span | None = None
     """Its channel's only crowd when it was first listed. That tells temperature too."""
     rezeroed: int = 0
-    """How many new zeros have displaced its peers since. More than k can have moved that crowd."""
+    """How many of its peers have had a new zero since, or are new. More than k can have moved that crowd."""
     crowded: bool = False
     """A crowd lay at its home then, so it is back only in one."""
     grown: bool | None = False

@@ -7,6 +7,7 @@ goes for a low battery whose capacity has been raised. `outliers.py` says which 
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from functools import cache, cached_property
 from typing import Final, Literal, NamedTuple
@@ -15,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.alarms.severity import Course
-from oddspan.log.decision import Ranges
+from oddspan.log.decision import Ranges, members
 from oddspan.site.model import Channel, Site, ranges_of
 
 SETTLING_ROUNDS: Final = 10
@@ -179,9 +180,14 @@ class Terms:
         return after.name in self.kept_crowds and self.kept_crowds[after.name][0] == before.name
 
     def rezeroed(self, sensor: int) -> int:
-        """How many of its channel new zeros displace."""
-        name = self._channels(sensor)[1].name
-        return sum(each.rezeroed for each in self.successions if each.after.name == name)
+        """How many of its channel have a new zero, however slight, or have joined it."""
+        return self._rezeroed[self.sites[1].channel_of[sensor]]
+
+    @cached_property
+    def _rezeroed(self) -> dict[int, int]:
+        new = self.sites[1]
+        sensors = np.fromiter(members(self.moved.ranges), np.int64)
+        return Counter(new.channels_of(sensors[new.in_use(sensors)]).tolist())
 
     def carry(self, course: Course, sensor: int) -> Course:
         """The sensor's course in the new steps."""
