@@ -72,10 +72,25 @@ and was not played again. No verdict was wrong. Any change of a frame sends a ru
 | `steel`, 3 | 0.989, 14.5%, 3.0 | 0.9994, 14.1%, 3.2 | 6, 0 |
 | `steel-fades`, 1 | 0.949, 35.7%, 1.3 | 0.945, 35.2%, 1.2 | not recorded, 2 |
 
+## All of those together
+
+Short runs of seed 7301, at 487b3af and at e6948e0. No verdict was wrong.
+
+| site | before: settled coverage, share of raw, years | now |
+|---|---|---|
+| `steady` | 1, 11.4%, 9.2 | the same |
+| `drift` | 1, 12.4%, 6.9 | the same |
+| `faults` | 0.99996, 13.3%, 6.0 | the same |
+| `fades` | 0.9995, 15.4%, 2.7 | 0.9995, 15.3%, 2.7 |
+| `decay` | 1, 12.1%, 5.0 | 1, 12.1%, 5.1 |
+| `outage` | 0.980, 15.3%, 4.5 | the same |
+| `outage-2` | 0.993, 14.1%, 1.4 | 0.989, 16.2%, 1.4 |
+
+The last row lost one more round. On seeds 7302 to 7304 it has the same coverage before and after, and shares within 0.1 of a point.
+
 ## Days on fresh seeds
 
-[The manual's table](../docs/measurements.md#reference-sites) and [that of `steel`](../docs/mesh-planned.md#figures) were played at 14f365e. Since then the
-firmware has changed only in how a revised `burst_slots` is installed. With that change, the short runs of `steady`, `faults` and `outage-2` score as above.
+[The manual's table](../docs/measurements.md#reference-sites) and [that of `steel`](../docs/mesh-planned.md#figures) were played at 14f365e. The three sections above have what has changed since.
 Earlier days, before the fixes of beacons: `field` 0.996, 17.1%, 6.0 years; `steady` 1, 11.2%, 12.4; four of `steel` 0.995 to 0.9995, 15.6 to 17.2%, 3.8 to 4.4.
 
 ## The reference sites at 0.2.0

@@ -53,8 +53,20 @@ And after the fixes for lone stations and two clocks, by the model that merged t
 |---|---|---|
 | `restore --speed 6` | 54f6692 | **Failed**: pending verdicts under a lost revision. 58cd4b1 was undone for that |
 | `disks partitions restore lost_revisions` | between 52b76d5 and d2297f9 | **Failed** on the share of raw in three rounds after the restore. As in (3), clients were still reading old rounds. The checker is unchanged |
-| `partitions long_partitions --speed 6` | 950af64 | **Failed**: with the leader cut from the hosts, two rounds of 5 s were not exact, where one is allowed. The machine was busy. Not traced, and not run again. No other breach |
+| `partitions long_partitions --speed 6` | 950af64 | **Failed**: with the leader cut from the hosts, two rounds of 5 s were not exact, where one is allowed. The machine was busy. A short cut [did that](bugs/leader-without-gateways-gives-way-late-open.md) in later trials too. No other breach |
 | `restore --speed 6` | 950af64 | Passed |
+| `revisions lost_revisions --speed 6` | 950af64 | **Failed**: one station's last page of events [timed out](bugs/events-of-many-revisions-stalled-alarms.md) |
+
+And after the fixes for short cuts, kept revisions and next downloads, by the model that merged them. The machine had up to three times as much work as cores:
+
+| scenarios and options | commit | rounds | result |
+|---|---|---|---|
+| `revisions lost_revisions --speed 6` | e6948e0 | 81 | Passed |
+| `partitions long_partitions --speed 6` | e6948e0 | 56 | Passed |
+| `growth gateways --speed 6` | e6948e0 | 106 | Passed |
+| `runbook hosts restore --speed 6` | ffc2258 | 58, then 111 | Passed |
+| `upkeep late_station no_host full_disks new_zeros` | ffc2258 | 174 | Passed |
+| `disks sectors outages --speed 6` | ffc2258 | 129 | **Failed**, as nothing was confirmed for 5.3 s after the first kill (5). No other breach |
 
 The runs with `revisions` or `restore` had no steady round, so their share of raw was not judged.
 
@@ -67,6 +79,8 @@ The runs with `revisions` or `restore` had no steady round, so their share of ra
    counted as steady. They sent up to 119% of raw. The fault now lasts 4 s longer.
 4. A lone survivor seemed to show no pending round. The recorder had not asked in those 20 s, as its reader was waiting for other answers.
    The station's status counted five, and all were saved as `complete`. Pending rounds now have a poll of their own.
+5. The hosts lagged, so the kill came before the first alarm, and the recorder had nothing to acknowledge for 4.6 s. Its first action was
+   confirmed 0.7 s after it was sent. The driver waits for a time there, not for an alarm. It is unchanged, and the row was not run again.
 
 After a lost or cut-off leader, saving resumed within 1.8 s, apart from (1).
 
@@ -83,7 +97,8 @@ clients revise the site, pin sensors, plan works and acknowledge alarms, and it 
 Seeds 1701 and 1702, for 300 s each at 2f29d3b, failed no client's check. In the second, the last `verify` still found damage that the
 script had done 37 s before. Whether the scrub would have mended it was not confirmed.
 
-The 86 scripts with which testers showed the bugs of 0.2.0 all pass at f1f0ce7. `chaos.py --seed 2701 --secs 240` passes at 950af64.
+The 86 scripts with which testers showed the bugs of 0.2.0 all pass at f1f0ce7. At ffc2258, 84 passed, and two timed out in their set-up on the overloaded machine.
+Both pass at 787d99c or just before it. `chaos.py --seed 2701 --secs 240` passes at 950af64.
 
 ## Not covered
 

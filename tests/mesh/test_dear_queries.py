@@ -1,4 +1,4 @@
-"""Queries that cost a mesh more than is promised, with no fault. No verdict is wrong in any."""
+"""Queries that are dear for a mesh, with no fault. No verdict is wrong in any."""
 
 import numpy as np
 
@@ -17,13 +17,11 @@ def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, 
     return random_site(folder, shape, sensors, seed=seed, degree=degree, channels=channels, readings=readings)
 
 
-@known_issue("the passes that such a threshold needs do not always fit a round")
 def test_a_very_low_threshold_is_decided_in_a_deep_mesh(tmp_path):
     site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 5}], 8, "low threshold", 201, 20)
     assert {each.status for each in played(site, seed=201).decisions[1:]} == {"complete"}
 
 
-@known_issue("each channel has a summary of its own")
 def test_forty_channels_stay_under_a_fifth_of_raw(tmp_path):
     site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 60, "top": 20}] * 40, 6)
     assert share_of_raw(played(site).radio[2:]) < 0.2

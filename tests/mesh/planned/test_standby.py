@@ -7,6 +7,7 @@ import pytest
 from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
+from oddspan.log.decision import members
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.routes import Cluster, Neighbour
@@ -111,15 +112,15 @@ def shared(rows):
 def test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh(tmp_path, firmware):
     """One without a seat would keep it for good, and its own gateway would never hear what it needs."""
     site = with_a_standby(tmp_path, 50, links=shared)
-    members = site.members(0).tolist()
+    own = site.members(0).tolist()
     played(
         site,
         *away(site, 150, 8),
-        *(each for node in members for each in away(site, node, 30, 31)),
+        *(each for node in own for each in away(site, node, 30, 31)),
         protocol="planned",
     )
-    helpers = {helper.node for node in members if (helper := firmware[node]._helper)}
-    assert helpers <= {*members}
+    helpers = {helper.node for node in own if (helper := firmware[node]._helper)}
+    assert helpers <= {*own}
 
 
 def test_a_sensor_that_overheard_the_standbys_hail_leaves_it_for_its_own_gateway(tmp_path, firmware):
@@ -187,3 +188,16 @@ def test_a_standby_takes_over_from_a_gateway_that_has_lost_the_stations(tmp_path
 def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
     site = random_site(tmp_path, "strip", 150, gateways=2, rounds=90, degree=12)
     assert not unreached(played(site, *away(site, 150, 8), protocol="planned").decisions[-1])
+
+
+@known_issue("no new schedule seems to be made while half of a gateway's own sensors are missing")
+def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path):
+    grid(
+        tmp_path, [(n // 4 * 10, n % 4 * 10, 0) for n in range(200)], 200, (167.67, 16, 0), (173.18, 18.05, 0)
+    )
+    edit_site(tmp_path, tmp_path, toml={"range_m = 25": "range_m = 21", "loss = 0.02": "loss = 0.03"})
+    site, dead = load_site(tmp_path), [102, 164, 7, 117, 124, 116, 99, 126, 146, 49, 103, 22]
+    last = played(site, *away(site, 200, 5), *power(site, dead, 85, 0, "off"), protocol="planned").decisions[
+        -1
+    ]
+    assert not {*members(last.unreached)} & ({*site.members(1).tolist()} - {*dead})
