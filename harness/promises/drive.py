@@ -234,6 +234,12 @@ class Driver:
         print(f"    sector {at // SECTOR} of {len(data) // SECTOR} in {path.name}", flush=True)
 
 
+def first_acknowledgement(d):
+    """Faults are timed by acknowledgements, and the recorder can send none until an alarm has risen."""
+    newest = partial(d.get, 0, f"events?before={2**53}")
+    _wait("no alarm was acknowledged", lambda: any(each["change"] == "acknowledged" for each in newest()))
+
+
 def failover(d):
     """Each way of losing one station, in each role."""
     for role in ("leader", "leader", *d.roles()):
@@ -577,7 +583,6 @@ def play(options, scenarios):
             with driver.fault("restart everything behind proxies", driver.stations + driver.hosts, free=True):
                 driver.lay_wires()
                 _wait("the stations did not all save again", driver.all_save)
-        # The recorder times saving by acknowledging alarms, and the first ones rise in the third round.
         driver.settle(3 + 2 * bool(with_wires))
         for scenario in scenarios:
             scenario(driver)
@@ -598,7 +603,7 @@ def main():
     parser.add_argument("--no-spare", action="store_true")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = parser.parse_args()
-    broken = bool(play(options, [SCENARIOS[name] for name in options.scenarios]))
+    broken = bool(play(options, [first_acknowledgement, *map(SCENARIOS.get, options.scenarios)]))
     control = None
     if during_loss.__name__ in options.scenarios:
         run = [*ODDSPAN, "run", options.site, "--out", options.out / "control", "--seed", options.seed]

@@ -27,3 +27,9 @@ def test_clients_see_one_true_log_while_the_leader_loses_its_disk(tmp_path, monk
     assert judge(Truth(site), history, [fault], options.speed)[0] == {}
     assert history.events["delivery"]
     assert history.newest_before(fault["end"]) < max(history.rounds)
+
+
+def test_no_fault_comes_before_an_alarm_is_acknowledged():
+    pages = [[], [{"change": "raised"}], [{"change": "raised"}, {"change": "acknowledged"}]]
+    drive.first_acknowledgement(Namespace(get=lambda station, path: pages.pop(0)))
+    assert not pages
