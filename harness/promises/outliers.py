@@ -7,6 +7,7 @@ claims, and each is granted only if the site's readings bear it out. Everything 
 import math
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import groupby
 
 import numpy as np
 
@@ -23,6 +24,10 @@ BACK, LEAP = 1.5, 2
 """In thresholds: so far from home is back, and a move so far by itself gives a sensor two homes."""
 FETCH_ROUNDS = 10
 """While the watch list has room, so many rounds may lack the value of a sensor that is put back."""
+LOAD_ROUNDS = 3
+"""A move that lasts no longer is a passing load's."""
+NARROW = 3
+"""In thresholds. An only crowd that is no wider cannot hold two homes."""
 
 
 @dataclass
@@ -42,6 +47,8 @@ class Case:
     """A revision or an operator may have ended it."""
     sound: int | None = None
     """The round before it was first listed, if that began the case and still tells its home."""
+    since: int = 0
+    """The round of its last reset, which is then `sound`. No earlier value counts."""
 
 
 @dataclass
@@ -52,11 +59,14 @@ class Retired:
     channel: str
     first: int
     sound: int | None
+    since: int
     """Those of its case."""
     owed: bool
     """Nothing has happened that may have ended the case."""
-    wrong: int = 0
-    """The rounds since it was put back in which it may have been away."""
+    nudged: bool = False
+    """New zeros of others have moved the crowds by too little to tell."""
+    wrong: float = 0
+    """The rounds since it was put back in which it may have been away, less half of those at home."""
     right: int = 0
     """And those in which it may have been back."""
     mended: int = 0
@@ -79,17 +89,20 @@ class Claims:
         """By sensor. The latter has the rounds of all its cases."""
         self.calm = True
         """A mask of the sensors that have had no alarm. Their moves tell the temperature."""
+        self.heard = {}
+        """By exact round, a mask of the sensors that had a reading."""
 
     def revise(self, old, new, number):
         """`old` is in the units of `new`."""
         self.revised = number
+        self._take_resets(old, number - 1)
         for sensor, case in self.cases.items():
             if case.raised is not None and old.in_use[sensor] and not new.in_use[sensor]:
                 terms = old.zero[sensor] / new.conversion[sensor], old.channel_of[sensor]
                 self.retired[sensor] = Retired(
-                    *terms, case.first, case.sound, case.proved and not case.excused
+                    *terms, case.first, case.sound, case.since, case.proved and not case.excused
                 )
-            elif not _keeps(new, sensor, old.zero[sensor], old.channel_of[sensor]):
+            elif not _keeps(new, sensor, old.zero[sensor], _heir(old, new, old.channel_of[sensor])):
                 case.sound = None
             case.least, case.most = case.least * old.step[sensor] / new.step[sensor], math.inf
             case.excused = True
@@ -97,9 +110,21 @@ class Claims:
         for sensor, was in self.retired.items():
             was.zero *= new.conversion[sensor]
             was.wrong *= bool(new.in_use[sensor])
-            k = new.channels.get(was.channel, {"k": -1})["k"]
-            if (shifted & (new.channel_of == was.channel)).sum() > k:
+            before, was.channel = old.channel_of == was.channel, _heir(old, new, was.channel)
+            peers = np.flatnonzero(shifted & before & (new.channel_of == was.channel))
+            if was.channel not in new.channels:
                 was.sound = None
+            elif len(peers) > new.channels[was.channel]["k"]:
+                was.nudged = True
+                was.sound = was.sound if _same_crowds(old, new, peers[0], number) else None
+
+    def _take_resets(self, truth, number):
+        """One declares the last saved value, which is known only if the sensor has lately been still."""
+        for sensor in self.by_round[number, "reset"] & self.cases.keys():
+            if (case := self.cases[sensor]).since != number:
+                moved = _reach(truth, sensor, max(number + 1 - FETCH_ROUNDS, 0), number, self.calm)
+                case.sound = number if moved < truth.d(sensor) / 2 else None
+                case.excused, case.since = True, number
 
     def turns(self, round, truth, listed, up, streak, due):
         """The sensors whose alarms rise or clear in this round. `due` are those that the verdicts imply."""
@@ -115,10 +140,11 @@ class Claims:
                 case.least, case.proved = min(case.least, distance), True
         for sensor in self.cases:
             self.in_doubt[sensor].add(number)
-        overdue = [*self._hear_retired(round, truth, listed, up)]
+        if round["status"] in EXACT:
+            self.heard[number] = truth.in_use & ~truth.mask(round["unreached"] + round["no_reading"])
+        overdue = [*self._hear_retired(number, truth, listed, up)]
         raised, cleared = self.by_round[number, "raised"], self.by_round[number, "cleared"]
-        for sensor in self.by_round[number - 1, "reset"] & self.cases.keys():
-            self.cases[sensor].excused, self.cases[sensor].sound = True, None
+        self._take_resets(truth, number - 1)
         for sensor in self.by_round[number, "hidden"] & self.cases.keys():
             self.cases[sensor].hidden = True
         for sensor in np.flatnonzero(due).tolist():
@@ -146,17 +172,16 @@ class Claims:
             case.hidden, case.proved = sensor not in listed, case.proved or sensor not in listed
         return turned
 
-    def _hear_retired(self, round, truth, listed, up):
+    def _hear_retired(self, number, truth, listed, up):
         """Yields those whose alarms are overdue. A new zero ends a case, and so does a stay at home."""
-        if not self.retired or round["status"] not in EXACT:
+        if not self.retired or number not in self.heard:
             return
-        number, watched = round["round"], truth.alarms.get("watched_sensors") != 0
-        heard = truth.in_use & ~truth.mask(round["unreached"] + round["no_reading"])
+        heard, watched = self.heard[number], truth.alarms.get("watched_sensors") != 0
         for sensor, was in [(s, was) for s, was in self.retired.items() if heard[s]]:
             if truth.channel_of[sensor] != was.channel:
                 was.sound, was.owed = None, False
-            was.suspect = sensor in listed or not self._is_mended(truth, sensor, was, number, heard)
-            was.wrong += was.suspect
+            was.suspect = sensor in listed or not self._is_mended(truth, sensor, was, number, up)
+            was.wrong = was.wrong + 1 if was.suspect else max(was.wrong - watched / 2, 0)
             was.mended = 0 if was.suspect else was.mended + watched
             was.waited = was.waited + watched if was.suspect else 0
             unsound = up | truth.mask([truth.names[each] for each in self.retired])
@@ -169,7 +194,7 @@ class Claims:
             elif not same or late or was.mended >= truth.alarms["off_rounds"] + FETCH_ROUNDS:
                 del self.retired[sensor]
 
-    def _is_mended(self, truth, sensor, was, number, heard):
+    def _is_mended(self, truth, sensor, was, number, up):
         """It is plainly back: near its only home, in a crowd, and nothing puts that crowd in doubt."""
         if was.sound is None:
             return False
@@ -177,15 +202,29 @@ class Claims:
         # Home may be a threshold off its earlier value if it crept out, or if a histogram had to move it.
         crept = not _own_move(truth, sensor, was.sound, was.first, self.calm)[0] >= LEAP * d
         moves = (truth.steps[number] - truth.steps[was.sound])[peers & self.calm]
-        blur = d if crept or np.nanmax(np.abs(moves), initial=0) >= d / 2 else 0
+        blur = d if crept or was.nudged or np.nanmax(np.abs(moves), initial=0) >= d / 2 else 0
         if not _own_move(truth, sensor, was.sound, number, self.calm)[1] <= BACK * d - blur:
             return False
-        earlier = (each for each in range(was.sound) if each not in self.in_doubt[sensor])
-        torn = any(_own_move(truth, sensor, each, number, self.calm)[1] >= LEAP * d for each in earlier)
-        crowded = (heard & self.calm)[_crowd(truth, sensor, number)].sum() > k
-        outage = (peers & ~heard).sum() > max(k, peers.sum() / 10)
-        first, then, now = (_crowds(truth, sensor, each) for each in (0, was.sound, number))
-        return crowded and not (torn or outage or first < min(then, now))
+        crowded = (self.heard[number] & ~up)[_crowd(truth, sensor, number)].sum() - 1 > k
+        first, then, now = (len(_crowds(truth, sensor, each)) for each in (0, was.sound, number))
+        return (
+            crowded and first >= min(then, now) and not self._may_have_two_homes(truth, sensor, was, number)
+        )
+
+    def _may_have_two_homes(self, truth, sensor, was, number):
+        """It began elsewhere or stayed there by itself, or an outage hides how its crowd has moved."""
+        k, peers, missing = truth.query(sensor)["k"], truth.peers(sensor), ~self.heard[number]
+        rounds = [each for each in range(was.since, was.sound) if each not in self.in_doubt[sensor]]
+        rounds = [each for each in (*rounds, was.sound) if each in self.heard and self.heard[each][sensor]]
+        if (peers & missing).sum() > max(k, peers.sum() / 10) and any(
+            (peers & (missing == self.heard[each])).sum() > k for each in rounds
+        ):
+            return True
+        spans = (_crowds(truth, sensor, each) for each in (0, was.sound, number))
+        if all(len(each) == 1 and np.ptp(each) <= NARROW * truth.d(sensor) for each in spans):
+            return False
+        away = [_has_leapt(truth, sensor, each, number, self.calm) for each in rounds]
+        return any(away[:1]) or any(far and len([*run]) > LOAD_ROUNDS for far, run in groupby(away))
 
     def raised_again(self, round, truth, sensor, entry, implied):
         """For an active alarm. `implied` holds if its value's slow moves are all of temperature."""
@@ -201,6 +240,13 @@ class Claims:
         return returned or 2 * grown >= case.least
 
 
+def _heir(old, new, channel):
+    """Its name after the revision. It is renamed if its sensors all go to one new name."""
+    names = {*new.channel_of[(old.channel_of == channel) & new.in_use]}
+    renamed = channel not in new.channels and len(names) == 1 and names.isdisjoint(old.channels)
+    return names.pop() if renamed else channel
+
+
 def _keeps(truth, sensor, zero, channel):
     return truth.channel_of[sensor] == channel and math.isclose(truth.zero[sensor], zero)
 
@@ -211,6 +257,13 @@ def _own_move(truth, sensor, before, number, calm):
     low, high = np.nanquantile(np.append(moves[truth.peers(sensor) & calm], 0), [0.05, 0.95])
     low, high = moves[sensor] - max(high, 0), moves[sensor] - min(low, 0)
     return max(low, -high, 0), max(-low, high)
+
+
+def _has_leapt(truth, sensor, before, number, calm):
+    """It may have moved far, and most of its present crowd have not moved with it."""
+    moves, d = truth.steps[number] - truth.steps[before], truth.d(sensor)
+    alone = abs(moves[sensor] - np.nanmedian(moves[_crowd(truth, sensor, number)])) >= d
+    return alone and _own_move(truth, sensor, before, number, calm)[1] >= LEAP * d
 
 
 def _reach(truth, sensor, since, number, calm):
@@ -231,8 +284,17 @@ def _crowd(truth, sensor, number):
 
 
 def _crowds(truth, sensor, number):
-    """How many its channel has."""
-    return (np.bincount(_chains(truth, sensor, number)[1]) > truth.query(sensor)["k"]).sum()
+    """The edges of each that its channel has."""
+    peers, chains = _chains(truth, sensor, number)
+    groups = np.split(truth.steps[number, peers], np.flatnonzero(np.diff(chains)) + 1)
+    return np.array([each[[0, -1]] for each in groups if len(each) > truth.query(sensor)["k"]])
+
+
+def _same_crowds(old, new, sensor, number):
+    """In its channel, on either side of a revision. With more than half a threshold, bands may differ."""
+    before = _crowds(old, sensor, number - 1) * old.step[sensor] / new.step[sensor]
+    after = _crowds(new, sensor, number)
+    return len(before) == len(after) and np.allclose(before, after, 0, new.d(sensor) / 2)
 
 
 def _is_back(truth, sensor, first, number, up, calm):
