@@ -13,6 +13,8 @@ the replica node has weighed that round by the rule of a heal. Pending rounds be
 **Still open** if the gateway restarts on its way back to c. Then c's disk and all that it hears are the same as if no pair had saved a round.
 It must go on from its own numbers, or it would give those twice. Gateways that kept the last saved round on disk could narrow this, at a write for each round. That was not built.
 
+It is also open if another gateway stayed with c, and c [has a verdict on a later moment](overtaken-station-withdrew-later-verdicts.md).
+
 **Test.** `test_it_skips_no_number_for_that`, a known issue for the restart, and `test_pending_rounds_raise_alarms_under_numbers_that_were_withdrawn`.
 
 **Attempts that failed.** None.

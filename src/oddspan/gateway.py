@@ -49,6 +49,7 @@ class Port:
         self._next_round = 0
         self._log = ""
         self._saved: Saved | None = None
+        self._finished = 0
         self._void = False
         """The round that it last yielded was counted by a clock that it has since forgotten."""
         self._told: list[Answer] = []
@@ -172,6 +173,7 @@ class Port:
             if report.running:
                 age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
                 report.began, report.saved = (age_ms, round(1000 * time.time()) - age_ms), self._saved
+                report.finished = self._finished
             self._uplink.send(report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
@@ -188,7 +190,8 @@ class Port:
             self._forget_clock()
         self._log = reply.log or self._log
         if reply.leads(len(self._cluster.station_names)):
-            self._saved = reply.saved
+            finished = (word.round for _, _, word in reply.words if isinstance(word, Finish))
+            self._saved, self._finished = reply.saved, max(finished, default=self._finished)
         if self._follower.take(reply):
             self._told = []
         if self._zero_s is None and reply.clock is not None and not reply.more:
@@ -214,7 +217,7 @@ class Port:
         return reply.term is not None and reply.term >= max(self._terms.values(), default=0)
 
     def _forget_clock(self) -> None:
-        self._zero_s, self._void, self._told = None, True, []
+        self._zero_s, self._void, self._told, self._finished = None, True, [], 0
         self._words.clear()
         self._follower.forget_clock()
 

@@ -194,10 +194,10 @@ def test_a_station_that_cannot_lead_but_alone_has_the_gateway_judges_for_the_lea
     assert statuses(stations)[-10:] == ["complete"] * 10 and len(stations.rounds) >= gateway.due - 1
 
 
-def judge(stations, name, number, began_s):
+def judge(stations, name, number, began_s, decision=None):
     sighting = Sighting(number, round(1000 * (START_TIME.timestamp() + began_s)))
     stations.machines[name].replica_node.sighted = sighting, sighting
-    stations.decide(name, exact(number))
+    stations.decide(name, decision or exact(number))
     stations.run(0.5)
 
 
@@ -219,6 +219,35 @@ def test_readings_stay_in_order_if_a_restarted_gateway_was_given_numbers_that_we
         assert stations.duty(stations.leader()).next_round == 4
     else:
         assert (times_s(stations), kept(stations, "b")) == ([30 * number for number in range(9)], [1, 2, 3])
+
+
+def two_backlogs(holder, other, earlier):
+    """Nothing is saved while one station decides these, and the other later judges rounds 1 to 3."""
+    stations = idle()
+    judge(stations, "a", 0, 0)
+    for name in "abc":
+        stations.isolate(name)
+    stations.run(4)
+    for decision in earlier:
+        judge(stations, holder, decision.round, 30 * decision.round, decision)
+    for number in range(1, 4):
+        judge(stations, other, number, 600 + 30 * number)
+    stations.heal()
+    assert settles(stations)
+    return stations
+
+
+@pytest.mark.parametrize(("holder", "other"), ["ab", "ca"])
+@pytest.mark.parametrize("first", [[exact(1, covered=5)], [refused(1, "unheard")], []])
+def test_one_better_record_of_later_readings_makes_no_backlog_late(holder, other, first):
+    stations = two_backlogs(holder, other, [*first, *map(exact, range(2, 9))])
+    assert (times_s(stations), kept(stations, other)) == ([30 * number for number in range(9)], [1, 2, 3])
+    assert (statuses(stations)[2:], kept(stations, holder)) == (["complete"] * 7, [])
+
+
+def test_nor_do_earlier_refusals_and_one_verdict_make_three_late():
+    stations = two_backlogs("a", "b", [refused(1, "unheard"), refused(2, "unheard"), exact(3)])
+    assert (times_s(stations), kept(stations, "a")) == ([0, 630, 660, 690], [3])
 
 
 @pytest.mark.parametrize(("last", "rounds"), [(23, 4), (24, 4), (25, 4), (40, 41)])

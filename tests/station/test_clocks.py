@@ -17,7 +17,7 @@ from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.station import desk_thread
-from oddspan.station.desk import Era
+from oddspan.station.desk import GATHER_S, Era
 from oddspan.station.pacing import gateway_desk
 from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
 
@@ -43,6 +43,17 @@ def report(desk, gateway, now_s, slot, **fields):
     desk.receive(gateway, GatewayToStation(slot, **fields), now_s)
     replies, decisions = desk.drain(now_s)
     return dict(replies).get(gateway), decisions
+
+
+@pytest.mark.parametrize(("restarting", "clock"), [([1], 5 * ROUND), ([0, 1], None)])
+def test_the_wait_for_an_absent_station_begins_again_only_if_every_gateway_has_left(wired, restarting, clock):
+    wired.follow_log(5, 5, True)
+    for now_s in range(int(GATHER_S) + 2):
+        for gateway in () if now_s % 10 else restarting:
+            wired.peer_down(gateway)
+        report(wired, 1, now_s, 0, running=False)
+        reply, _ = report(wired, 0, now_s, 0, running=False)
+    assert reply.clock == clock
 
 
 @pytest.mark.parametrize("connected", [True, False])

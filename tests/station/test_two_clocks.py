@@ -93,6 +93,23 @@ def test_what_a_stand_in_goes_on_to_judge_under_its_old_numbers_is_saved(tmp_pat
         assert len(judged) > 5 and all(each in saved for each in judged)
 
 
+def test_so_is_what_it_judged_with_another_gateway_just_after_the_pair_s_last_round(tmp_path):
+    with wired(tmp_path, 2, ROUND_S) as cluster:
+        renumber(cluster, 0)
+        cluster.reach[0], last_s = set(), cluster.moments(cluster.stations.decisions()[-1])[0]
+
+        def later():
+            judged = (cluster.moments(each) for _, each in cluster.judged)
+            return [each for each in judged if each.get(1, 0) > last_s]
+
+        assert cluster.stations.run_until(later, 2 * ROUND_S, cluster)
+        cluster.reach[0] = {"c"}
+        cluster.run(8 * ROUND_S)
+        judged = later()
+        saved = [*map(cluster.moments, healed(cluster))]
+        assert [each for each in judged if each not in saved] == []
+
+
 @pytest.mark.parametrize(
     ("gateways", "restarted"),
     [

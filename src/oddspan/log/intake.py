@@ -4,7 +4,8 @@ Every decision is first synced as a *draft* by the station that made it. A stati
 leader, a window at a time. For each round the leader proposes the best draft that it and the stations present
 hold, and a refusal if they have none but one of them has a later round. Revisions never go back, so a
 draft that was judged under an earlier one than the round before it does not count. A refusal that withholds a
-verdict stands for that verdict if the log has its revisions.
+verdict stands for that verdict if the log has its revisions. Where two holders have given the same numbers
+to different moments, no draft is chosen that would make more exact ones late than it leaves in their place.
 
 A draft is *late* if its round was saved from a worse record, or from later readings: a gateway that restarts
 while the holder is away is given numbers that are taken. The holder's further drafts from before those
@@ -89,6 +90,19 @@ def _outdoes(draft: Draft, saved: bytes, renumbers: bool) -> bool:
         return False
     apart = _renumbered(draft, saved) or _renumbered(structs.replace(draft, body=saved), draft.body)
     return (renumbers and apart) or draft.merit > _merit(Decision.decode(saved, explained=False))
+
+
+def _savable(held: dict[int, Draft], rounds: range, revision: int, last_ms: int | None) -> list[Draft]:
+    """The exact drafts that may follow a round with this revision and time."""
+    exact = (each for each in held.values() if each.round in rounds and each.merit[0] == _GRADES["complete"])
+    return [
+        each for each in exact if revision_of(each.body) >= revision and not _precedes(each.body, last_ms)
+    ]
+
+
+def _of_its_moment(offered: dict[int, Draft], chosen: Draft) -> set[int]:
+    """The holders whose drafts of its round are not of earlier readings."""
+    return {i for i, d in offered.items() if time_of(d.body) is not None and not _renumbered(d, chosen.body)}
 
 
 class Intake:
@@ -248,14 +262,24 @@ class Intake:
         self._find_end(end)
         self._dated = None
 
-    def overtaken(self, saved: Sighting) -> bool:
-        """A gateway tells of a saved round that this station lacks. Returns whether that ends its numbers."""
+    def overtaken(self, saved: Sighting, finished: int) -> bool:
+        """A gateway tells of a saved round that this station lacks. Returns whether that ends its numbers.
+
+        The pair has decided the rounds up to `finished` too.
+        """
         first = saved.round + 1
         if first >= self.pending_end or not self._outruns(
             self.pending_end, self.pending_ms, self.pending_even_ms, saved
         ):
             return False
-        for draft in list(self._drafts(first, self.pending_end)):
+        drafts = list(self._drafts(first, self.pending_end))
+        # A verdict on a later moment can be saved only under the number that it has.
+        verdicts = (each for each in drafts if each.merit[0] > _GRADES["refused"] or withholds(each.body))
+        round_ms = self._calendar.round_ms
+        same_ms = saved.time_ms + max(finished - saved.round, 0) * round_ms + min(AGREEMENT_MS, round_ms // 2)
+        if any((time_of(each.body) or 0) > same_ms for each in verdicts):
+            return False
+        for draft in drafts:
             self._withdraw(draft)
         self._find_end(first)
         self._dated = None
@@ -346,6 +370,17 @@ class Intake:
             self._dated = _dated_after(number, beyond)
         return self._dated
 
+    def _wastes(self, draft: Draft, exact: list[list[Draft]], rivals: set[int]) -> bool:
+        """Whether it would make more rounds' `exact` drafts late, at these holders, than it leaves there."""
+        time_ms = time_of(draft.body)
+        seen, late, left = Sighting.of(draft.round, time_ms), set[int](), set[int]()
+        for index, drafts in enumerate(exact):
+            for each in drafts:
+                early = index in rivals and _precedes(each.body, time_ms) and not self._follows(each, seen)
+                (late if early else left).add(each.round)
+        last = max(late, default=draft.round)
+        return len(late) > sum(number <= last for number in left)
+
     def _best_drafts(self, first: int, horizon: int, holders: list[Standing]) -> Iterator[Draft]:
         offers = [self.offer(first)]
         for holder in holders:
@@ -359,12 +394,18 @@ class Intake:
         revision, last, last_ms = self.revision, self._calendar.saved, self._saved_ms
         # Those that knew the log, and dated a round before its end, have had their clocks set back.
         clocked -= {i for i in clocked - unaware if any(_precedes(d.body, last_ms) for d in offers[i].drafts)}
-        for number in range(first, min(horizon, *(offer.end for offer in offers))):
+        end = min(horizon, *(offer.end for offer in offers))
+        for number in range(first, end):
             offered = {index: drafts[number] for index, drafts in enumerate(held) if number in drafts}
             fit = {index: draft for index, draft in offered.items() if revision_of(draft.body) >= revision}
             early = {i for i in unaware & fit.keys() if _precedes(fit[i].body, last_ms)}
             early -= {i for i in early if self._follows(fit[i], last)}
             drafts = [draft for index, draft in fit.items() if index not in early]
+            if self._calendar.renumbers and sum(map(bool, held)) > 1:
+                exact = [_savable(each, range(number, end), revision, last_ms) for each in held]
+                drafts = [
+                    d for d in drafts if not self._wastes(d, exact, clocked - _of_its_moment(offered, d))
+                ]
             # The earliest goes first, unless it was moved to the time of the round before.
             drafts.sort(key=lambda draft: ((time_ms := time_of(draft.body) or 0) == last_ms, time_ms))
             drafts += (_moved(fit[index], last_ms) for index in early if self._calendar.replayed)
@@ -376,11 +417,7 @@ class Intake:
                 if any(each and each.time_ms < last_ms for each in coming):
                     return  # Once it has seen the batch so far, it may give up all its further numbers.
             if time_of(best.body) is not None:
-                unaware = clocked - {
-                    index
-                    for index, draft in offered.items()
-                    if time_of(draft.body) is not None and not _renumbered(draft, best.body)
-                }
+                unaware = clocked - _of_its_moment(offered, best)
             last = Sighting.of(number, time_of(best.body)) or last
             revision, last_ms = revision_of(best.body), last.time_ms if last else None
             yield best

@@ -95,6 +95,8 @@ class ReplicaNode:
         """In real time, set this to when the last round began: by its own, a host's and a steady clock."""
         self.reported: Sighting | None = None
         """Set this to the last saved round as told by a gateway whose clock is behind the pending rounds."""
+        self.finished = 0
+        """Before that, set this to the last round that a leader has finished with that gateway."""
         self._considered: Sighting | None = None
         self.heeded: int | None = None
         """Set this to `status.recounts` once all that is decided and sighted takes account of that."""
@@ -293,7 +295,7 @@ class ReplicaNode:
         last = intake.pending_end - 1
         given_up, reported = intake.saved(replica.unstored), self.reported
         if reported and reported != self._considered and reported.round >= replica.state.saved.rounds:
-            given_up |= intake.overtaken(reported)
+            given_up |= intake.overtaken(reported, self.finished)
         self._considered = reported
         if given_up:
             self._recounts, self._given_up = self._recounts + 1, last

@@ -61,6 +61,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """The first few of those that a station `wants`. A file that is as in the one before is left empty."""
     saved: Saved | None = None
     """As a leader last told it, for a station that is cut off from that."""
+    finished: Annotated[int, Meta(ge=0, le=2**40)] = 0
+    """The round of the last Finish that a leader has sent it, which may have been saved since."""
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""

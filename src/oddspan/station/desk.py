@@ -242,9 +242,11 @@ class ClockDesk(Desk[Report, Reply]):
         self._gathering: _Gathering | None = None
         self._running: dict[int, Report] = {}
         self._ready: dict[int, int] = {}
-        self._ready_s = self._arrived_s = 0.0
+        self._ready_s: dict[int, float] = {}
+        """Since when each of those has been ready without a break."""
+        self._arrived_s = 0.0
         self._waited_s: dict[int, float] = {}
-        """When each was last ready, since any ran. One that only reconnects does not hold up round 0."""
+        """When each was last ready, since any ran. One that only reconnects holds up no other."""
         self._replied_s: dict[int, float] = {}
         self._term: int | None = None
         self._next_round = 0
@@ -435,7 +437,7 @@ class ClockDesk(Desk[Report, Reply]):
             self._due.add(peer)
         if not report.running:
             if peer not in self._ready:
-                self._ready_s = now_s
+                self._ready_s[peer] = now_s
                 if now_s - self._waited_s.get(peer, -math.inf) > GATHER_S:
                     self._arrived_s = now_s
             self._ready[peer], self._waited_s[peer] = report.slot, now_s
@@ -556,9 +558,10 @@ class ClockDesk(Desk[Report, Reply]):
             # One that may be that station goes first, or its pending rounds would be late.
             holds = self._stands_in and self._next_round > self.era.saved and not self._rewound
             most_s = GATHER_S - REGATHER_S * holds
-            if forgot and now_s - self._ready_s < min(self._ready_s - self._ran_s, most_s):
+            since_s = max(min(self._ready_s[peer] for peer in self._ready), self._arrived_s)
+            if forgot and now_s - since_s < min(since_s - self._ran_s, most_s):
                 return None
-            until_s = self._ready_s + REGATHER_S if known else self._arrived_s + GATHER_S
+            until_s = since_s + REGATHER_S if known else self._arrived_s + GATHER_S
             if len(self._ready) == self._peers or now_s > until_s:
                 self._start = known + -known % self._round_slots
                 self._due.update(self._ready)

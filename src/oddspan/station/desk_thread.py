@@ -94,6 +94,7 @@ class DeskThread(Worker):
         saved, behind = Sighting(*report.saved), report.slot // self._round_slots + 1 < status.frontier
         if not behind or saved.round < status.rounds or saved == status.considered:
             return False
+        self._pair.replica_node.finished = report.finished
         self._pair.replica_node.reported = saved
         self._pair.wake()
         return True
