@@ -109,6 +109,13 @@ def test_daily_records_within_the_repeated_hour_need_no_pass(load):
     assert column(load(text, time_zone=BERLIN)) == [1] * 4
 
 
+@pytest.mark.parametrize(("head", "form"), [("Date,Time,AM/PM", "{},{},{}"), ("Timestamp,AM_PM", "{} {},{}")])
+def test_a_column_of_am_and_pm_is_part_of_the_time(load, head, form):
+    times = [("12:59:30", "PM"), ("01:00:00", "PM"), ("01:00:30", "PM")]
+    site = load(f"{head},007\n" + "".join(form.format("2027-03-16", *each) + ",1\n" for each in times))
+    assert (site.start.hour, site.rounds) == (12, 3)
+
+
 def test_pm_is_never_dropped(load):
     assert load(long([("2027-03-16 08:00:00.000000 PM +01:00", "007", 1)])).start.hour == 19
     with pytest.raises(UserError, match="would lose its AM or PM"):

@@ -18,6 +18,7 @@ _ROLES: Final = {
         r"|(t|ts|tmstamp|x_value|elapsed|epoch|seconds|__index_level_0__)(\s*[(\[].*|_m?s)?"
     ),
     "date": re.compile(r"date(\s*[(\[].*)?"),
+    "half": re.compile(r"am[\W_]*pm"),
     "value": re.compile(r"value(\s*[(\[].*)?"),
     "aside": re.compile(r"(comment|note|remark)s?|#|no\.?|index|row|scan|sample|rec(ord|nbr)?( no\.?)?"),
 }
@@ -178,7 +179,7 @@ class Columns:
             return []
         if not (clock := [column for column in (self._only("date"), *times) if column is not None]):
             raise UserError(f"{self._path} has no column 'round' or 'time'; {how_to_set('time_column')}")
-        return clock
+        return clock + [column for column in [self._only("half")] if column is not None]
 
     def _find(self, stated: str | int) -> int:
         cells = [cell.casefold() for cell in self._header]
