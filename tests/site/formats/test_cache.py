@@ -45,6 +45,16 @@ def test_an_edit_is_seen_even_if_size_and_time_stay_the_same(site_with, file, ol
     assert facts(load_site(site.folder)) == wanted
 
 
+def test_a_roster_that_is_saved_while_a_command_runs_leaves_no_stale_mesh(site_with, clean):
+    far = clean["sensors.csv"].replace("1325", "100000")
+    site = site_with(
+        site_toml=clean["site.toml"] + "[radio]\nrange_m = 60\nloss = 0\n", sensors_csv=far, links_csv=None
+    )
+    (site.folder / "sensors.csv").write_text(clean["sensors.csv"], "utf-8")
+    assert site.home[3] < 0
+    assert load_site(site.folder).home[3] == 0
+
+
 def test_sites_load_without_a_writable_cache(site_with, tmp_path, monkeypatch):
     (tmp_path / "file").touch()
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "file"))
