@@ -67,6 +67,7 @@ And after the fixes for short cuts, kept revisions and next downloads, by the mo
 | `runbook hosts restore --speed 6` | ffc2258 | 58, then 111 | Passed |
 | `upkeep late_station no_host full_disks new_zeros` | ffc2258 | 174 | Passed |
 | `disks sectors outages --speed 6` | ffc2258 | 129 | **Failed**, as nothing was confirmed for 5.3 s after the first kill (5). No other breach |
+| The same, by another model, with the change in (5) | e28d17a | 151 | Passed |
 
 The runs with `revisions` or `restore` had no steady round, so their share of raw was not judged.
 
@@ -80,7 +81,7 @@ The runs with `revisions` or `restore` had no steady round, so their share of ra
 4. A lone survivor seemed to show no pending round. The recorder had not asked in those 20 s, as its reader was waiting for other answers.
    The station's status counted five, and all were saved as `complete`. Pending rounds now have a poll of their own.
 5. The hosts lagged, so the kill came before the first alarm, and the recorder had nothing to acknowledge for 4.6 s. Its first action was
-   confirmed 0.7 s after it was sent. The driver waits for a time there, not for an alarm. It is unchanged, and the row was not run again.
+   confirmed 0.7 s after it was sent. The driver waited for a time there. It [now waits for an acknowledgement too](bugs/promise-check-went-by-the-clock.md).
 
 After a lost or cut-off leader, saving resumed within 1.8 s, apart from (1).
 

@@ -17,7 +17,8 @@ def lose_the_leader_and_its_disk(driver):
 
 def test_clients_see_one_true_log_while_the_leader_loses_its_disk(tmp_path, monkeypatch, pytestconfig):
     monkeypatch.chdir(pytestconfig.rootpath)
-    site, out = random_site(tmp_path / "site", sensors=60, rounds=300).folder, tmp_path / "out"
+    # A slow run reaches the rounds whose share of raw is judged, and a smaller mesh passes a fifth.
+    site, out = random_site(tmp_path / "site", sensors=300, rounds=300).folder, tmp_path / "out"
     options = Namespace(site=site, out=out, hosts=1, speed=30, seed=0, no_spare=False, clients=1, port=None)
     assert drive.play(options, [lose_the_leader_and_its_disk]) == []
 
