@@ -138,6 +138,7 @@ class Played:
         old=0,
         pins=(),
         resets=(),
+        fields=lambda number: {},
         **alarms,
     ):
         sensors, channels = rows.shape[1], {"strain": {"unit": "a", "k": 5, "threshold": 200}}
@@ -156,6 +157,7 @@ class Played:
             (bands,) = decision.explanation.histograms
             bands = [structs.replace(band, at_least=band.count > 10 and not counted) for band in bands]
             stored = {"revision": site.revision, "version": 3 if number < old else decision.version}
+            stored |= fields(number)
             self.saved.append(structs.replace(decision, explanation=Explanation([bands]), **stored))
             step = self.tracker.take(self.saved[-1], site)
             for sensor in (sensor for when, sensor in resets if when == number):
@@ -1289,7 +1291,6 @@ def test_nor_where_they_come_in_several_revisions(tmp_path, each):
     assert SLACK in Played(tmp_path, rows, edits=edits).active
 
 
-@known_issue("it has no anchor, so the crowd that it is put back in becomes its home")
 def test_nor_where_the_sensor_is_then_retired_and_put_back(tmp_path):
     rows = bridge(70, deck=0)
     rows[:5], rows[5:, SLACK] = np.nan, 4000

@@ -19,7 +19,9 @@ from typing import Final, Literal, NamedTuple, Self
 
 from msgspec import Struct, field
 
+from oddspan.alarms.former import has_first_homes
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among, without
+from oddspan.alarms.peers import peers_since
 from oddspan.alarms.revised import Cause
 from oddspan.alarms.warmth import LEAP, Warmth
 from oddspan.log.decision import Outlier, Ranges
@@ -72,6 +74,12 @@ class Home(Struct, omit_defaults=True):
     first: Sighting
     last: Sighting
     """The last listing that was proved or, until there is one, the last of all."""
+    revision: int = 0
+    """Under which it was first listed, or last had a new zero or channel."""
+    first_revision: int | None = None
+    """The former, if that is known."""
+    plain: bool | None = None
+    """Whether its channel had only one crowd when it was first listed, if that is known."""
     sighted: int = -1
     """The round of `last`."""
     adrift: bool = False
@@ -115,6 +123,9 @@ class Home(Struct, omit_defaults=True):
     """Those of them since the last that saved its value."""
     place: float = 0
     """Its last known value, without temperature's shift."""
+    rest: float | None = None
+    arrived: int = -1
+    """A place near which it has been since that round."""
     jump: float | None = None
     """What its new zero adds to its value, until a round has shown whether it did."""
     away: bool | None = None
@@ -124,13 +135,21 @@ class Home(Struct, omit_defaults=True):
     """The sensors known to read like it."""
 
     @classmethod
-    def at(cls, value: float, distance: float, missing: Ranges, threshold: int) -> Self:
+    def at(cls, value: float, distance: float, missing: Ranges, threshold: int, revision: int) -> Self:
         sighting = Sighting(value, distance, missing)
-        return cls(threshold, sighting, sighting, place=value)
+        return cls(threshold, sighting, sighting, revision, place=value)
 
     @property
     def accusation(self) -> Hiding:
         return "restored" if self.restored else "hides"
+
+    def own_crowd(self, sensor: int, round: Judged, lone: Span | None) -> Span | None:
+        """The only crowd, unless revisions of others may have moved it, made it, or taken its own away."""
+        if lone is None or has_first_homes(round.decision):
+            return lone
+        peers = peers_since(self.revision, round.site, sensor)
+        other = peers.rezeroed or peers.came or self.plain is False or (peers.went and not self.plain)
+        return lone if peers.stayed and not other else None
 
     def find(
         self,
@@ -139,10 +158,12 @@ class Home(Struct, omit_defaults=True):
         lone: Span | None,
         left: Span | None,
         thinned: bool,
+        put_back: bool,
     ) -> None:
         """In the round of `first`. `before`, `lone` and `left` are the three kinds of evidence.
 
         `thinned` says that enough sensors have just gone missing to take its crowd's edge away.
+        One that is `put_back` is not listed, and so has not just crept out.
         """
         value, threshold, self.crowd = self.first.place, self.threshold, lone
         if before is None or (lone and lone.gap(before) > LEAP * threshold):
@@ -152,7 +173,7 @@ class Home(Struct, omit_defaults=True):
         crowd = min(crowds, key=lambda each: each.gap(before), default=None)
         if crowd and crowd.gap(before) > LEAP * threshold:
             crowd = None
-        if abs(value - before) >= LEAP * threshold:
+        if abs(value - before) >= LEAP * threshold or (crowd and put_back):
             edge = median((*crowd, before)) if crowd else before
         elif crowd:  # It has crept out, so its last value was already on the way.
             edge = value + self.first.distance * (1 if value < median(crowd) else -1)
@@ -193,6 +214,12 @@ class Home(Struct, omit_defaults=True):
         self.place = value - self.warmth.shift
         if self.vouched is not None and not self.is_near(self.vouched, threshold):
             self.vouched = None
+
+    def note_move(self, round: int, threshold: int) -> None:
+        if self.rest is None:
+            self.rest = self.place
+        elif not self.is_near(self.rest, threshold):
+            self.rest, self.arrived = self.place, round
 
     def see_unlisted(self, round: Judged) -> None:
         if not self.unlisted:
@@ -270,11 +297,12 @@ class Home(Struct, omit_defaults=True):
             return True
         return self.span is not None and self.span.gap(self.place) > self.span.gap(self.first.place)
 
-    def forget(self, jump: float | None) -> None:
+    def forget(self, jump: float | None, revision: int) -> None:
         """A revision has changed its own value, by `jump` if it is the same gauge."""
         if jump is None or self.crowd:
             self.span = None
         self.crowd = self.vouched = None
+        self.revision, self.plain = revision, None if jump is None else self.plain
         self.jump, self.company = jump and jump + (self.jump or 0), []
 
     def take_jump(self, moved: float, slack: float) -> float:
@@ -299,3 +327,4 @@ class Home(Struct, omit_defaults=True):
         self.span, self.crowd = (each and each.scaled(scale) for each in (self.span, self.crowd))
         self.threshold, self.place = self.threshold * scale, self.place * scale
         self.vouched, self.jump = (each and each * scale for each in (self.vouched, self.jump))
+        self.rest = self.rest and self.rest * scale

@@ -59,7 +59,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 29
+_VERSION: Final = 30
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -351,12 +351,17 @@ class AlarmIndex(Episodes):
         """What has happened to its alarms since the operator looked."""
         seen_round = act.stamp.last_round if act.seen_round is None and act.stamp else act.seen_round
         query = "SELECT round FROM alarms JOIN events ON number = alarms.escalation WHERE id = ?"
+        tracker = self.progress.tracker
+        hidden = tracker.hidden() if act.reset else {}
         for alarm in act.alarms:
             if act.seen_notes is not None and self.shelved_since(alarm, act.seen_notes):
                 return f"{alarm} was shelved after you saw it"
             again = self._value(query, alarm) or -1
             if seen_round is not None and act.change != "unshelved" and again > seen_round:
                 return f"{alarm} was raised again after you saw it; look at it once more"
+            sensor = hidden.get(self._named(alarm) or alarm) if hidden else None
+            if seen_round is not None and sensor is not None and tracker.has_moved_since(sensor, seen_round):
+                return f"{alarm} has another value than when you saw it; look at it once more"
         return None
 
     def _are_over(self, act: EndWorks) -> bool:

@@ -5,9 +5,11 @@ from typing import Final, NamedTuple, get_args
 
 from msgspec import Struct, field
 
+from oddspan.alarms.former import has_first_homes
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among
 from oddspan.alarms.origins import Origins, View, Views
+from oddspan.alarms.peers import is_unchanged_since
 from oddspan.alarms.retired import Retired
 from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
@@ -82,6 +84,8 @@ class Outliers(Episodic, tag=4):
     """By sensor, the round in which its alarm ended. No earlier listing shows that it has come anywhere."""
     retired: dict[int, Retired] = field(default_factory=dict)
     """Until they are put back. Those that were in alarm must then stay at home for `off_rounds`, or alarm."""
+    first_homes: bool = False
+    """Whether the last round `has_first_homes`. An action comes under the rules of the round before it."""
 
     def look(self, round: Judged, timed: Collection[int], judged: Container[int]) -> dict[int, bool | None]:
         """Takes in the round's values, before the timers move. `timed` are the sensors that have one.
@@ -90,6 +94,7 @@ class Outliers(Episodic, tag=4):
         that awaits its value. Sensors that have come to hide one of them are added.
         """
         self.valued |= bool(round.decision.values)
+        self.first_homes = has_first_homes(round.decision)
         self.homes = {sensor: home for sensor, home in self.homes.items() if sensor in timed}
         suspect = {*timed, *round.listed}
         self.origins.recall(round, timed)
@@ -101,10 +106,12 @@ class Outliers(Episodic, tag=4):
             if sensor not in self.homes:
                 self._find_home(outlier, round, view(round.channel(sensor)), round.proves(outlier))
         for sensor, home in self.homes.items():
+            if home.cause in OWN_CAUSES and not self.first_homes:
+                self._undo(sensor, round)
             place = home.span.low if home.span else home.first.place
             if not home.span and home.warmth.outline and not home.warmth.outline.crowds:
                 home.warmth.outline = None  # No home can go astray if it starts anew.
-            if round.has_verdict:
+            if round.has_verdict and not self._is_held(sensor, round):
                 outline, lone, _ = view(round.channel(sensor))
                 home.warmth.follow(sensor, round, suspect, place, outline, bool(home.crowd and lone))
             else:
@@ -117,7 +124,10 @@ class Outliers(Episodic, tag=4):
                 continue
             home.see_unlisted(round)
             self.returns.pop(sensor, None)
-            if known := round.values.get(sensor):
+            if (known := round.values.get(sensor)) and self._is_held(sensor, round):
+                home.place, home.starved, home.cause = known.value - home.warmth.shift, 0, None
+                self.note_value(known, round)
+            elif known:
                 around = view(round.channel(sensor))
                 for hider in self._see_value(known, round, around):
                     wrong |= self._accuse(hider, home, round, around)
@@ -139,6 +149,8 @@ class Outliers(Episodic, tag=4):
     def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
         """For an active alarm. If that is raised in this round, or raised again: its reading and severity."""
         home, number, known = self.homes[sensor], round.decision.round, round.values.get(sensor)
+        if sensor not in round.listed:
+            home.note_move(number, round.threshold(sensor))
         if outlier := round.listed.get(sensor):
             proved, reading = round.proves(outlier), Reading(*outlier)
             if raised := sensor not in self.courses:
@@ -154,7 +166,7 @@ class Outliers(Episodic, tag=4):
             self.remarks[sensor] = Remarks(
                 value, round.site.revision, not home.proved, home.accusation, tuple(home.hiders)
             )
-        elif known and home.is_astray():
+        elif known and home.is_astray() and not self._is_held(sensor, round):
             # Damage may grow on the way into a crowd, and within it.
             raised = self._grow(Outlier(sensor, known.value, 0), round, False)
             reading = Reading(*known, False)
@@ -192,7 +204,10 @@ class Outliers(Episodic, tag=4):
         before = self.origins.before(outlier.sensor, round)
         return before is not None and abs(outlier.value - before) >= LEAP * round.threshold(outlier.sensor)
 
-    def reset(self, sensor: int, round: int) -> None:
+    def has_moved_since(self, sensor: int, round: int) -> bool:
+        return not self.first_homes and self.homes[sensor].arrived > round
+
+    def reset(self, sensor: int, round: int, threshold: int) -> None:
         """After that round."""
         home = self.homes[sensor]
         home.declare()
@@ -201,6 +216,9 @@ class Outliers(Episodic, tag=4):
             seen = max(course.seen, home.warmth.told)
             self.courses[sensor] = course._replace(baseline=home.place + home.warmth.shift, seen=seen)
             home.warmth.take_drift()
+        if not self.first_homes:  # What was wrong is over, so any leap from here is news.
+            size = min(course.size, int(LEAP * max(threshold, home.threshold)))
+            self.courses[sensor] = self.courses[sensor]._replace(size=size)
 
     def carry_over(self, terms: Terms) -> None:
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
@@ -223,7 +241,7 @@ class Outliers(Episodic, tag=4):
             home.warmth = home.warmth.revised(scale, terms.moved, terms.keeps_crowds(sensor))
             home.last = home.last._replace(missing=ranges((), [*home.last.missing, *terms.moved.ranges]))
             if sensor in terms.moved:
-                home.forget(terms.jump(sensor))
+                home.forget(terms.jump(sensor), terms.sites[1].revision)
             elif home.crowd:
                 site, home.rezeroed = terms.sites[1], home.rezeroed + terms.rezeroed(sensor)
                 if home.rezeroed > site.channels[site.channel_of[sensor]].k:
@@ -262,8 +280,17 @@ class Outliers(Episodic, tag=4):
             # It has stayed. If its crowd seems to have left, that may be missing, and another have formed.
             before = before if abs(before - saved) < leap else None
         home = self.homes[sensor] = Home.at(
-            first.value, first.distance, round.missing, round.threshold(sensor)
+            first.value, first.distance, round.missing, round.threshold(sensor), round.site.revision
         )
+        plain = self.origins.plain.get(round.site.channels[round.channel(sensor)].name)
+        home.first_revision, home.plain = round.site.revision, None if plain and not lone else plain
+        if former := self.retired[sensor].home if sensor in self.retired else None:
+            home.revision, home.first_revision, home.plain = (
+                former.revision,
+                former.first_revision,
+                former.plain,
+            )
+        lone = home.own_crowd(sensor, round, lone)
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
         left = self.origins.left(round, round.channel(sensor)) if telling and not torn else None
         census = self.origins.census(sensor, round)
@@ -273,7 +300,8 @@ class Outliers(Episodic, tag=4):
         thinned = (
             not proved and count_by_channel(round.site, home.lost)[round.channel(sensor)] >= home.wanting
         )
-        home.find(before, now.crowds, lone if proved else None, left if proved else None, thinned)
+        put_back = former is not None and sensor not in round.listed and not self.first_homes
+        home.find(before, now.crowds, lone if proved else None, left if proved else None, thinned, put_back)
         if before is not None and lone:
             for place in self.origins.other_readings(sensor, round, now):
                 if not lone.gap(place):
@@ -281,6 +309,26 @@ class Outliers(Episodic, tag=4):
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
+
+    def _undo(self, sensor: int, round: Judged) -> None:
+        """No revision ends an alarm whose sensor again has the zero and the channel with which it rose."""
+        home, course = self.homes[sensor], self.courses[sensor]
+        if home.first_revision is None or not is_unchanged_since(home.first_revision, round.site, sensor):
+            return
+        home.cause, home.revision = None, home.first_revision
+        if home.jump:
+            added, home.jump = home.take_jump(home.jump, 0), 0
+            self.courses[sensor] = course._replace(baseline=course.baseline + added)
+
+    def _is_held(self, sensor: int, round: Judged) -> bool:
+        """While its channel has no threshold, nothing can show that a hidden sensor is back."""
+        return (
+            bool(self.homes[sensor].away)
+            and round.site.channels[round.channel(sensor)].threshold_steps is None
+            and sensor in self.courses
+            and self.homes[sensor].cause not in OWN_CAUSES
+            and not self.first_homes
+        )
 
     def _follow_the_retired(self, round: Judged, view: Views) -> None:
         """One that had no alarm gets its anchor again as soon as it is put back."""
@@ -292,7 +340,7 @@ class Outliers(Episodic, tag=4):
                 continue
             if is_among(sensor, round.site.roster) and (now := view(round.channel(sensor)).outline).crowds:
                 if was.channel.name == round.site.channels[round.channel(sensor)].name and was.put_back(
-                    sensor, round.site, now
+                    sensor, round, now
                 ):
                     self.origins.anchors[sensor] = was.anchor
                 del self.retired[sensor]
@@ -305,9 +353,11 @@ class Outliers(Episodic, tag=4):
             if not (was.home and sensor in round.values and round.has_verdict):
                 continue
             now = view(round.channel(sensor)).outline
-            if sensor in self.courses or not was.put_back(sensor, round.site, now):
+            if sensor in self.courses or not was.put_back(sensor, round, now):
                 del self.retired[sensor]
                 continue
+            if (home := self.homes.get(sensor)) and home.hider and not (home.span or self.first_homes):
+                del self.homes[sensor]  # This round may show where it belongs.
             if sensor not in self.homes:
                 self.origins.put_back(sensor, was.anchor, round, now)
             yield round.values[sensor], was, was.home
@@ -370,6 +420,7 @@ class Outliers(Episodic, tag=4):
         belongs = home.newcomer or home.company or self.origins.is_anchored(sensor, round, view.outline)
         if excusable and belongs and grown is False and not torn:
             home.vouched = home.first.place
+        lone = lone if home.span else home.own_crowd(sensor, round, lone)
         there = home.holds(known.value, crowds, lone, threshold)
         doubted = home.warmth.doubted or (
             (sensor in self.courses or home.restored) and home.is_in_question(grown)
@@ -448,7 +499,7 @@ class Outliers(Episodic, tag=4):
             return bool(hides) if sensor in round.values or not watching else None
         if not watching and home.hiding in ("unknown", "unsure"):
             home.away = False
-        if sensor in round.values:
+        if sensor in round.values or self._is_held(sensor, round):
             return home.away
         if self._is_let_off(sensor, round) or not (watching or home.away):
             home.away, home.starved = None, 0

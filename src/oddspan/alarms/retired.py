@@ -6,9 +6,12 @@ from typing import Self
 from msgspec import Struct
 
 from oddspan.alarms.anchors import Anchor
+from oddspan.alarms.former import has_first_homes
 from oddspan.alarms.homes import Home
+from oddspan.alarms.judged import Judged
 from oddspan.alarms.origins import Origins
 from oddspan.alarms.outline import Outline
+from oddspan.alarms.peers import peers_since
 from oddspan.alarms.revised import Terms, known_scale, scale_between
 from oddspan.site.model import Channel, Site
 
@@ -44,13 +47,19 @@ class Retired(Struct):
             self.anchor.cross(self.unsettled, now, self.channel.threshold_steps or 1)
             self.unsettled = None
 
-    def put_back(self, sensor: int, site: Site, now: Outline) -> bool:
+    def put_back(self, sensor: int, round: Judged, now: Outline) -> bool:
         """Returns whether it has the zero that it had."""
-        zero, channel = _terms_of(sensor, site)
+        zero, channel = _terms_of(sensor, site := round.site)
         foreign = channel.name != self.channel.name
         self._convert(channel)
         if self.anchor and foreign:  # These crowds do not tell how far its own have moved.
             self.anchor.cross(self.anchor.outline, now, channel.threshold_steps or 1)
+        if self.home and not has_first_homes(round.decision):
+            if foreign:
+                self.home.revision, self.home.plain = site.revision, None
+            peers = peers_since(self.home.revision, site, sensor)
+            if self.anchor and (peers.rezeroed or not peers.stayed):
+                self.anchor.outline = None
         return math.isclose(zero, self.zero)
 
     def _doubt(self, origins: Origins) -> None:

@@ -68,6 +68,8 @@ class Succession(NamedTuple):
     stayed: int
     rezeroed: int
     """How many of the displaced it had before."""
+    far: int
+    """How many of those have moved by over a whole threshold."""
 
 
 class Sensors:
@@ -165,8 +167,8 @@ class Terms:
             displaced[are], displaced[both] = True, 2 * jumps > (after.threshold_steps or 1)
             count = int(displaced.sum())
             changed, stayed = len(were) - len(both) + count, len(are) - count
-            rezeroed = int(displaced[both].sum())
-            found.append(Succession(before, after, scale, ranges_of(displaced), changed, stayed, rezeroed))
+            rezeroed = int(displaced[both].sum()), int((jumps > (after.threshold_steps or 1)).sum())
+            found.append(Succession(before, after, scale, ranges_of(displaced), changed, stayed, *rezeroed))
         return found
 
     @cached_property

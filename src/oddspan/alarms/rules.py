@@ -216,7 +216,12 @@ class Tracker(Struct, omit_defaults=True):
 
     def reset(self, sensor: int, site: Site) -> None:
         """An operator vouches for its last known value. `site` is under the last round's revision."""
-        self._upgrade(site).reset(sensor, self.rounds - 1)
+        threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
+        self._upgrade(site).reset(sensor, self.rounds - 1, threshold)
+
+    def has_moved_since(self, sensor: int, round: int) -> bool:
+        """For a sensor whose alarm is hidden."""
+        return isinstance(self.outliers, Outliers) and self.outliers.has_moved_since(sensor, round)
 
     def _upgrade(self, site: Site) -> Outliers:
         """There is no way back, so any later round comes under the present rules."""

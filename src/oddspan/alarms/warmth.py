@@ -11,8 +11,10 @@ from typing import Final
 
 from msgspec import Struct, field
 
+from oddspan.alarms.former import has_first_homes
 from oddspan.alarms.judged import Judged
 from oddspan.alarms.outline import Outline
+from oddspan.alarms.peers import peers_since
 from oddspan.site.nearest import nearest
 
 LEAP: Final = 2
@@ -38,6 +40,8 @@ class Warmth(Struct, omit_defaults=True):
     witnesses: dict[int, Witness] = field(default_factory=dict)
     outline: Outline | None = None
     """The channel's crowds without the shift, from a round in which that was known."""
+    revision: int = 0
+    """That round's."""
     latest: Outline | None = None
     own: int | None = None
     """The crowds and the sensor's value in the last verdict. If it leaps, a load may have moved them all."""
@@ -57,7 +61,11 @@ class Warmth(Struct, omit_defaults=True):
         moves = {each: heard[each] - witness.offset for each, witness in known.items()}
         self.stir = median([abs(moves[each] - witness.move) for each, witness in known.items()] or [0])
         before, k = self.shift, round.site.channels[round.channel(sensor)].k
-        was = self.outline = self.outline or now.shifted(-before)
+        if self.outline is None or (
+            not has_first_homes(round.decision) and peers_since(self.revision, round.site, sensor).nudged
+        ):
+            self.outline, self.revision = now.shifted(-before), round.site.revision
+        was = self.outline
         if lone and len(was.crowds) == 1:
             was = now._replace(crowds=was.crowds)
         told = was.move(home, now, k, threshold, before)
@@ -68,7 +76,7 @@ class Warmth(Struct, omit_defaults=True):
         if told is None and unbroken and not leapt and all(unstirred):
             # A crowd has come or gone, and the rest have stayed.
             told = before
-            self._redraw(now)
+            self._redraw(now, round)
         self.latest, self.own = now, own
         for each, witness in known.items():
             expected = was.move(witness.offset, now, k, threshold, before)
@@ -86,7 +94,7 @@ class Warmth(Struct, omit_defaults=True):
             least, most = min(trusted), max(trusted)
             self.shift = median(trusted if most - least <= threshold else (least, self.shift, most))
             if not number % _REDRAW_ROUNDS:
-                self._redraw(now)
+                self._redraw(now, round)
         if trusted or told is not None:
             self.told = number
             for each in heard.keys() - known.keys():
@@ -99,10 +107,10 @@ class Warmth(Struct, omit_defaults=True):
         """For a round without a verdict."""
         self.fresh, self.stir = False, 0
 
-    def _redraw(self, now: Outline) -> None:
+    def _redraw(self, now: Outline, round: Judged) -> None:
         was = self.outline or now
         if len(now.crowds) >= len(was.crowds) or now.missing <= was.missing:
-            self.outline = now.shifted(-self.shift)
+            self.outline, self.revision = now.shifted(-self.shift), round.site.revision
 
     def take_drift(self) -> float | None:
         """The shift since the last call, if the neighbours told it both times."""
@@ -117,4 +125,6 @@ class Warmth(Struct, omit_defaults=True):
             if sensor not in moved
         }
         outline = self.outline.scaled(scale) if self.outline and same_crowds else None
-        return Warmth(self.shift * scale, witnesses=witnesses, outline=outline, told=self.told)
+        return Warmth(
+            self.shift * scale, witnesses=witnesses, outline=outline, revision=self.revision, told=self.told
+        )

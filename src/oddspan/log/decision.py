@@ -31,7 +31,7 @@ __all__ = [
     "withholds",
 ]
 
-_VERSION: Final = 4
+_VERSION: Final = 5
 _TIME_BYTES: Final = 8
 _REVISION_BYTES: Final = 4
 _DATED: Final = 1
@@ -98,7 +98,7 @@ class Decision(Struct, frozen=True):
     """Empty in a refusal made without knowing the site."""
     explanation: Explanation = Explanation()
     version: int = _VERSION
-    """Of its stored form, and of the alarm rules under which operators act on it. 2 to 4 share a form."""
+    """Of its stored form, and of the alarm rules under which operators act on it. 2 to 5 share a form."""
     time_ms: int | None = None
     """When its readings were taken, in Unix milliseconds, if `calendar.py` has dated it."""
     charges: list[tuple[int, int]] = []

@@ -30,6 +30,11 @@ def guesses_homes(decision: Decision) -> bool:
     return decision.version < 4
 
 
+def has_first_homes(decision: Decision) -> bool:
+    """Each revision counted by itself, and a channel's only crowd was home whatever had made it so."""
+    return decision.version < 5
+
+
 def has_former_actions(stamp: Stamp | None) -> bool:
     """Only the alarms that an action named had an event, and works ended only with a round.
 

@@ -133,7 +133,7 @@ class FormerOutliers(Episodic, tag=3):
         for sensor, course in self.courses.items():
             if not terms.keeps(sensor):
                 threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
-                home = homes.Home.at(course.value, course.distance, [], threshold)
+                home = homes.Home.at(course.value, course.distance, [], threshold, site.revision)
                 home.proved, home.grown = not self.remarks[sensor].uncertain, None
                 self.retired[sensor] = Retired.of(sensor, site, home, self.evidence)
         self.evidence.revise(present := Terms(*terms.sites))
@@ -168,18 +168,20 @@ class FormerOutliers(Episodic, tag=3):
         present = Outliers(
             self.courses, self.remarks, self.returns, origins=self.evidence, retired=self.retired
         )
-        present.valued = bool(self.previous and self.previous.values)
+        present.valued, present.first_homes = bool(self.previous and self.previous.values), True
         for sensor, course in self.courses.items():
             threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
             was, remarks = self.homes.get(sensor), self.remarks[sensor]
             shift, listed = (was.shift, was.listed.value) if was else (0, course.value)
             distance = was.listed.distance if was else course.distance
             # Whom the last listing missed is not known, so it shows nobody to have moved.
-            home = homes.Home.at(listed - shift, distance, [(0, site.sensors)], threshold)
+            home = homes.Home.at(listed - shift, distance, [(0, site.sensors)], threshold, site.revision)
             home.proved, home.cause = not remarks.uncertain, causes.get(sensor)
             if home.cause in OWN_CAUSES and sensor not in self.changed:
                 home.cause = None
             home.grown = None
+            if self.evidence.plain.get(site.channels[site.channel_of[sensor]].name) is False:
+                home.plain = False
             if anchor := self.evidence.anchors.get(sensor):
                 anchor.torn |= anchor.left is not None
             if was:
