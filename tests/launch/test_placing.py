@@ -588,7 +588,6 @@ def test_a_redated_file_that_was_rounded_and_varied_by_less_than_a_step_plays_ea
     assert life.had == list(range(30))
 
 
-@known_issue("the zone changes neither the file's start nor its length")
 def test_a_zone_that_moves_only_the_summer_of_a_file_skips_no_record(tmp_path):
     life, london = Calm(tmp_path), ZoneInfo("Europe/London")
     life.zone, life.count = "UTC", 6000
@@ -600,3 +599,13 @@ def test_a_zone_that_moves_only_the_summer_of_a_file_skips_no_record(tmp_path):
     life.zone = "Europe/London"
     life.up(2)
     assert life.judged()[700:] == [699, 700]
+
+
+def test_a_zone_that_moves_slow_records_by_less_than_half_a_round_plays_none_again(tmp_path):
+    life = Calm(tmp_path)
+    life.zone, life.count = "UTC", 60
+    life.late = {record: record * (86_400 - 30) for record in range(life.count)}
+    life.up(40)
+    life.zone = "Europe/Berlin"
+    life.up()
+    assert life.judged() == list(range(60))

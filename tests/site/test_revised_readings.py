@@ -14,7 +14,7 @@ from oddspan.alarms.works import Schedule
 from oddspan.errors import UserError
 from oddspan.site import recording
 from oddspan.site.formats.cache import NoScratchError
-from oddspan.site.history import History, Revision
+from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.load import load_site
 
 NEW, NUMBER = {"sensor": "N", "channel": "strain", "x": 9, "y": 0, "z": 0, "zero": 0}, 5
@@ -132,6 +132,16 @@ def test_a_revised_time_zone_dates_the_same_records_anew(folder, tmp_path, zone,
     site = revised_by(History.begin(load_site(folder, lenient=True), first), new).site
     assert [site.readings([0])(hour)[0] for hour in HOURS] == [60 * hour for hour in HOURS]
     assert [site.time_of(hour).hour for hour in HOURS] == [(hour - zone) % 24 for hour in HOURS]
+
+
+def test_a_zone_that_moves_only_the_summer_s_records_is_refused_while_rounds_are_played(folder, tmp_path):
+    rows = "".join(f"2027-{month:02}-01 0{hour}:00,{hour}\n" for month in (3, 7, 11) for hour in HOURS)
+    (folder / "readings.csv").write_text(f"time,S0\n{rows}")
+    history = History.begin(load_site(folder))
+    files = files_of(stating(folder, tmp_path / "new", 'time_zone = "Europe/London"'))
+    with pytest.raises(UserError, match="start with `oddspan up`"):
+        history.draft(files)
+    assert history.draft(files, AT_A_START).changes
 
 
 def test_the_folder_says_how_to_read_its_file_until_a_revision_does(folder, tmp_path):

@@ -188,10 +188,10 @@ class Join:
             return kept
         if not (known and site.recording and (start := site.start) and (last := self._last)):
             return kept
-        old, new = site.recording.contents(then), site.recording.contents(now)
+        old, new = map(site.recording.contents, (structs.replace(now, time_zone=then.time_zone), now))
         if (old.start, old.interval_s) != (known.start, new.interval_s):
             return kept
-        if (old.start, old.rounds) == (start, new.rounds):  # Its times name their own zone.
+        if old.layout == new.layout:  # No record has moved against the first.
             return kept
         if not Comparison(site, known.cells(before=min(self._next, kept + ENDS))).at(kept).same:
             return kept

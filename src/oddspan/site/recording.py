@@ -196,6 +196,11 @@ class Recording:
             raise UserError(
                 f"{self._path}: these [readings] give {_rounds(new)} in place of {_rounds(old)}; {ANEW}"
             )
+        if old.layout != new.layout and before.reads_by.time_zone != site.reads_by.time_zone:
+            raise UserError(
+                f"{self._path}: this time_zone moves the records of summer time to other rounds. Stop the"
+                " cluster, set it in the site's folder, and start with `oddspan up`"
+            )
 
     def _saved_copy(self, gauges: Gauges, anew: bool) -> Copy:
         """The file may hold a marker that the folder lists and a saved revision does not."""

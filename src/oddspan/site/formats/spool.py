@@ -7,6 +7,7 @@ any zero or resolution.
 
 from collections.abc import Callable, Iterator
 from datetime import datetime
+from hashlib import sha256
 from typing import IO, Final
 
 import numpy as np
@@ -46,6 +47,8 @@ class Contents(Struct):
     """Whether any sensor has any reading."""
     passed: dict[str, list[str]] = {}
     """The file's names that are no sensor's here, as in `Index`."""
+    layout: bytes = b""
+    """A digest of which rounds have readings. It changes if a time zone moves only some of the records."""
 
 
 class Spool:
@@ -128,6 +131,7 @@ class SpoolWriter:
             raise UserError(f"{self._source.path} has no readings")
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
         contents.passed = self._source.passed
+        contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")
         if timed := self._timed:
