@@ -9,13 +9,14 @@ import pytest
 from harness.processes import oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
-from oddspan.launch import placing, resume
+from oddspan.launch import resume
 from oddspan.launch.cluster import earlier_cluster
 from oddspan.launch.ports import Ports
 from oddspan.launch.up import UpOptions, serving
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader
 from oddspan.net.config import load_cluster
+from oddspan.sim.host import placing
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from tests.upgrade.archives import unpack

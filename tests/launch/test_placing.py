@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import UserError
-from oddspan.launch.placing import Comparison, Join, outliers
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier
+from oddspan.sim.host.placing import Comparison, Join, outliers
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.site.specimen import Specimen
@@ -527,12 +527,13 @@ def test_mended_records_that_were_never_played_do_not_make_it_another_file(tmp_p
 class Spring(Logger):
     """Its clock is put forward for summer time at the record 30, and `had` goes by the readings."""
 
-    zone = "UTC"
+    zone, offsets = "UTC", None
 
     def write(self):
         lines = [",".join(["time", *self.names])]
-        for record in range(self.count):
+        for record in range(self.skipped, self.count):
             time = datetime(2026, 3, 29, 2) + timedelta(minutes=5 * (record - 30) + 60 * (record >= 30))
+            time = time.replace(tzinfo=self.offsets)
             lines.append(",".join(map(str, [time, record, *self.series[record][1:]])))
         (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
         (self.folder / "site.toml").write_text(f'{self.toml}\n[readings]\ntime_zone = "{self.zone}"')
@@ -568,7 +569,6 @@ def test_a_download_that_begins_earlier_is_not_dated_by_the_last_one_s_start_tim
     assert life.had == list(range(20, 80))
 
 
-@known_issue("the search for an overlap takes only exact values")
 def test_an_overlapping_download_with_fewer_decimals_and_a_corrected_zone_plays_each_record_once(tmp_path):
     life = Logger(tmp_path, "time")
     whole, life.series = life.series, [[value + 0.123 for value in row] for row in life.series]
@@ -609,3 +609,61 @@ def test_a_zone_that_moves_slow_records_by_less_than_half_a_round_plays_none_aga
     life.zone = "Europe/Berlin"
     life.up()
     assert life.judged() == list(range(60))
+
+
+def test_an_overlapping_download_with_fewer_decimals_and_no_dates_plays_each_record_once(tmp_path):
+    life = Logger(tmp_path, "round")
+    whole, life.series = life.series, [[value + 0.123 for value in row] for row in life.series]
+    life.up()
+    life.series, life.skipped = whole, 20
+    life.up()
+    assert life.had == list(range(50))
+
+
+def test_a_redated_file_is_known_by_decimals_that_are_finer_than_a_step_though_it_has_lost_some(tmp_path):
+    life = Logger(tmp_path, "time (s)")
+    whole, life.series = (
+        life.series,
+        [[round(5.001 + value / 100, 3) for value in row] for row in life.series],
+    )
+    life.up(20)
+    life.series, life.error_h = [[round(5 + value / 100, 2) for value in row] for row in whole], 1
+    life.up()
+    assert life.had == list(range(30))
+
+
+def test_an_overlap_under_a_corrected_zone_is_placed_by_the_records_after_the_clock_change(tmp_path):
+    life = Spring(tmp_path, "time")
+    life.count = 33
+    life.up()
+    life.skipped, life.count, life.zone = 10, 90, "Europe/Berlin"
+    life.up()
+    assert life.had == list(range(90))
+
+
+@pytest.mark.parametrize(
+    ("played", "listing"),
+    [
+        (46, True),
+        (60, False),
+        pytest.param(46, False, marks=known_issue("no reading since the gap is known")),
+    ],
+)
+def test_a_file_that_is_exported_again_with_its_offsets_skips_no_record(tmp_path, played, listing):
+    life = Spring(tmp_path, "time")
+    life.count, life.listing = 200, listing
+    life.up(played)
+    life.offsets = ZoneInfo("Europe/Berlin")
+    life.up()
+    assert life.had == list(range(200))
+
+
+def test_a_numbered_download_with_its_own_start_time_is_played_whole_after_a_log_without_times(tmp_path):
+    life = Life(tmp_path, "round")
+    life.released = True
+    life.up()
+    life.bodies = [replace(Decision.decode(body), time_ms=None).encode() for body in life.bodies]
+    life.next_download(9)
+    life.start += timedelta(days=1)
+    life.up()
+    assert life.judged() == list(range(9))

@@ -1,7 +1,8 @@
 """A host and a station that have read different downloads."""
 
+import asyncio
 from contextlib import nullcontext
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from random import Random
 from types import SimpleNamespace
 
@@ -17,6 +18,8 @@ from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 from oddspan.site.specimen import Specimen
+from oddspan.station import placement
+from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
 from oddspan.station.placement import Played, due_round, placed_at
 
@@ -126,6 +129,26 @@ def without_readings(tmp_path, cluster, settings=""):
     return desk
 
 
+def asks_to_start(desk, host):
+    """Whether it gets a clock once it has answered the station's question, and the status's reason."""
+    for now_s in 0, 100:
+        desk.receive(0, host._stamped(HostToStation(0, running=False)), now_s)
+        host._replies = dict(desk.drain(now_s + 100)[0])
+        if any(reply.clock is not None for reply in host._replies.values()):
+            return True, desk.standstill
+        asyncio.run(host._find_places())
+    return False, desk.standstill
+
+
+def by_hand(tmp_path, site, played, next_round, settings="", last=None, placed=""):
+    hosts = Hosts(("127.0.0.1:3",))
+    cluster = Cluster("", STATIONS, hosts, speed=10, data=str(tmp_path), placed=placed)
+    desk = without_readings(tmp_path, cluster, settings)
+    desk.lead(1, next_round)
+    desk.played, desk.era = played, Era(last=last)
+    return asks_to_start(desk, PacedHost(cluster, site, 0, tmp_path))
+
+
 @pytest.mark.parametrize(("records", "heard"), [(range(30), True), (range(5, 25), False)])
 def test_hosts_on_downloads_without_dates_are_compared_by_their_readings(tmp_path, records, heard):
     cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10, data=str(tmp_path))
@@ -159,8 +182,7 @@ def test_no_host_starts_where_it_would_skip_or_repeat_records(tmp_path, records,
     def start(cluster, site):
         desk = without_readings(tmp_path, cluster, settings)
         desk.played = played
-        desk.receive(0, PacedHost(cluster, site, 0, tmp_path)._stamped(HostToStation(0, running=False)), 0)
-        return any(reply.clock is not None for _, reply in desk.drain(100)[0]), desk.standstill
+        return asks_to_start(desk, PacedHost(cluster, site, 0, tmp_path))
 
     started, reason = start(cluster, site)
     assert started == (due is None)
@@ -191,12 +213,42 @@ def test_a_file_whose_unplayed_records_were_mended_is_no_next_download(tmp_path)
     assert not Played().then(played, 0).then(file, 13).beheaded
 
 
-@known_issue("a log of 0.2.0 has no specimen")
-def test_no_host_starts_on_a_next_download_that_came_with_the_upgrade(tmp_path):
-    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
-    desk, site = without_readings(tmp_path, cluster), series(tmp_path / "b/site", range(90, 120))
-    desk.receive(0, PacedHost(cluster, site, 0, tmp_path)._stamped(HostToStation(0, running=False)), 0)
-    assert all(reply.clock is None for _, reply in desk.drain(100)[0])
+def ending(record, late_ms=0):
+    """A log's round 9 at the time of this record."""
+    return 9, round(1000 * datetime(2027, 3, 1, tzinfo=UTC).timestamp()) + 30_000 * record + late_ms
+
+
+@pytest.mark.parametrize(("begins", "due"), [(90, 11), (30, 10), (25, 5), (0, -20)])
+def test_no_host_starts_on_a_next_download_that_came_with_the_upgrade(tmp_path, begins, due):
+    site = series(tmp_path / "b/site", range(begins, 120))
+    started, reason = by_hand(tmp_path, site, None, 10, last=ending(29))
+    assert not started and f"set first_round = {due} " in reason
+    assert by_hand(tmp_path, load_site(site.folder, first_round=due), None, 10, last=ending(29))[0]
+    assert by_hand(tmp_path, site, None, 10, last=ending(29), placed=placed_at(site, 0))[0]
+
+
+@pytest.mark.parametrize(
+    ("last", "warned"),
+    [(ending(29), False), (ending(29, 1000), False), (ending(70, 7123), True), (ending(9000), True)],
+)
+def test_the_upgrade_stops_no_host_on_a_log_that_its_file_or_a_clock_has_dated(
+    tmp_path, caplog, last, warned
+):
+    assert by_hand(tmp_path, series(tmp_path / "b/site", range(20, 120)), None, 10, last=last)[0]
+    assert ("first 10 records are passed over" in caplog.text) == warned
+
+
+def test_nor_on_one_that_an_earlier_time_zone_has_dated(tmp_path):
+    old = series(tmp_path / "old/site", range(20, 400))
+    new = series(tmp_path / "new/site", range(20, 400), 'time_zone = "+01:00"')
+    history = History.begin(new, Revision(0, old.files)).then(Revision(1, new.files))
+    assert not placement.misdates(Specimen.of(history.site), ending(29))
+
+
+@known_issue("a log of 0.2.0 has no specimen, and a clock's times say nothing of the file")
+def test_no_host_starts_on_a_next_download_though_a_clock_has_dated_the_log_of_0_2_0(tmp_path):
+    site = series(tmp_path / "b/site", range(90, 120))
+    assert not by_hand(tmp_path, site, None, 10, last=ending(9000, 7123))[0]
 
 
 @pytest.mark.parametrize("dated", [True, False])
@@ -234,11 +286,43 @@ def test_a_host_hears_no_radio_of_a_neighbour_on_another_download(tmp_path, day,
     assert host._admits(1, SimpleNamespace(frames=[(0,)])) == heard
 
 
-@pytest.mark.parametrize(
-    "late_s", [1, pytest.param(-3600, marks=known_issue("only the offsets beside the dates' own are tried"))]
-)
-def test_the_advice_repeats_no_record_of_an_overlap_that_is_dated_otherwise(tmp_path, late_s):
+def test_the_advice_repeats_no_record_of_an_overlap_that_is_dated_a_second_later(tmp_path):
     played = Specimen.of(series(tmp_path / "old/site", range(30)))
     file = Specimen.of(series(tmp_path / "b/site", range(10, 200)))
-    file = structs.replace(file, dated_by="otherwise", start=file.start + timedelta(seconds=late_s))
+    file = structs.replace(file, dated_by="otherwise", start=file.start + timedelta(seconds=1))
     assert due_round(played, file, 30) == 10
+
+
+@pytest.mark.parametrize("settings", ['time_zone = "+01:00"', 'time_zone = "-01:00"', "start_time"])
+def test_the_advice_repeats_no_record_of_an_overlap_that_is_dated_otherwise(tmp_path, settings):
+    dated, times = "zone" in settings, [f'start_time = "2027-03-01T0{hour}:00Z"' for hour in (5, 4)]
+    old, new = ("", settings) if dated else times
+    played = Specimen.of(series(tmp_path / "old/site", range(30), old, dated))
+    started, reason = by_hand(
+        tmp_path, series(tmp_path / "b/site", range(10, 200), new, dated), played, 30, new
+    )
+    assert not started and "set first_round = 10 " in reason
+
+
+def test_no_host_starts_on_a_next_download_under_the_last_one_s_start_time(tmp_path):
+    settings = 'start_time = "2027-03-01T00:00Z"'
+    played = Specimen.of(series(tmp_path / "old/site", range(20), settings, dated=False))
+    site = series(tmp_path / "b/site", range(24, 60), settings, dated=False)
+    started, reason = by_hand(tmp_path, site, played, 20, settings)
+    assert not started and "oddspan revise" in reason
+    assert by_hand(tmp_path, site, played, 20, settings, placed=placed_at(site, 0))[0]
+    longer = series(tmp_path / "c/site", range(60), settings, dated=False, mended=3)
+    assert by_hand(tmp_path, longer, played, 20, settings)[0]
+
+
+def test_no_host_starts_where_a_corrected_zone_closes_a_gap_that_the_log_has_passed(tmp_path):
+    """The clocks of Berlin are put forward at that record's time."""
+    change, settings = 27 * 2880 + 240, 'time_zone = "Europe/Berlin"'
+    records = [*range(change - 40, change), *range(change + 120, change + 400)]
+    played, site = (
+        Specimen.of(series(tmp_path / "old/site", records)),
+        series(tmp_path / "b/site", records, settings),
+    )
+    started, reason = by_hand(tmp_path, site, played, 165, settings)
+    assert not started and "set first_round = 120 " in reason
+    assert by_hand(tmp_path, site, played, 30, settings)[0]

@@ -7,11 +7,11 @@ from pathlib import Path
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
 from oddspan.launch.cluster import STATIONS
-from oddspan.launch.placing import Join, last_rounds, outliers
 from oddspan.log.decision import time_of
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Cluster, host_name
 from oddspan.sim.host.checkpoint import Checkpoints
+from oddspan.sim.host.placing import Join, last_rounds, outliers
 from oddspan.site.history import History
 from oddspan.site.specimen import Specimen
 from oddspan.station.placement import Played

@@ -21,6 +21,13 @@ class Outage(Struct, frozen=True, tag="outage"):
     slot: Slot
 
 
+class LogEnd(Struct, frozen=True, array_like=True):
+    """What a host must know to find the place of a new readings file."""
+
+    played: Specimen
+    next_round: Annotated[int, Meta(ge=0, le=2**40)]
+
+
 class HostToStation(GatewayToStation):
     outages: list[Outage] = []  # noqa: RUF012
     waiting: bool = False
@@ -31,6 +38,8 @@ class HostToStation(GatewayToStation):
     """How its readings date the rounds under that revision, if they do."""
     specimen: Specimen | None = None
     """Of its readings file under that revision. A running host sends it only when asked."""
+    places: list[tuple[LogEnd, int | None]] = []  # noqa: RUF012
+    """Before it starts: for each end that a station has named, the `first_round` that its readings show."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)
@@ -42,6 +51,8 @@ class StationToHost(StationToGateway):
     call: Slot = 0
     """A host should report as soon as it reaches this slot, as the station then stops waiting."""
     wants_specimen: bool = False
+    end: LogEnd | None = None
+    """The host may not start until it has said where its file belongs after this."""
 
 
 class Heard(Struct, array_like=True, tag="heard"):

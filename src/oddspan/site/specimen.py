@@ -4,8 +4,10 @@ They are compared cell by cell, so a mended cell, a marker of no value or a colu
 only its own part of the evidence.
 """
 
+from ast import literal_eval
 from collections.abc import Iterator
 from datetime import datetime, timedelta
+from itertools import groupby
 from typing import Annotated, Final, NamedTuple, Self
 
 import numpy as np
@@ -57,8 +59,33 @@ class Cells:
         """Only a change is evidence, as a steady gauge's reading fits any file at any place."""
         apart = 1.9 * np.broadcast_to(slack, values.shape)[1:]
         self.telling[1:] &= ~(np.abs(values[1:] - values[:-1]) <= apart)
-        self.rounded: Cells | None = None
-        """The same to half a step, for a file that has been saved again with fewer decimals."""
+        self.in_steps: Cells | None = None
+        """The same to half a step, which no verdict can tell from them."""
+
+    def last(self, count: int) -> "Cells":
+        """The last so many rounds that have readings."""
+        rows = np.flatnonzero(~np.isnan(self.values).all(axis=1))
+        rows = rows[np.argsort(self.rounds[rows])[-count:]]
+        slack = np.broadcast_to(self.slack, self.values.shape)
+        cells = Cells(self.rounds[rows], self.sensors, self.values[rows], slack[rows])
+        cells.telling = self.telling[rows]
+        return cells
+
+    def rounded(self, found: Values) -> "Cells | None":
+        """As far as a file with these readings can bear them out, if it has more decimals or fewer.
+
+        None too if whole records then recur, as they would fit other files and places.
+        """
+        if np.any(self.slack):
+            return None
+        own, its = (np.array([*map(_last_place, each.T)]) for each in (self.values, found))
+        if not (places := np.where(own == its, 0, np.maximum(own, its))).any():
+            return None
+        cells = Cells(self.rounds, self.sensors, self.values, 0.501 * places)
+        shown = np.where(places > 0, np.rint(self.values / np.where(places > 0, places, 1)), self.values)
+        cells.telling = Cells(self.rounds, self.sensors, shown).telling
+        rows = [row for row, _ in groupby((row + 0.0).tobytes() for row in shown if not np.isnan(row).all())]
+        return cells if len(set(rows)) == len(rows) else None
 
     def likeness(self, found: Values, reached: NDArray[np.bool_]) -> Likeness:
         """`found` are a file's readings in the same cells. It must bear out most rounds that it `reached`."""
@@ -69,11 +96,25 @@ class Cells:
         most = 2 * len(borne_out) > int(np.count_nonzero(self.telling.any(axis=1) & reached))
         same = most and len({row.tobytes() for row in borne_out}) > 1 and agreeing >= MAJORITY * differing
         other = bool(differ.any(axis=1).sum() > 1) and differing > agreeing
-        if not same and self.rounded:
+        if not same and self.in_steps:
             unexplained = errors > 0.501 * np.array([*map(_last_place, found.T)])
-            if (rough := self.rounded.likeness(np.where(unexplained, np.inf, found), reached)).same:
+            if (rough := self.in_steps.likeness(np.where(unexplained, np.inf, found), reached)).same:
                 return rough
+        rounded = self.rounded(found) if differing and not same else None
+        if rounded and (rough := rounded.only_rounded(found, reached)).same:
+            return rough
         return Likeness(agreeing, differing, same, other)
+
+    def only_rounded(self, found: Values, reached: NDArray[np.bool_]) -> Likeness:
+        """Readings that are merely alike, as those of the next day, often miss by one in the last place."""
+        errors = np.abs(found - self.values)
+        differ, compared = errors > self.slack, (errors >= 0).sum(axis=0)
+        rescaled = 2 * differ.sum(axis=0) > compared
+        missed = (differ & (errors <= 3 * self.slack))[:, ~rescaled].any(axis=1)
+        if missed.sum() > 1 or (1 + MAJORITY) * rescaled.sum() > np.count_nonzero(compared):
+            return Likeness()
+        likeness = self.likeness(np.where(rescaled, np.nan, found), reached)
+        return Likeness() if likeness.agreeing < SENSORS else likeness
 
 
 def _last_place(values: Values) -> float:
@@ -154,7 +195,7 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
         rounds = self.first_round + np.array(self.records, np.int64)
         values = np.where(rounds[:, None] < before, values, np.nan)
         cells = Cells(rounds, np.array(self.sensors), values)
-        cells.rounded = Cells(cells.rounds, cells.sensors, values, 0.501 * np.array(self.resolutions))
+        cells.in_steps = Cells(cells.rounds, cells.sensors, values, 0.501 * np.array(self.resolutions))
         return cells
 
     def likeness(self, other: "Specimen", begins: int = 0, before: float = np.inf) -> Likeness:
@@ -170,6 +211,10 @@ class Specimen(Struct, frozen=True, array_like=True, tag="specimen"):
         """A file that has what was played before `end` is the same, whatever has become of the rest."""
         played = self.likeness(other, before=end)
         return played if played.same else self.likeness(other)
+
+    def read_by(self, others: ReadingsSettings) -> ReadingsSettings:
+        """The settings that dated it, and for the rest these."""
+        return structs.replace(others, **dict(zip(_DATING, literal_eval(self.dated_by), strict=True)))
 
     def time_of(self, number: int) -> datetime | None:
         return self.start and self.start + timedelta(seconds=(number - self.first_round) * self.interval_s)

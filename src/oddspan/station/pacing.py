@@ -1,5 +1,6 @@
 """The desks for simulated hosts, whose time waits for the station: `desk`, and grants. No I/O."""
 
+import logging
 from collections.abc import Sequence
 from typing import Any
 
@@ -10,14 +11,16 @@ from oddspan.log.decision import Decision
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import MAX_SPEED, Cluster
-from oddspan.net.hostlink import HostToStation, StationToHost
+from oddspan.net.hostlink import HostToStation, LogEnd, StationToHost
 from oddspan.net.port import REPORT_S, Words
 from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.site.specimen import Specimen, without_gap
 from oddspan.station.desk import ClockDesk, Desk, PortDesk
-from oddspan.station.placement import due_round, placed_at
+from oddspan.station.placement import due_by_dates, due_round, has_stale_start, in_doubt, misdates, placed_at
 from oddspan.station.turns import Turns
+
+log = logging.getLogger(__name__)
 
 
 def gateway_desk(cluster: Cluster, site: Site) -> Desk[Any, Any]:
@@ -97,7 +100,9 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         """Of each connected host's readings file, and under which revisions."""
         self._held: dict[int, int] = {}
         """The hosts whose file does not belong at `first_round`, and the first round that each can begin."""
-        self._advice = ""
+        self._advice, self._warned = "", False
+        self._ends: dict[int, LogEnd] = {}
+        """What each of those is asked to place its file after."""
 
     @property
     def standstill(self) -> str | None:
@@ -126,23 +131,60 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
 
     def _holds(self, peer: int, report: HostToStation, file: Specimen) -> bool:
         """Whether a host that waits to start would skip or repeat records of a next download."""
-        next_round, first = max(self._next_round, self.era.saved), file.first_round
-        placed = placed_at(file, first)
-        unchecked = self._running or report.running or placed == self._cluster.placed
-        if unchecked or not self.played or (due := due_round(self.played, file, next_round)) is None:
+        unchecked = (
+            self._running or report.running or placed_at(file, file.first_round) == self._cluster.placed
+        )
+        self._ends.pop(peer, None)
+        unbegun = -(-report.slot // self._round_slots)
+        if unchecked or not (advice := self._objection(peer, report, file, unbegun)):
             self._held.pop(peer, None)
             return False
-        self._held[peer] = -(-report.slot // self._round_slots)
-        due = without_gap(due, max(next_round, *self._held.values()))
-        self._advice = (
-            f"no host may start: the readings file is new, and would {'skip' if due > first else 'repeat'}"
-            f" records. To go on with the first that is later than the log, set first_round = {due} in the"
-            " cluster file, and restart every process. If it is the last file after all, with mended times,"
-            f' set placed = "{placed}" instead'
-        )
+        self._advice, self._held[peer] = f"no host may start: {advice}", unbegun
         self._ready.pop(peer, None)
         self._unchecked.add(peer)
         return True
+
+    def _objection(self, peer: int, report: HostToStation, file: Specimen, unbegun: int) -> str:
+        next_round, first, played = max(self._next_round, self.era.saved), file.first_round, self.played
+        overrule, due, found = f'set placed = "{placed_at(file, first)}"', None, None
+        if played and self._history.site.reads_by.start_time and has_stale_start(played, file, next_round):
+            return (
+                "the readings are new, but the last file's start_time is in force, so records would be"
+                " skipped. Set this file's own in [readings], and save it with `oddspan revise`. If it is the"
+                f" last file after all, with mended values, {overrule} in the cluster file, and restart every"
+                " process"
+            )
+        if played and in_doubt(played, file, next_round):
+            self._ends[peer] = end = LogEnd(played, next_round)
+            self._due.add(peer)
+            if end not in (places := dict(report.places)):
+                return "they are looking for the log's end in the readings file"
+            due, found = due_round(played, file, next_round), places[end]
+        elif not played and (last := self.era.last) and misdates(file, last):
+            due = due_by_dates(file, last, next_round)
+            if due is None and not self._warned:
+                self._warned = True
+                log.warning(
+                    "the log's times are not those of the readings file, whose first %d records are passed"
+                    " over. If it is a next download, set first_round",
+                    next_round,
+                )
+        if due is not None:
+            due = without_gap(due, max(next_round, unbegun, *self._held.values()))
+        if found is not None and found not in (first, due):
+            other = overrule if due is None else f"use {due}"
+            return (
+                "the readings file holds the log's last records in other rounds. To go on after them, set"
+                f" first_round = {found} in the cluster file, and restart every process. If they are new"
+                f" records that merely read the same, {other} instead"
+            )
+        if due is None:
+            return ""
+        return (
+            f"the readings file is new, and would {'skip' if due > first else 'repeat'} records. To go on"
+            f" with the first that is later than the log, set first_round = {due} in the cluster file, and"
+            f" restart every process. If it is the last file after all, with mended times, {overrule} instead"
+        )
 
     def _believes(self, peer: int, report: HostToStation, now_s: float) -> bool:
         """A radio cannot live a slot twice, so a host that is ahead is followed, if it can be right."""
@@ -216,6 +258,7 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
         for peer, reply in replies:
             if peer in self._unchecked or (peer in self._ahead and self._term is None):
                 reply.clock = None
+            reply.end = self._ends.get(peer) if peer in self._held else None
             if (report := self._running.get(peer)) and report.digest == self._history.digests[-1]:
                 reply.wants_specimen = self._specimens.get(peer, (None,))[0] != report.digest
         return replies

@@ -5,7 +5,9 @@ there by mistake, and never played, leaves no trace.
 """
 
 import logging
+import math
 from contextlib import suppress
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 import msgspec
@@ -13,6 +15,7 @@ import msgspec
 from oddspan.log.node import ReplicaNode
 from oddspan.log.record import is_placeholder
 from oddspan.log.store import Reader, StoreError
+from oddspan.net.port import Saved
 from oddspan.site.model import Site
 from oddspan.site.specimen import Specimen, records_until
 
@@ -77,6 +80,44 @@ def due_round(played: Specimen, file: Specimen, next_round: int) -> int | None:
         had = min(had, records_until(last, former, file.interval_s))  # Either dating may be the log's.
     spent = min(had, next_round - first) >= file.length
     return next_round - had if new and not spent and had != next_round - first else None
+
+
+def in_doubt(played: Specimen, file: Specimen, next_round: int) -> bool:
+    """Whether a file may not belong in the place that it took over. One that somebody has set stands."""
+    if not (played.start and file.start) or file.first_round != played.first_round:
+        return False
+    if (file.start, file.interval_s, file.dated_by) != (played.start, played.interval_s, played.dated_by):
+        return True
+    return file.length < played.length or played.likeness(file, before=next_round).differing > 0
+
+
+def has_stale_start(played: Specimen, file: Specimen, next_round: int) -> bool:
+    """Whether other readings have the last file's place and dates."""
+    alike = placed_at(played, played.first_round) == placed_at(file, file.first_round)
+    return alike and played.likeness_in_log(file, next_round).other
+
+
+def misdates(file: Specimen, last: Saved) -> bool:
+    """Whether a file in round 0 gives the log's last round another time, in each of the site's zones."""
+    if file.first_round or not file.start:
+        return False
+    began_s = last[1] / 1000 - last[0] * file.interval_s
+    starts = file.start, *dict(file.former_starts).values()
+    return all(abs(start.timestamp() - began_s) >= file.interval_s / 2 for start in starts)
+
+
+def due_by_dates(file: Specimen, last: Saved, next_round: int) -> int | None:
+    """The place of a next download in a log of 0.2.0, which has no specimen.
+
+    None if a clock may have dated that log: it then ends neither before the file nor at a record.
+    """
+    if not (file.start and misdates(file, last)):
+        return None
+    end = datetime.fromtimestamp(last[1] / 1000 + (next_round - 1 - last[0]) * file.interval_s, UTC)
+    starts = file.start, *dict(file.former_starts).values()  # Any of these datings may be the log's.
+    had = records_until(end, max(starts), file.interval_s)
+    off_s = min(abs(math.remainder((end - start).total_seconds(), file.interval_s)) for start in starts)
+    return next_round - had if had <= 0 or (had < file.length and off_s < 0.001) else None
 
 
 class PlayedNotes:

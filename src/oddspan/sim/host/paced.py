@@ -33,7 +33,7 @@ from oddspan.log.trouble import Trouble
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
-from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
+from oddspan.net.hostlink import Heard, HostToStation, LogEnd, Mark, Plays, StationToHost
 from oddspan.net.kept import KeptRevisions
 from oddspan.net.port import NEVER, REPORT_S, StationToGateway, stage, to_repeat
 from oddspan.net.revisions import Follower, lent
@@ -43,6 +43,7 @@ from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
 from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace
+from oddspan.sim.host.placing import place_after
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
@@ -100,6 +101,7 @@ class PacedHost(Host):
         self._renew_border()
         self._install()
         self._marks.play(Specimen.of(self._history.site))
+        self._places: dict[LogEnd, int | None] = {}
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
@@ -245,6 +247,7 @@ class PacedHost(Host):
                 self._marks.play(specimen)
                 self._tell_neighbours(self._border.neighbours)
         self._history, self._stale, self._report_due_s = self._follower.history, False, -math.inf
+        self._places.clear()
         self._note_datings()
 
     def _greet(self, host: int) -> None:
@@ -304,8 +307,15 @@ class PacedHost(Host):
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
         report.log, report.dated = self._log, self._history.site.dating
         if not report.running:
-            report.specimen = self._marks.specimen
+            report.specimen, report.places = self._marks.specimen, [*self._places.items()]
         return report
+
+    async def _find_places(self) -> None:
+        """Of its file, for the stations that hold it back until they know."""
+        for end in {reply.end for reply in self._replies.values() if reply.end} - self._places.keys():
+            first = await asyncio.to_thread(place_after, self._history, end.played, end.next_round)
+            self._places = dict([*self._places.items()][-2 * len(self._stations) :]) | {end: first}
+            self._report_due_s = -math.inf
 
     async def _change(self, within_s: float) -> None:
         timer = asyncio.get_running_loop().call_later(within_s, self._wake.set)
@@ -320,6 +330,7 @@ class PacedHost(Host):
         meet_until_s = time.monotonic() + MEET_S
         while True:
             await self._follow_revisions(starting=True)
+            await self._find_places()
             now_s, prepared = time.monotonic(), self._follower.history is self._history
             if (
                 prepared

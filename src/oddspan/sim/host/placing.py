@@ -12,6 +12,7 @@ from typing import Final
 
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from oddspan.errors import DecodeError, UserError
 from oddspan.log.decision import Decision, revision_of, time_of
@@ -20,7 +21,17 @@ from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.site.settings import ReadingsSettings, time_zone
-from oddspan.site.specimen import ENDS, MAJORITY, SENSORS, Cells, Likeness, Values, records_until, without_gap
+from oddspan.site.specimen import (
+    ENDS,
+    MAJORITY,
+    SENSORS,
+    Cells,
+    Likeness,
+    Specimen,
+    Values,
+    records_until,
+    without_gap,
+)
 from oddspan.station.placement import Played
 
 _SCANNED: Final = 2000
@@ -30,6 +41,7 @@ _LISTING: Final = 32
 _SURE: Final = 6
 """Fewer records might agree by chance at some place, as where slow readings carry on in a next download."""
 _BLOCK: Final = 4096
+_HOUR_S: Final = 3600
 _SUMMER_S: Final = 7200
 """No zone puts its clocks forward by more."""
 _OTHER: Final = "the readings file may not be the one that the log has played"
@@ -87,24 +99,37 @@ class Comparison:
             return lambda record: values(self._site.first_round + record)
         return lambda record: np.full(len(self._known.sensors), np.nan)
 
-    def at(self, first: int) -> Likeness:
+    def at(self, first: int, rule: Callable[[Values, NDArray[np.bool_]], Likeness] | None = None) -> Likeness:
         """If its first record were that round's."""
         if not self._known.values.size:
             return Likeness()
         records = self._known.rounds - first
         found = np.array([*map(self._read, records.tolist())])
-        return self._known.likeness(found, (records >= 0) & (records < self._length))
+        return (rule or self._known.likeness)(found, (records >= 0) & (records < self._length))
 
-    def search(self) -> int | None:
-        """The one place at which it fits best, if it surely fits there."""
-        known, length = self._known, self._length
+    def search(self, least: float) -> int | None:
+        """The one place at which it fits best, if it surely fits there.
+
+        Rounded readings recur more easily, so they count for no place before `least`.
+        """
+        if (found := self._search(self._known)) is not None or not self._known.values.size:
+            return found
+        rounded = self._known.rounded(self._block(0)) if least < np.inf else None
+        found = self._search(rounded) if rounded else None
+        return found if found is not None and found >= least else None
+
+    def _block(self, low: int) -> Values:
+        return np.array([self._read(record) for record in range(low, min(low + _BLOCK, self._length))])
+
+    def _search(self, known: Cells) -> int | None:
+        length = self._length
         if np.count_nonzero(known.telling.any(axis=1)) < _SURE:
             return None
         # Each place is counted back from the one at which the file begins with the last known round.
         last, slack = int(known.rounds.max()), np.broadcast_to(known.slack, known.values.shape)
         records, agreeing, differing = np.zeros((3, last - int(known.rounds.min()) + length), np.int32)
         for low in range(0, length, _BLOCK):
-            block = np.array([self._read(record) for record in range(low, min(low + _BLOCK, length))])
+            block = self._block(low)
             for row, number in enumerate(known.rounds.tolist()):
                 errors = np.abs(block - known.values[row])
                 agree = ((errors <= slack[row]) & known.telling[row]).sum(axis=1)
@@ -115,11 +140,17 @@ class Comparison:
         fitting = np.flatnonzero((records >= _SURE) & (agreeing >= MAJORITY * differing))
         doubts = differing[fitting] / agreeing[fitting]
         best = fitting[doubts == doubts.min(initial=1)]
+        if known is not self._known:  # Rounded, slow readings nearly fit the places beside their own too.
+            best = fitting[np.argsort(doubts)[:ENDS]]
+            best = best[[self.at(last - int(each), known.only_rounded).same for each in best]]
         return last - int(best[0]) if len(best) == 1 and self.at(last - int(best[0])).same else None
 
 
 class Join:
-    """Of the file that was played last, `kept` is the place, and `listed` are the `outliers`."""
+    """Of the file that was played last, `kept` is the place, and `listed` are the `outliers`.
+
+    A host has the last round's number but not its body, and goes by the specimen's dates.
+    """
 
     def __init__(
         self,
@@ -132,13 +163,18 @@ class Join:
         self._history, self._site, self._kept = history, history.site, kept
         self._specimen, self._beheaded = played.specimen, played.beheaded
         number, body = last_round
-        self._next, last_ms = number + 1, time_of(body)
-        self._last = None if last_ms is None else datetime.fromtimestamp(last_ms / 1000, UTC)
-        self._now = self._site.reads_by
-        self._then = history.sites[min(revision_of(body), self._site.revision)].settings.readings
+        self._next, self._now = number + 1, self._site.reads_by
+        if self._specimen and not body:
+            self._last, self._then = self._specimen.time_of(number), self._specimen.read_by(self._now)
+        else:
+            last_ms = time_of(body)
+            self._last = None if last_ms is None else datetime.fromtimestamp(last_ms / 1000, UTC)
+            self._then = history.sites[min(revision_of(body), self._site.revision)].settings.readings
         known = self._specimen and self._specimen.cells(), *listed
         self._comparisons = [Comparison(self._site, each) for each in known if each]
         self._had = self._specimen and Comparison(self._site, self._specimen.cells(before=self._next))
+        ends = self._specimen and self._specimen.cells(before=self._next), *listed[:1]
+        self._ends = [Comparison(self._site, each.last(2)) for each in ends if each]
 
     def _likeness(self, first: int) -> Likeness:
         """Records that were never played deny nothing. Outliers count where the specimen cannot decide."""
@@ -148,12 +184,18 @@ class Join:
         unsure = Likeness(differing=sum(each.differing for each in found))
         return next((each for each in found if each.same or each.other), unsure)
 
+    def bears_out(self, first: int) -> bool:
+        """Whether the readings show that place to be right. Those before a clock change may lie elsewhere."""
+        moved = first == self._rezoned() != self._kept or any(end.at(first).same for end in self._ends)
+        return moved or self._likeness(first).same
+
     def _doubtful(self, likeness: Likeness) -> bool:
         return not likeness.same and (likeness.differing > 0 or not self._specimen)
 
-    def _search(self) -> int | None:
+    def _search(self, least: float) -> int | None:
         """Another place than `kept`, at which the file holds the known readings."""
-        found = self._comparisons[0].search() if self._comparisons else None
+        least = np.inf if self._likeness(self._kept).same else least
+        found = self._comparisons[0].search(least) if self._comparisons else None
         return None if found == self._kept else found
 
     def _start(self, stated: ReadingsSettings) -> datetime | None:
@@ -206,6 +248,18 @@ class Join:
         records = reversed(range(self._next - kept + int(_SUMMER_S / site.interval_s)))
         return self._next - 1 - next(filter(had, records), self._next - 1 - kept)
 
+    def _past_a_clock_change(self, first: int) -> int:
+        """If a file has earlier readings at that place, but the last an hour from it, the last ones count."""
+        hour = round(_HOUR_S / self._site.interval_s)
+        if not (hour and self._had and self._had.at(first).agreeing):
+            return first
+        for end in self._ends:
+            if not end.at(first).same:
+                for place in first + hour, first - hour:
+                    if (likeness := end.at(place)).same and likeness.doubt <= self._had.at(first).doubt:
+                        return place
+        return first
+
     def outlived(self) -> list[str]:
         """The keys of `[readings]` that the folder states otherwise, and that were revised for another file.
 
@@ -234,6 +288,8 @@ class Join:
             note = _REDATED
         else:
             first, note = self._by_dates(dated)
+            if (moved := self._past_a_clock_change(first)) != first:
+                first, note = moved, _REDATED
         if note:
             tell(f"Note: {note}")
         return first if first == kept else without_gap(first, max([self._next, *unbegun]))
@@ -257,11 +313,12 @@ class Join:
 
     def _by_numbers(self) -> tuple[int, str]:
         kept, likeness = self._kept, self._likeness(self._kept)
-        if likeness.differing and (found := self._search()) is not None:
+        if likeness.differing and (found := self._search(min(kept, 0))) is not None:
             return self._overlapping(found)
         if likeness.same or not (kept or self._doubtful(likeness)):
             return kept, ""
-        if likeness.other and self._site.start and not (self._last or self._site.numbered):
+        own_dates = not self._site.numbered or self._now.start_time != self._then.start_time
+        if likeness.other and self._site.start and own_dates and not self._last:
             note = "the log has no times and other readings, so these are played from the first"
             return self._next + 1, note
         first = 0 if likeness.other else max(kept, 0)
@@ -273,21 +330,24 @@ class Join:
         # A logger's own word counts for more than readings that repeat themselves. And a download that was
         # begun under the last one's `start_time` is played whole once it has its own.
         later = dated >= self._next and (self._beheaded if now.start_time else not redated)
+        former = None if now.start_time or then.start_time else self._dated(then)
+        later |= former is not None and former >= self._next
         at_kept, at_dates, first = self._likeness(kept), self._likeness(dated), dated
         fits_better = at_kept.doubt < at_dates.doubt or (redated and at_kept.doubt == at_dates.doubt)
         if dated != kept and not (at_dates.same and not (at_kept.same and fits_better)):
             if self._has_its_old_dates():
                 return kept, _REDATED
+            if former is not None and former != kept and self._likeness(former).same:
+                return self._overlapping(former)
             moved = not later and (at_kept.differing or not at_kept.same) and (redated or at_dates.other)
-            if moved and (found := self._search()) is not None:
+            if moved and (found := self._search(dated if now.start_time else np.inf)) is not None:
                 return self._overlapping(found)
             if at_kept.same and not later:
                 return kept, _REDATED
             if redated and now.interval_seconds == then.interval_seconds:
                 # Either dating may be the log's. What is played twice is at least not lost.
-                former = None if now.start_time or then.start_time else self._dated(then)
                 first = max(dated, former if former is not None else dated if at_kept.other else kept)
-        elif at_dates.other and now.start_time and (found := self._search()) is not None:
+        elif at_dates.other and now.start_time and (found := self._search(dated)) is not None:
             return self._overlapping(found)
 
         length, until = self._site.rounds - self._site.first_round, f"{self._last:%F %T} UTC"
@@ -303,3 +363,12 @@ class Join:
         if first != kept or redated:
             return first, f"the log has the rounds up to {until}, so the {self._passed(first)}"
         return first, ""
+
+
+def place_after(history: History, played: Specimen, next_round: int) -> int | None:
+    """Where `up` would put a host's file, if its readings bear that out. A station has only its specimen."""
+    join = Join(history, (next_round - 1, b""), played.first_round, Played(1, played), [])
+    with suppress(UserError):  # The stations see a stale `start_time` for themselves.
+        if join.bears_out(first := join.first_round([], str)):
+            return first
+    return None
