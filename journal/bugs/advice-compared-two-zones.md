@@ -12,4 +12,4 @@ For that, a host reads its file once more for each zone that an earlier revision
 **Test.** The case "follows, in a zone that was corrected" of `test_no_host_starts_where_it_would_skip_or_repeat_records`, and `test_the_advice_skips_no_record_after_a_revised_time_zone`. No attempt failed.
 
 **A later find.** A `start_time` that was one second late made the readings deny a true overlap, and the advice repeated 19 records. The offsets beside it are now tried too.
-An overlap that is dated further off, as by a new zone, is still repeated: `test_the_advice_repeats_no_record_of_an_overlap_that_is_dated_otherwise` has both, the second as a known issue.
+An overlap that is dated further off [is found by the host](advice-knew-less-than-up.md).

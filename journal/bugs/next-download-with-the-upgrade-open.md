@@ -1,12 +1,21 @@
-# A next download that comes with the upgrade loses records, if the processes are started by hand (open)
+# A next download that comes with the upgrade loses records, if the processes are started by hand (partly open)
 
 **Found by** the model that fixed [the same loss at later starts](next-download-skipped-without-up.md).
 
-**How it shows.** The first start after an upgrade from 0.2.0 is on a next download, and not by `up`. As many records as the log has rounds are skipped, in silence.
+**How it showed.** The first start after an upgrade from 0.2.0 was on a next download, and not by `up`. As many records as the log had rounds were skipped, in silence.
 
 **Cause.** Stations know a next download by the last file's specimen, and 0.2.0 saved none.
 
-**Test.** `test_no_host_starts_on_a_next_download_that_came_with_the_upgrade` is expected to fail.
+**Fix.** Without one, they ask whether the file gives the log's last round its time, to half an interval, in any zone that a revision has had. If not, and
+the log ends before the file or exactly at one of its records, the hosts wait, and the status names `first_round`. In any other disagreement they log a warning.
 
-**Attempts that failed.** Stopping the hosts on the log's times and outliers alone gave [false stops, with advice that did harm](next-download-skipped-without-up.md).
+**Cost.** The same file is held too if its `start_time` was corrected, or if it is dated after the clock that dated the log. The status gives `placed` for that.
+The advice goes by dates alone. So it is off by any error in the last download's `start_time`, and by an hour if a zone is corrected at once on an overlap with a clock change.
+
+**Still open.** If a clock dated the log's end, or nothing did, or an overlap has its records at other moments, no host is held.
+
+**Tests.** `test_no_host_starts_on_a_next_download_that_came_with_the_upgrade` and `test_the_upgrade_stops_no_host_on_a_log_that_its_file_or_a_clock_has_dated`.
+`test_no_host_starts_on_a_next_download_though_a_clock_has_dated_the_log_of_0_2_0` is marked `known_issue`.
+
+**Attempts that failed.** Stopping the hosts on every disagreement with the log's times and outliers gave [false stops, with advice that did harm](next-download-skipped-without-up.md).
 A round of 0.2.0 does not say whether a file, an earlier zone or a clock dated it.

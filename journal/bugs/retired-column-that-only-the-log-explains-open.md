@@ -6,6 +6,7 @@
 
 **Cause.** A host or station needs its folder's rounds before it has any revision, and these headings are also those of faulty files.
 
-**Not done.** Letting them pass would guess which column is `S3`, or read past a true second clock. A fix must put off reading the file until the log is known.
+**Attempts that failed.** Passing such columns over until the log is known lets these folders start. But a true second clock, `Time.1`, is then read past, and a
+sensor with two columns has no readings. A fix must put off reading the file until the log is known, which was not tried.
 
 **Test.** `test_a_retired_column_that_only_the_log_explains_stops_no_start`.

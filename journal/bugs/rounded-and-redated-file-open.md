@@ -1,14 +1,22 @@
-# A file that is both rounded and redated can be misplaced
+# A file that is both rounded and redated can be misplaced (partly open)
 
-**Found by** a model reading [the rule for rounded files](same-file-taken-for-new.md).
+**Found by** a model reading [the rule for rounded files](same-file-taken-for-new.md), and one testing next downloads.
 
-**How it shows.** A file is saved again with fewer decimals, and its `time_zone` or `start_time` is corrected before the same start.
-`up` can then play records again, if the file is a download that overlaps the last, or if its readings vary by less than a step.
+**How it showed.** A download with fewer decimals overlapped the last. Records were played again if its zone was corrected too, and skipped if it had no dates.
+A file that was rounded by more than a step, or varied by less, was not known again.
 
-**Cause.** The search for an overlap takes only exact values. And readings that stay within a step are no evidence once they are rounded.
+**Cause.** The search for an overlap took only exact values, and other comparisons went by the channel's step.
 
-**Attempts.** None yet. A search to half a step might cure the first case, but risks false overlaps in slow readings.
-In the second, nothing is left to know the file by.
+**Fix and cost.** Both also compare to the last decimal that the two files share. Rounded readings agree by chance more easily. So they count only if 16 cells bear them out, no
+record recurs, and at most one round misses narrowly. A search on them never passes over more records than the dates do. A failed search can read the file once more.
+Of 5,200 random cases with a known truth, `up` places none worse than db56c4d.
 
-**Test.** `test_an_overlapping_download_with_fewer_decimals_and_a_corrected_zone_plays_each_record_once` and
-`test_a_redated_file_that_was_rounded_and_varied_by_less_than_a_step_plays_each_record_once`, both marked `known_issue`.
+**Still open.** With a corrected `start_time`, an overlap that is longer than the dates say is played again. And readings that hardly vary once rounded leave
+nothing to know the file by: a next download can have the same bytes.
+
+**Attempts that failed.** Believing every rounded overlap took next downloads of periodic readings for overlaps, and skipped their records.
+Dropping the comparison to half a step lost some slow files that it knows.
+
+**Tests.** `test_an_overlapping_download_with_fewer_decimals_and_a_corrected_zone_plays_each_record_once`, `test_an_overlapping_download_with_fewer_decimals_and_no_dates_plays_each_record_once`
+and `test_a_redated_file_is_known_by_decimals_that_are_finer_than_a_step_though_it_has_lost_some`. Marked `known_issue` are
+`test_a_redated_file_that_was_rounded_and_varied_by_less_than_a_step_plays_each_record_once` and `test_a_rounded_overlap_with_a_later_start_time_plays_each_record_once`.

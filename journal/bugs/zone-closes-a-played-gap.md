@@ -9,8 +9,6 @@ true zone, and `up` skipped an hour's records, though it said that it went on wh
 
 **Fix and cost.** If the file begins as the last one did, `up` goes on after the last round's time on the logger's own clock. There is no cost.
 
-**Not covered.** A change of zone that moves neither the file's start nor its length is taken to move no record. That is wrong for UTC and
-`Europe/London` on a file from winter to winter, while the log is in its summer, if the file lacks autumn's repeated hour.
-`test_a_zone_that_moves_only_the_summer_of_a_file_skips_no_record` shows it, and is expected to fail.
+The first rule missed [a zone that moves only the summer](zone-moved-only-the-summer.md).
 
 **Tests.** `test_nor_does_one_skip_records_if_the_log_has_passed_that_gap` and `test_a_zone_that_closes_or_opens_the_gap_of_summer_time_plays_each_record_once`. No attempt failed.

@@ -667,3 +667,13 @@ def test_a_numbered_download_with_its_own_start_time_is_played_whole_after_a_log
     life.start += timedelta(days=1)
     life.up()
     assert life.judged() == list(range(9))
+
+
+@known_issue("rounded readings that recur in a next download would look the same")
+def test_a_rounded_overlap_with_a_later_start_time_plays_each_record_once(tmp_path):
+    life = Logger(tmp_path, "time (s)")
+    whole, life.series = life.series, [[value + 0.123 for value in row] for row in life.series]
+    life.up()
+    life.series, life.error_h, life.skipped = whole, 1, 15
+    life.up()
+    assert life.had == list(range(45))

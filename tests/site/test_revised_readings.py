@@ -139,7 +139,7 @@ def test_a_zone_that_moves_only_the_summer_s_records_is_refused_while_rounds_are
     (folder / "readings.csv").write_text(f"time,S0\n{rows}")
     history = History.begin(load_site(folder))
     files = files_of(stating(folder, tmp_path / "new", 'time_zone = "Europe/London"'))
-    with pytest.raises(UserError, match="start with `oddspan up`"):
+    with pytest.raises(UserError, match="and start again"):
         history.draft(files)
     assert history.draft(files, AT_A_START).changes
 

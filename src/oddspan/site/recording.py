@@ -199,7 +199,7 @@ class Recording:
         if old.layout != new.layout and before.reads_by.time_zone != site.reads_by.time_zone:
             raise UserError(
                 f"{self._path}: this time_zone moves the records of summer time to other rounds. Stop the"
-                " cluster, set it in the site's folder, and start with `oddspan up`"
+                " cluster, set it in the site's folder, and start again"
             )
 
     def _saved_copy(self, gauges: Gauges, anew: bool) -> Copy:

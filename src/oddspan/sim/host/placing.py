@@ -369,6 +369,6 @@ def place_after(history: History, played: Specimen, next_round: int) -> int | No
     """Where `up` would put a host's file, if its readings bear that out. A station has only its specimen."""
     join = Join(history, (next_round - 1, b""), played.first_round, Played(1, played), [])
     with suppress(UserError):  # The stations see a stale `start_time` for themselves.
-        if join.bears_out(first := join.first_round([], str)):
+        if join.bears_out(first := join.first_round([], lambda note: None)):
             return first
     return None
