@@ -53,7 +53,7 @@ And after the fixes for lone stations and two clocks, by the model that merged t
 |---|---|---|
 | `restore --speed 6` | 54f6692 | **Failed**: pending verdicts under a lost revision. 58cd4b1 was undone for that |
 | `disks partitions restore lost_revisions` | between 52b76d5 and d2297f9 | **Failed** on the share of raw in three rounds after the restore. As in (3), clients were still reading old rounds. The checker is unchanged |
-| `partitions long_partitions --speed 6` | 950af64 | **Failed**: with the leader cut from the hosts, two rounds of 5 s were not exact, where one is allowed. The machine was busy. A short cut [did that](bugs/leader-without-gateways-gives-way-late-open.md) in later trials too. No other breach |
+| `partitions long_partitions --speed 6` | 950af64 | **Failed**: with the leader cut from the hosts, two rounds of 5 s were not exact, where one is allowed. The machine was busy. A short cut [did that](bugs/leader-without-gateways-gives-way-late.md) in later trials too. No other breach |
 | `restore --speed 6` | 950af64 | Passed |
 | `revisions lost_revisions --speed 6` | 950af64 | **Failed**: one station's last page of events [timed out](bugs/events-of-many-revisions-stalled-alarms.md) |
 

@@ -170,6 +170,7 @@ class Port:
             )
             history = self._follower.history
             report.revision, report.digest = history.site.revision, history.digests[-1]
+            report.last_loss = self._kept.last_loss
             if report.running:
                 age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
                 report.began, report.saved = (age_ms, round(1000 * time.time()) - age_ms), self._saved

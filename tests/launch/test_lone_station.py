@@ -3,13 +3,20 @@
 import asyncio
 import shutil
 import time
+from contextlib import closing
+from pathlib import Path
 
 import pytest
+from msgspec import structs
 
 from harness.known import known_issue
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
+from oddspan.log.decision import withholds
+from oddspan.log.disks import Replacement
+from oddspan.log.store import Reader, Store, Write
+from oddspan.log.tools import backup
 from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, Notice, StationToGateway
 from oddspan.net.revisions import Loan
@@ -75,6 +82,47 @@ def test_it_raises_the_alarms_of_a_revision_that_it_has_missed(tmp_path, process
         return answer.status_code == 200 and answer.json()
 
     assert [(each["kind"], each["settings"]["k"]) for each in until(raised)] == [("outlier", 3)] * 2
+
+
+@pytest.mark.parametrize(("on_a_backup", "shown"), [(False, ("complete", 1)), (True, ("refused", 0))])
+def test_after_a_restore_it_shows_those_verdicts_unless_it_is_on_a_backup(
+    tmp_path, processes, on_a_backup, shown
+):
+    site = random_site(tmp_path / "site", "star", 10, rounds=3000)
+    edit_site(site.folder, tmp_path / "edited", toml={"k = 3": "k = 2"})
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
+    rounds_under(processes, url := cluster["c"]["url"], 0)
+    for name in "abc":
+        kill(cluster[name])
+    for name in "abc":
+        with closing(Store(Path(cluster[name]["data"]))) as store:
+            head = store.open()
+            disks = structs.replace(store.disks(), lineage=(Replacement(7, 0),))
+            store.write(Write(*head, disks=disks))
+    stations = {name: processes.spawn(cluster[name]["argv"]) for name in "abc"}
+    until(lambda: all(processes.status(cluster[name]["url"]).get("serving") for name in "abc"))
+    processes.rounds(url, at_least=len(processes.rounds(url)) + 3)
+    stations["c"].kill()
+    stations["c"].wait()
+    assert oddspan("revise", tmp_path / "edited", "--to", cluster["a"]["url"], "--yes").returncode == 0
+    rounds_under(processes, cluster["a"]["url"], 1)
+    for name in "ab":
+        stations[name].kill()
+    if on_a_backup:
+        backup(Path(disk := cluster["c"]["data"]), tmp_path / "backup")
+        shutil.rmtree(disk)
+        (tmp_path / "backup").rename(disk)
+    processes.spawn(cluster["c"]["argv"])
+    until(lambda: processes.status(url).get("pending"))
+
+    def withheld():
+        drafts = Reader(Path(cluster["c"]["data"])).drafts(0, 3000)
+        numbers = {each.round for each in drafts if withholds(each.body)}
+        rounds = processes.http.get(f"{url}/api/pending").raise_for_status().json()
+        return [(each["status"], each["revision"]) for each in rounds if each["round"] in numbers][5:]
+
+    until(lambda: shown in withheld())
+    assert {revision for _, revision in withheld()} == {shown[1]}
 
 
 def alone_on_an_old_disk(tmp_path, processes):

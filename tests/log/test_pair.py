@@ -7,7 +7,6 @@ from itertools import permutations
 import msgspec
 import pytest
 
-from harness.known import known_issue
 from harness.log.disk import Image
 from harness.log.stations import Stations
 from harness.log.workload import SENSORS, Rounds, exact
@@ -167,13 +166,26 @@ def test_a_leader_that_reaches_fewer_gateways_gives_way_once():
     assert (stations.leader(), stations.status("b").term) == ("b", term)
 
 
-@known_issue("the wait before it gives way starts only when its silent connections have been dropped")
 def test_a_leader_that_is_cut_off_from_the_gateways_gives_way_within_five_seconds():
     stations, rounds = saving()
+    for machine in stations.machines.values():
+        machine.replica_node.gateways = 3
+    stations.run(1, rounds)
     for name, gateways in zip("abc", (0, 3, 3), strict=True):
         stations.machines[name].replica_node.gateways = gateways
     stations.run(5 - SILENT_BEATS, rounds)  # A cut connection counts for that many beats of a second.
     assert stations.leader() in ("b", "c")
+
+
+@pytest.mark.parametrize(("dropped", "later_s"), [("a", 0.7), ("abc", 2.5)])
+def test_but_not_one_that_a_gateway_only_dials_again(dropped, later_s):
+    stations, rounds = saving()
+    term = stations.status("a").term
+    for without, seconds in ("", 1), (dropped, 0.1), ("a", later_s), ("", 5):
+        for name, machine in stations.machines.items():
+            machine.replica_node.gateways = int(name not in without)
+        stations.run(seconds, rounds)
+    assert (stations.leader(), stations.status("a").term) == ("a", term)
 
 
 def test_a_leader_that_is_unfit_gives_way_once_and_no_round_is_lost():
@@ -419,10 +431,8 @@ def test_a_station_that_starts_alone_on_a_backup_decides_rounds():
     assert stations.status("c").outdated
 
 
-@pytest.mark.parametrize(
-    ("lost", "kept", "restored"), [(False, None, False), (True, None, True), (False, 1, True)]
-)
-def test_a_station_knows_whether_a_restore_may_have_lost_a_revision(lost, kept, restored):
+@pytest.mark.parametrize(("lost", "kept"), [(False, None), (True, None), (False, 1)])
+def test_a_station_knows_whether_a_restore_may_have_lost_a_revision(lost, kept):
     stations, _ = saving()
     stations.kill(*"abc")
     image = stations.machines["c"].disk.synced
@@ -430,7 +440,7 @@ def test_a_station_knows_whether_a_restore_may_have_lost_a_revision(lost, kept, 
     stations.restore("c", replace(image, state=state, disks=disks))
     stations.start("c")
     stations.run(1)
-    assert stations.status("c").restored == restored
+    assert (stations.status("c").lost, stations.status("c").last_loss != 0) == (lost, kept is not None)
 
 
 def with_a_rejected_backup():

@@ -43,7 +43,7 @@ def started(tmp_path, *replies):
 
 def telling(history, term=3, **more):
     notices = [Notice(each, 0) for each in history.revisions[1:]]
-    return StationToGateway(term, clock=0, revisions=notices, log="log", **more)
+    return StationToGateway(term, clock=0, revisions=notices, log="log", digest=history.digests[-1], **more)
 
 
 @pytest.mark.parametrize("known", [1, 2])
@@ -80,6 +80,16 @@ def test_nor_for_a_station_whose_log_has_been_restored_since(tmp_path, history):
     assert started(tmp_path, restored) == (2, history.digests[2])
 
 
+def test_nor_if_it_heard_the_restored_leader_too_briefly_to_be_told_so(tmp_path, history):
+    started(tmp_path, telling(history), structs.replace(LEADER, last_loss=7, digest=history.digests[0]))
+    assert started(tmp_path, structs.replace(ALONE, last_loss=7))[0] == 0
+
+
+def test_it_does_if_it_has_them_from_another_lone_station_of_the_restored_log(tmp_path, history):
+    started(tmp_path, telling(history, 1, alone=True, last_loss=7))
+    assert started(tmp_path, structs.replace(ALONE, last_loss=7))[0] == 2
+
+
 def test_nor_on_top_of_other_revisions(tmp_path, history):
     started(tmp_path, telling(history))
     other = revised(history.first(1), tmp_path / "other", {"k = 3": "k = 4"})
@@ -108,6 +118,19 @@ def test_nor_does_a_folder_that_cannot_be_made(tmp_path, history, caplog):
     (tmp_path / "data").touch()
     assert started(tmp_path, telling(history))[0] == 2
     assert "cannot write" in caplog.text
+
+
+def test_a_failed_write_is_tried_again_and_logged_once(tmp_path, history, caplog, monkeypatch):
+    monkeypatch.setattr(kept, "RETRY_S", 0, raising=False)
+    (tmp_path / "data").touch()
+    port = Port(tmp_path / "cluster.toml")
+    port._uplink = SimpleNamespace(send=lambda report: None)
+    for mended in False, False, True:
+        if mended:
+            (tmp_path / "data").unlink()
+        port._receive("a", telling(history))
+        port._kept._writer.submit(int).result()
+    assert (started(tmp_path, ALONE)[0], caplog.text.count("cannot write")) == (2, 1)
 
 
 @pytest.mark.parametrize(("term", "lost", "alone"), [(2, False, True), (2, True, False), (3, False, False)])

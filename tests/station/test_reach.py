@@ -5,7 +5,6 @@ from datetime import UTC, datetime
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
@@ -151,15 +150,41 @@ def test_a_verdict_under_a_revision_that_a_restore_has_lost_is_never_saved(histo
     )
 
 
-@known_issue("a restore may have lost a borrowed revision, so the station passes it on to nobody")
 def test_a_lone_station_covers_a_gateway_that_has_missed_the_borrowed_revision_too(history, tmp_path):
     desk, *_ = borrowing(revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"}))
     reply, _ = report(desk, 1, 2, 200, digest=history.digests[0])
     assert [each.revision.number for each in reply.revisions] == [1]
 
 
-def test_a_borrowed_revision_is_passed_to_no_gateway_and_ranks_below_a_saved_one(history):
+def test_but_not_one_that_another_station_has_told_to_forget_it(history):
+    desk, stamp, _ = borrowing(history)
+    report(desk, 1, 2, 200, **stamp)
+    assert report(desk, 1, 3, 300, digest=history.digests[0])[0].revisions == []
+
+
+@pytest.mark.parametrize("on_a_backup_first", [False, True])
+@pytest.mark.parametrize(("last_loss", "kept", "revision"), [(0, 1, 0), (5, 1, 0), (7, None, 1)])
+def test_it_borrows_no_revision_from_before_a_restore(history, on_a_backup_first, last_loss, kept, revision):
+    desk, revisions, replies = wired(history.first(1), term=2), [], []
+    stamp = {"revision": 1, "digest": history.digests[1], "last_loss": last_loss}
+    for now_s in range(6):
+        desk.era = Era(lost=on_a_backup_first and now_s < 3, last_loss=7)
+        replies.append(report(desk, 0, now_s, 100 * now_s, revisions=revisions, **stamp)[0])
+        revisions = lent(history, replies[-1])
+    assert (replies[-1].kept, desk._history.site.revision) == (kept, revision)
+
+
+def test_it_does_not_take_back_what_another_station_gives_a_gateway(history):
+    desk = wired(history.first(1), term=2)
+    desk.era = Era(last_loss=7)
+    report(desk, 0, 0, 0, digest=history.digests[0], last_loss=9)
+    stamp = {"revision": 1, "digest": history.digests[1], "last_loss": 9}
+    assert not any(report(desk, 0, now_s, 100 * now_s, **stamp)[0].kept for now_s in range(1, 6))
+
+
+def test_a_backup_passes_a_borrowed_revision_to_no_gateway_and_it_ranks_below_a_saved_one(history):
     desk, _, reply = borrowing(history)
+    desk.era = Era(lost=True)
     assert (reply.term, desk.gateways_up) == (-1, 0)
     assert report(desk, 1, 2, 200, digest=history.digests[0])[0].revisions == []
 

@@ -24,6 +24,8 @@ LAGS_OF_SILENCE: Final = 3
 """A peer with a slow disk is given this many of its writes instead, if that is longer."""
 YIELD_S: Final = 3.0
 """A leader gives way to a follower that has for this long had more gateways, or as many and been fitter."""
+DARK_YIELD_S: Final = 1.0
+"""The same for a leader that alone has lost them all. Its cut connections have counted for 3 s already."""
 
 
 class Duty(NamedTuple):
@@ -42,9 +44,11 @@ class Election:
         self._started_s = now_s
         self._heard_s: dict[int, float] = {}
         self._ever_saved = 0
-        self._outranked_s: float | None = None
+        self._yield_s = math.inf
         self._now_s = self._led_s = self._alone_s = self._whole_s = self._level_s = now_s
         self._gateways_before = 0
+        self._dark = False
+        """It has lost its last gateway, and another station has had some ever since."""
         self._frontiers: dict[int, int] = {}
         self.patience = Patience(now_s, poll)
         self.beats: dict[int, Beat] = {}
@@ -64,6 +68,8 @@ class Election:
     def tick(self, now_s: float) -> None:
         if self.gateways > self._gateways_before:
             self.patience.doubt(now_s)
+        elsewhere = not self.gateways and any(each.reach > 0 for each in self._rivals.values())
+        self._dark = elsewhere and (self._dark or self._gateways_before > 0)
         self._now_s, self._gateways_before = now_s, self.gateways
         for peer, beat in list(self.beats.items()):
             if now_s - self._heard_s[peer] > max(SILENCE_S, LAGS_OF_SILENCE * beat.lag_s):
@@ -74,7 +80,7 @@ class Election:
             if not voters or self._outranked_for_long():
                 replica.resign()
         elif voters and not self._near_leader and self._first_among(self._rivals):
-            self._outranked_s = None
+            self._yield_s = math.inf
             if now_s - self._led_s > SILENCE_S:
                 self.patience.doubt(now_s)
             replica.campaign()
@@ -203,7 +209,7 @@ class Election:
 
     def _outranked_for_long(self) -> bool:
         if all((each.reach, each.fit) <= (self.reach, self.fit) for each in self._rivals.values()):
-            self._outranked_s = None
-        elif self._outranked_s is None:
-            self._outranked_s = self._now_s
-        return self._outranked_s is not None and self._now_s - self._outranked_s >= YIELD_S
+            self._yield_s = math.inf
+        else:
+            self._yield_s = min(self._yield_s, self._now_s + (DARK_YIELD_S if self._dark else YIELD_S))
+        return self._now_s >= self._yield_s

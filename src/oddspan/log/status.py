@@ -56,11 +56,6 @@ class Status(Struct, frozen=True):
     """The `reported` round that all this takes account of."""
 
     @property
-    def restored(self) -> bool:
-        """Whether a revision that it lacks may be one that the log has lost."""
-        return self.lost or bool(self.last_loss)
-
-    @property
     def last_saved(self) -> int | None:
         return self.rounds - 1 if self.rounds else None
 

@@ -2,6 +2,8 @@
 
 import hashlib
 import logging
+import math
+import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -18,6 +20,7 @@ from oddspan.site.history import History, Revision
 
 log = logging.getLogger(__name__)
 
+RETRY_S: Final = 5.0
 _FILE: Final = "revisions"
 _SEAL_BYTES: Final = 32
 
@@ -28,7 +31,7 @@ class Content(Struct, frozen=True):
     revisions: tuple[Revision, ...] = ()
     """From revision 1 on. A file that is as in the one before is left empty."""
     last_loss: int = 0
-    """As the last leader told it."""
+    """That of the last station whose log had them all."""
 
 
 class KeptRevisions:
@@ -40,6 +43,12 @@ class KeptRevisions:
     def __init__(self, folder: Path, stations: int) -> None:
         self._path, self._stations = folder / _FILE, stations
         self._held, self._writer = self._load(), ThreadPoolExecutor(1, "revisions")
+        self._retry_s = math.inf
+        self._failing = False
+
+    @property
+    def last_loss(self) -> int:
+        return self._held.last_loss
 
     def _load(self) -> Content:
         try:
@@ -70,21 +79,26 @@ class KeptRevisions:
         return [Notice(each, each.scripted or 0) for each in self._held.revisions[history.site.revision :]]
 
     def keep(self, log_id: str, history: History, replies: list[StationToGateway]) -> None:
-        """These stations have told this history. Only a leader takes any back, or shows that none is lost."""
+        """These stations have told this history. Only a leader takes any back."""
+        if time.monotonic() >= self._retry_s:
+            self._store(self._held)
         if not replies or any(each.more for each in replies):
             return
         held, leader = self._held, self._leader(replies)
-        last_loss = (leader or held).last_loss
+        witnesses = [leader] if leader else [each for each in replies if each.last_loss]
+        losses = (each.last_loss for each in witnesses if each.digest == history.digests[-1])
+        last_loss = next(losses, held.last_loss)
         if self._covers(log_id, history):
-            if not leader or (history.digests, last_loss) == (held.digests, held.last_loss):
+            if (last_loss == held.last_loss) if history.digests == held.digests else not leader:
                 return
-        elif not history.site.revision:
+        elif not history.site.revision and last_loss == held.last_loss:
             return
         later = (slim(history.revisions, number) for number in range(1, len(history.revisions)))
         self._held = Content(log_id, history.digests, tuple(later), last_loss)
         self._store(self._held)
 
     def _store(self, content: Content) -> None:
+        self._retry_s = math.inf
         self._writer.submit(self._write, content)
 
     def _write(self, content: Content) -> None:
@@ -93,4 +107,8 @@ class KeptRevisions:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             write_whole(self._path, hashlib.sha256(body).digest() + body)
         except OSError as error:
-            log.warning("cannot write %s (%s); carrying on", self._path, error.strerror)
+            if not self._failing:
+                log.warning("cannot write %s (%s); carrying on", self._path, error.strerror)
+            self._failing, self._retry_s = True, time.monotonic() + RETRY_S
+        else:
+            self._failing = False

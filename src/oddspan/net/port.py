@@ -63,6 +63,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """As a leader last told it, for a station that is cut off from that."""
     finished: Annotated[int, Meta(ge=0, le=2**40)] = 0
     """The round of the last Finish that a leader has sent it, which may have been saved since."""
+    last_loss: int | None = None
+    """That of the last station whose log had all its revisions. With None it vouches for them itself."""
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""
@@ -100,6 +102,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """It conducts without a pair, and not from a backup. So it may have missed revisions that a peer kept."""
     last_loss: int = 0
     """It changes whenever the log may have lost revisions, as in a restore."""
+    digest: bytes = b""
+    """Of all its log's revisions, unless that is a backup."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

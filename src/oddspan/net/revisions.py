@@ -142,12 +142,12 @@ class Dispatch:
 
 
 class Loan:
-    """The revisions that a station without a pair has from its peers. It passes none of them on."""
+    """The revisions that a station without a pair has from its peers."""
 
     def __init__(self, logged: History) -> None:
         self.logged = self.history = logged
         """Those of its log; and those followed by the borrowed ones."""
-        self._lender: int | None = None
+        self.lender: int | None = None
         self._asking: int | None = None
         self._asked_s = -math.inf
 
@@ -161,20 +161,18 @@ class Loan:
         return self.history.site.revision > self.logged.site.revision
 
     def end(self) -> None:
-        self.history, self._lender = self.logged, None
+        self.history, self.lender = self.logged, None
 
     def hear(self, index: int, report: GatewayToStation, now_s: float) -> None:
         """Raises DecodeError."""
         for revision in report.revisions:
             if revision.number == len(self.history.revisions):
-                self.history, self._lender, self._asked_s = _taken(self.history, revision), index, -math.inf
+                self.history, self.lender, self._asked_s = _taken(self.history, revision), index, -math.inf
         last = self.history.site.revision
         if report.revision > last:
             if report.running and now_s - self._asked_s > LENDING_S:
                 self._asking, self._asked_s = index, now_s
-        elif index == self._lender and not (
-            report.revision == last and self.history.has(last, report.digest)
-        ):
+        elif index == self.lender and not (report.revision == last and self.history.has(last, report.digest)):
             self.end()  # Other stations may have taken them back.
 
     def fill(self, index: int, reply: StationToGateway) -> None:

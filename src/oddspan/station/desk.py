@@ -231,9 +231,13 @@ class ClockDesk(Desk[Report, Reply]):
         self._role = cluster.peer_role
         self._dispatch, self._loan = Dispatch(self._history), Loan(self._history)
         self._relending: dict[int, Dispatch] = {}
-        """For the peers that have restarted, until they have the borrowed revisions again."""
+        """For the peers that have missed the borrowed revisions or have restarted, until they have them."""
         self._greeted: set[int] = set()
         """The peers that have reported on their present connections."""
+        self._had: dict[int, int] = {}
+        """The highest revision that each of those has reported there, unless the log has lost that."""
+        self._restore = False, 0
+        """The era's `lost` and `last_loss`, under which it has borrowed."""
         self._seal = b"", b""
         """A history's digest, and the seal of its borrowed revisions."""
         self._up = set(range(site.gateways))
@@ -315,14 +319,37 @@ class ClockDesk(Desk[Report, Reply]):
 
     def _borrow(self, peer: int, report: Report, now_s: float) -> None:
         """A peer that forgets revisions while connected was told to. One that restarts has lost them."""
-        if report.running or not self._loan.is_open or report.revision >= self._history.site.revision:
+        forgot = peer == self._loan.lender or report.revision < self._had[peer]
+        missed = not (forgot or self.era.lost)
+        lacks = self._loan.is_open and report.revision < self._history.site.revision
+        if not lacks or (report.running and not missed):
             self._relending.pop(peer, None)
-        elif peer not in self._greeted:
+        elif peer not in self._relending and (missed or peer not in self._greeted):
             self._relending[peer] = Dispatch(self._logged.first(self._judged + 1))
+        if peer in self._relending:
             self._relending[peer].follow(self._history, 0)
-        if peer not in self._relending:
+        else:
             self._loan.hear(peer, report, now_s)
             self._follow_loan()
+
+    def _judge_by(self, history: History) -> None:
+        if not history.has(self._history.site.revision, self._history.digests[-1]):
+            self._relending.clear()
+        super()._judge_by(history)
+
+    def _has_lost_revisions(self, report: Report) -> bool:
+        """Whether the peer's further ones are from before the log's last loss."""
+        stale = self.era.last_loss != 0 and report.last_loss not in (None, self.era.last_loss)
+        ahead = report.revision > self._logged.site.revision
+        return stale and ahead and not (self.era.lost or self._history.has(report.revision, report.digest))
+
+    def _heed_restore(self) -> None:
+        """What it borrowed before a loss was accepted may be lost."""
+        before, self._restore = self._restore, (self.era.lost, self.era.last_loss)
+        if self.era.last_loss and self._restore != before:
+            self._loan.end()
+            self._follow_loan()
+            self.borrowed, self._seal, self._had = {}, (b"", b""), {}
 
     def _follow_loan(self) -> None:
         if self._loan.history is not self._history:
@@ -422,13 +449,18 @@ class ClockDesk(Desk[Report, Reply]):
     def _receive(self, peer: int, report: Report, now_s: float) -> None:
         if peer not in self._met:
             self._meet(peer, report)
-        if self._stands_in:
+        self._heed_restore()
+        if not (lost := self._has_lost_revisions(report)):
+            self._had[peer] = max(self._had.get(peer, 0), report.revision)
+        if self._stands_in and not lost:
             self._borrow(peer, report, now_s)
         else:
             self._relending.pop(peer, None)
         self._greeted.add(peer)
         dispatch = self._dispatch_to(peer)
-        sound = dispatch.hear(peer, report, now_s, self.saving and self._term is not None)
+        # A peer that has got them while connected has them from a station, which may know of a later loss.
+        whole = self.saving or peer not in self._had
+        sound = dispatch.hear(peer, report, now_s, whole and self._term is not None)
         if not sound or (dispatch.lacks(report) and not report.running):
             self._due.add(peer)
             return
@@ -480,7 +512,7 @@ class ClockDesk(Desk[Report, Reply]):
             self._return_s = self._ran_s + REPEATED_SLOTS / SLOTS_PER_SECOND
         self._dispatch.drop(peer)
         self._greeted.discard(peer)
-        for table in self._running, self._ready, self._replied_s, self._relending:
+        for table in self._running, self._ready, self._replied_s, self._relending, self._had:
             table.pop(peer, None)
         self._review(peer)
 
@@ -546,7 +578,8 @@ class ClockDesk(Desk[Report, Reply]):
     def _port_reply(self, now_s: float) -> StationToGateway:
         clock = self._latest if self._running else self._start_slot(now_s)
         alone = self._stands_in and not self.era.lost
-        return StationToGateway(self._term, clock=clock, alone=alone, last_loss=self.era.last_loss)
+        last_loss, digest = self.era.last_loss, b"" if self.era.lost else self._logged.digests[-1]
+        return StationToGateway(self._term, clock=clock, alone=alone, last_loss=last_loss, digest=digest)
 
     def _start_slot(self, now_s: float) -> int | None:
         """With no peer running, time goes on from the first round that nobody is known to have begun."""

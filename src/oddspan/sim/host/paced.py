@@ -306,6 +306,7 @@ class PacedHost(Host):
     def _stamped(self, report: HostToStation) -> HostToStation:
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
         report.log, report.dated = self._log, self._history.site.dating
+        report.last_loss = self._kept.last_loss
         if not report.running:
             report.specimen, report.places = self._marks.specimen, [*self._places.items()]
         return report
