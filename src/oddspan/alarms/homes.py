@@ -123,6 +123,12 @@ class Home(Struct, omit_defaults=True):
     """Those of them since the last that saved its value."""
     place: float = 0
     """Its last known value, without temperature's shift."""
+    deserted: bool = False
+    """It was first listed where a crowd had just lain, which may come back."""
+    apart: tuple[float, float] | None = None
+    """Its last known value as it was read, and how far that lay from home."""
+    overrun: float | None = None
+    """Set once home has leapt to it, as when its whole crowd fails like it: the sum of its leaps since."""
     rest: float | None = None
     arrived: int = -1
     """A place near which it has been since that round."""
@@ -194,6 +200,7 @@ class Home(Struct, omit_defaults=True):
         """An operator says that its last known value is right."""
         self.span, self.crowded = Span(self.place, self.place), False
         self.vouched, self.declared, self.away, self.starved = self.place, True, False, 0
+        self.apart = self.overrun = None
 
     def admit(self, place: float) -> None:
         if self.span:
@@ -241,6 +248,23 @@ class Home(Struct, omit_defaults=True):
             shifts *= self.warmth.fresh
             shifts.append(median((0, lone.low - self.crowd.low, lone.high - self.crowd.high)))
         return any(self.span.gap(value - each) <= SLACK * max(threshold, self.threshold) for each in shifts)
+
+    def follow_leaps(self, value: int, crowds: Sequence[Span], lone: Span | None, threshold: int) -> None:
+        """A load that moves home moves the sensor too. So if only home has leapt, the sensor is not back."""
+        leap, there = LEAP * threshold, self.holds(value, crowds, lone, threshold)
+        gap = self.span.gap(value - self.warmth.shift) if self.span else lone.gap(value) if lone else None
+        before, was = self.apart or (value, 0)
+        gap = was if gap is None else min(gap, SLACK * threshold) if there else gap
+        leapt, self.apart = abs(value - before) >= leap, (value, gap)
+        if gap > leap and crowds and all(crowd.gap(value) > leap for crowd in crowds):
+            self.overrun = None
+        elif self.overrun is not None:
+            self.overrun += (value - before) * leapt
+        elif there and not (leapt or self.deserted) and was - gap - abs(value - before) > leap:
+            self.overrun = 0
+
+    def is_overrun(self, threshold: int) -> bool:
+        return self.proved and self.overrun is not None and abs(self.overrun) < LEAP * threshold
 
     def has_returned(self, value: int, threshold: int) -> bool:
         """Whether it has come home from afar, though it may still be listed there."""
@@ -301,7 +325,7 @@ class Home(Struct, omit_defaults=True):
         """A revision has changed its own value, by `jump` if it is the same gauge."""
         if jump is None or self.crowd:
             self.span = None
-        self.crowd = self.vouched = None
+        self.crowd = self.vouched = self.apart = self.overrun = None
         self.revision, self.plain = revision, None if jump is None else self.plain
         self.jump, self.company = jump and jump + (self.jump or 0), []
 
@@ -327,4 +351,5 @@ class Home(Struct, omit_defaults=True):
         self.span, self.crowd = (each and each.scaled(scale) for each in (self.span, self.crowd))
         self.threshold, self.place = self.threshold * scale, self.place * scale
         self.vouched, self.jump = (each and each * scale for each in (self.vouched, self.jump))
-        self.rest = self.rest and self.rest * scale
+        self.rest, self.overrun = (each and each * scale for each in (self.rest, self.overrun))
+        self.apart = self.apart and (self.apart[0] * scale, self.apart[1] * scale)

@@ -202,6 +202,11 @@ class Origins(Struct, omit_defaults=True):
         far = first.distance >= LEAP * round.threshold(first.sensor)
         return far and round.lacks_the_same(self.missing, round.channel(first.sensor))
 
+    def is_deserted(self, first: Outlier, round: Judged) -> bool:
+        """Whether a crowd lay at its value in the round before."""
+        then = self._outline_at(round.decision.round - 1, first.sensor, round)
+        return then is not None and any(not crowd.gap(first.value) for crowd in then.crowds)
+
     def lost(self, sensor: int, round: Judged) -> Ranges:
         """Who has gone missing since the last verdict or, if that did not judge the sensor, all that are."""
         return round.missing if is_among(sensor, self.missing) else without(round.missing, self.missing)

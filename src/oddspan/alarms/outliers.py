@@ -114,6 +114,8 @@ class Outliers(Episodic, tag=4):
             if round.has_verdict and not self._is_held(sensor, round):
                 outline, lone, _ = view(round.channel(sensor))
                 home.warmth.follow(sensor, round, suspect, place, outline, bool(home.crowd and lone))
+                if known := round.values.get(sensor):
+                    home.follow_leaps(known.value, outline.crowds, lone, round.threshold(sensor))
             else:
                 home.warmth.lapse()
             if sensor not in self.courses and (pending := round.listed.get(sensor)):
@@ -296,6 +298,7 @@ class Outliers(Episodic, tag=4):
         census = self.origins.census(sensor, round)
         home.grown, home.newcomer = grown(), census is not None and is_among(sensor, census.unheard)
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
+        home.deserted = sensor in round.listed and self.origins.is_deserted(first, round)
         home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
         thinned = (
             not proved and count_by_channel(round.site, home.lost)[round.channel(sensor)] >= home.wanting
@@ -425,6 +428,7 @@ class Outliers(Episodic, tag=4):
         doubted = home.warmth.doubted or (
             (sensor in self.courses or home.restored) and home.is_in_question(grown)
         )
+        doubted |= home.is_overrun(threshold) and not self.first_homes
         home.away = not (self._is_let_off(sensor, round) or (there and not doubted and not torn))
         hiding: Hiding = "unknown" if excusable else "joined" if come else home.why_hidden(lone, threshold)
         if torn and (there or not home.span) and not come:
