@@ -39,7 +39,9 @@ class Wired:
         )
         self.site, names = site, self.stations.names
         listed = tuple(Station(name, f"{name}:1") for name in names)
-        self.cluster = Cluster(str(site.folder), listed, gateways=site.gateways)
+        self.cluster = Cluster(
+            str(site.folder), listed, gateways=site.gateways, data=str(site.folder / "data")
+        )
         self.reach = {row: set(names) for row in range(site.gateways)}
         """The stations to which each gateway has a link."""
         self.taken = []
@@ -66,7 +68,8 @@ class Wired:
         self._programs[row].send(None)
 
     def stop(self, row):
-        if self.ports.pop(row, None):
+        if port := self.ports.pop(row, None):
+            port._reached._writer.shutdown()
             self._programs.pop(row).close()
         self._connect()
 
@@ -187,3 +190,5 @@ def wired(folder, gateways=2, round_seconds=5, seed=0):
     clock = SimpleNamespace(monotonic=now_s, time=lambda: cluster.wall_s())
     with patch.object(gateway, "time", clock), patch.multiple(desk_thread, time=clock, wall_s=clock.time):
         yield (cluster := Wired(site, seed))
+        for port in cluster.ports.values():
+            port._reached._writer.shutdown()

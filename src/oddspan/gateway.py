@@ -18,8 +18,8 @@ from oddspan.detect.watch import EARLIER
 from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
-from oddspan.net.kept import KeptRevisions
-from oddspan.net.port import GatewayToStation, Saved, StationToGateway, to_repeat
+from oddspan.net.kept import KeptRevisions, KeptRound
+from oddspan.net.port import GatewayToStation, Reached, Saved, StationToGateway, to_repeat
 from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import Handler
 from oddspan.net.uplink import Uplink
@@ -40,7 +40,8 @@ class Port:
             raise UserError(f"{cluster_file} has gateways = {cluster.gateways}, so no gateway in row {row}")
         self.row = row
         self._follower = Follower(load_site(cluster.site, need_readings=False, live=True))
-        self._kept = KeptRevisions(cluster.folder(cluster.peer_names[row]), len(cluster.stations))
+        folder = cluster.folder(cluster.peer_names[row])
+        self._kept, self._reached = KeptRevisions(folder, len(cluster.stations)), KeptRound(folder)
         self._plan: list[bytes] = []
         """That of the last Finish, if any."""
         self._adopt(self._follower.history.site)
@@ -175,6 +176,8 @@ class Port:
                 age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
                 report.began, report.saved = (age_ms, round(1000 * time.time()) - age_ms), self._saved
                 report.finished = self._finished
+            else:
+                report.reached = self._reached.before
             self._uplink.send(report)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
@@ -193,6 +196,9 @@ class Port:
         if reply.leads(len(self._cluster.station_names)):
             finished = (word.round for _, _, word in reply.words if isinstance(word, Finish))
             self._saved, self._finished = reply.saved, max(finished, default=self._finished)
+        for _, _, word in reply.words if self._obeys(reply) else ():
+            if isinstance(word, Finish) and word.round + 1 == self._next_round:
+                self._reached.keep(Reached(self._log, reply.last_loss, self._next_round))
         if self._follower.take(reply):
             self._told = []
         if self._zero_s is None and reply.clock is not None and not reply.more:
@@ -219,6 +225,7 @@ class Port:
 
     def _forget_clock(self) -> None:
         self._zero_s, self._void, self._told, self._finished = None, True, [], 0
+        self._reached.before = None
         self._words.clear()
         self._follower.forget_clock()
 

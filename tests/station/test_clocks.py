@@ -12,7 +12,7 @@ from oddspan.log.status import Status
 from oddspan.mesh.wire import Ask
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.hostlink import HostToStation, StationToHost
-from oddspan.net.port import GatewayToStation
+from oddspan.net.port import GatewayToStation, Reached
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
@@ -43,6 +43,25 @@ def report(desk, gateway, now_s, slot, **fields):
     desk.receive(gateway, GatewayToStation(slot, **fields), now_s)
     replies, decisions = desk.drain(now_s)
     return dict(replies).get(gateway), decisions
+
+
+@pytest.mark.parametrize(
+    ("term", "lost", "reached", "first"),
+    [
+        (1, False, Reached("log", 0, 40), 40),
+        (1, False, Reached("log", 0, 2), 5),
+        (3, False, Reached("log", 0, 40), 5),
+        (1, True, Reached("log", 0, 40), 5),
+        (1, False, Reached("other", 0, 40), 5),
+        (1, False, Reached("log", 7, 40), 5),
+        (1, False, Reached("log", 0, 2**30), 5),
+    ],
+)
+def test_only_a_lone_station_of_the_same_log_goes_on_from_a_kept_round(wired, term, lost, reached, first):
+    wired.era = wired.era._replace(lost=lost)
+    wired.lead(term, 5)
+    report(wired, 1, 0, 0, running=False, reached=reached)
+    assert report(wired, 0, 0, 0, running=False)[0].clock == first * ROUND
 
 
 @pytest.mark.parametrize(("restarting", "clock"), [([1], 5 * ROUND), ([0, 1], None)])

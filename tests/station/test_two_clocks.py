@@ -149,6 +149,26 @@ def test_after_a_long_power_cut_the_station_with_pending_rounds_starts_the_gatew
         assert all(each in saved for each in judged)
 
 
+@pytest.mark.parametrize("gateways", [1, 2])
+@pytest.mark.parametrize("down", ["c", "bc"])
+def test_after_a_power_cut_a_station_that_was_down_gives_no_number_again(tmp_path, gateways, down):
+    with wired(tmp_path, gateways, ROUND_S) as cluster:
+        stations = cluster.stations
+        cluster.run(4 * ROUND_S)
+        stations.kill(*down)
+        cluster.run(6.5 * ROUND_S)
+        stations.kill(*set("abc").difference(down))
+        for row in cluster.reach:
+            cluster.start(row)
+        cluster.run(1)  # No beat is still on its way.
+        stations.start("c")
+        before = len(cluster.judged)
+        assert stations.run_until(lambda: len(cluster.judged) >= before + 4, 60, cluster)
+        assert cluster.desks["c"].desk.first_new == cluster.judged[before][1].round
+        judged = [cluster.moments(each) for _, each in cluster.judged]
+        assert [*map(cluster.moments, healed(cluster))][: len(judged)] == judged
+
+
 @pytest.mark.parametrize(("slow", "restarted"), [("c", False), (0, False), ("c", True), (0, True)])
 def test_one_slow_clock_makes_no_verdict_late_after_a_standstill(tmp_path, slow, restarted):
     with wired(tmp_path, 1, ROUND_S) as cluster:

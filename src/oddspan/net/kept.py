@@ -1,4 +1,4 @@
-"""The revisions that a host or a gateway keeps across a restart, for a station that has missed them."""
+"""What a host or a gateway keeps across a restart, for a station that has missed revisions or rounds."""
 
 import hashlib
 import logging
@@ -8,13 +8,13 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, Generic, TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from oddspan.net.files import write_whole
-from oddspan.net.port import Notice, StationToGateway
+from oddspan.net.port import Notice, Reached, StationToGateway
 from oddspan.net.revisions import slim
 from oddspan.site.history import History, Revision
 
@@ -34,36 +34,80 @@ class Content(Struct, frozen=True):
     """That of the last station whose log had them all."""
 
 
-class KeptRevisions:
+_Held = TypeVar("_Held", bound=Struct)
+
+
+class _Kept(Generic[_Held]):
+    """A file that is written in the background, so that no slow or failing disk stops the peer."""
+
+    def __init__(self, path: Path, kind: type[_Held]) -> None:
+        self._path, self._type = path, kind
+        self._held, self._writer = self._load(), ThreadPoolExecutor(1, path.name)
+        self._retry_s = math.inf
+        self._failing = False
+
+    def _load(self) -> _Held:
+        try:
+            content = self._path.read_bytes()
+        except FileNotFoundError:
+            return self._type()
+        except OSError as error:
+            log.warning("cannot read %s (%s); carrying on", self._path, error.strerror)
+            return self._type()
+        seal, body = content[:_SEAL_BYTES], content[_SEAL_BYTES:]
+        if seal == hashlib.sha256(body).digest():
+            with suppress(msgspec.DecodeError):
+                return msgspec.msgpack.decode(body, type=self._type)
+        log.warning("%s is damaged; carrying on", self._path)
+        return self._type()
+
+    def _store(self, content: _Held) -> None:
+        self._retry_s = math.inf
+        self._writer.submit(self._write, content)
+
+    def _write(self, content: _Held) -> None:
+        if content is not self._held:  # A later one is waiting.
+            return
+        body = msgspec.msgpack.encode(content)
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            write_whole(self._path, hashlib.sha256(body).digest() + body)
+        except OSError as error:
+            if not self._failing:
+                log.warning("cannot write %s (%s); carrying on", self._path, error.strerror)
+            self._failing, self._retry_s = True, time.monotonic() + RETRY_S
+        else:
+            self._failing = False
+
+
+class KeptRound(_Kept[Reached]):
+    """How far a real gateway had come, so that a lone station gives no round number again."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder / "round", Reached)
+        self.before = self._held if self._held.round else None
+        """From before this start, until a round has been decided since."""
+
+    def keep(self, reached: Reached) -> None:
+        self.before = None
+        if reached != self._held:
+            self._held = reached
+            self._store(reached)
+
+
+class KeptRevisions(_Kept[Content]):
     """A restore may have lost them, so they count only where no leader can be asked.
 
-    No slow or failing disk stops the peer. It then starts with the revisions of the station that starts it.
+    Without its file, a peer starts with the revisions of the station that starts it.
     """
 
     def __init__(self, folder: Path, stations: int) -> None:
-        self._path, self._stations = folder / _FILE, stations
-        self._held, self._writer = self._load(), ThreadPoolExecutor(1, "revisions")
-        self._retry_s = math.inf
-        self._failing = False
+        super().__init__(folder / _FILE, Content)
+        self._stations = stations
 
     @property
     def last_loss(self) -> int:
         return self._held.last_loss
-
-    def _load(self) -> Content:
-        try:
-            content = self._path.read_bytes()
-        except FileNotFoundError:
-            return Content()
-        except OSError as error:
-            log.warning("cannot read %s (%s); carrying on", self._path, error.strerror)
-            return Content()
-        seal, body = content[:_SEAL_BYTES], content[_SEAL_BYTES:]
-        if seal == hashlib.sha256(body).digest():
-            with suppress(msgspec.DecodeError):
-                return msgspec.msgpack.decode(body, type=Content)
-        log.warning("%s is damaged; carrying on", self._path)
-        return Content()
 
     def _leader(self, replies: Iterable[StationToGateway]) -> StationToGateway | None:
         return next((reply for reply in replies if reply.leads(self._stations)), None)
@@ -96,19 +140,3 @@ class KeptRevisions:
         later = (slim(history.revisions, number) for number in range(1, len(history.revisions)))
         self._held = Content(log_id, history.digests, tuple(later), last_loss)
         self._store(self._held)
-
-    def _store(self, content: Content) -> None:
-        self._retry_s = math.inf
-        self._writer.submit(self._write, content)
-
-    def _write(self, content: Content) -> None:
-        body = msgspec.msgpack.encode(content)
-        try:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            write_whole(self._path, hashlib.sha256(body).digest() + body)
-        except OSError as error:
-            if not self._failing:
-                log.warning("cannot write %s (%s); carrying on", self._path, error.strerror)
-            self._failing, self._retry_s = True, time.monotonic() + RETRY_S
-        else:
-            self._failing = False

@@ -40,6 +40,14 @@ def to_repeat(held: list[Answer], new: list[Answer], slot: Slot, round_slots: in
     return [*{(each.round, each.gateway): each for each in (*recent, *new)}.values()] if new else held
 
 
+class Reached(Struct, frozen=True, array_like=True):
+    """The round after the last that a gateway knows to be decided, and the log whose number that is."""
+
+    log: str = ""
+    last_loss: int = 0
+    round: Annotated[int, Meta(ge=0, le=2**40)] = 0
+
+
 class GatewayToStation(Struct, tag="report", omit_defaults=True):
     slot: Slot
     """Its gateways will say nothing more before this slot. Until it runs: how far it had come before."""
@@ -65,6 +73,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """The round of the last Finish that a leader has sent it, which may have been saved since."""
     last_loss: int | None = None
     """That of the last station whose log had all its revisions. With None it vouches for them itself."""
+    reached: Reached | None = None
+    """Before a real gateway's restart, until it runs again."""
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""

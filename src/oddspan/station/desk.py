@@ -21,7 +21,15 @@ from oddspan.log.revisions import notes_of, seal_of
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster
 from oddspan.net.health import HostHealth
-from oddspan.net.port import REPEATED_SLOTS, REPORT_S, GatewayToStation, Saved, StationToGateway, Words
+from oddspan.net.port import (
+    REPEATED_SLOTS,
+    REPORT_S,
+    GatewayToStation,
+    Reached,
+    Saved,
+    StationToGateway,
+    Words,
+)
 from oddspan.net.revisions import Dispatch, Loan
 from oddspan.net.transport import stretch
 from oddspan.site.history import History
@@ -581,6 +589,10 @@ class ClockDesk(Desk[Report, Reply]):
         last_loss, digest = self.era.last_loss, b"" if self.era.lost else self._logged.digests[-1]
         return StationToGateway(self._term, clock=clock, alone=alone, last_loss=last_loss, digest=digest)
 
+    def _taken(self) -> int:
+        """How many round numbers the waiting peers know to be in use, though their clocks do not say."""
+        return 0
+
     def _start_slot(self, now_s: float) -> int | None:
         """With no peer running, time goes on from the first round that nobody is known to have begun."""
         if self._start is None and self._ready and self._term is not None:
@@ -596,7 +608,8 @@ class ClockDesk(Desk[Report, Reply]):
                 return None
             until_s = since_s + REGATHER_S if known else self._arrived_s + GATHER_S
             if len(self._ready) == self._peers or now_s > until_s:
-                self._start = known + -known % self._round_slots
+                self._missed = max(self._missed, taken := self._taken())
+                self._start = max(known + -known % self._round_slots, taken * self._round_slots)
                 self._due.update(self._ready)
                 self._ticked = False
                 for peer, gateways in self._gateways_of.items():
@@ -631,6 +644,15 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
         """By round, the lead of the clock under which its first Answer came."""
         self._given_up: float | None = None
         """The lead of a clock that the log has given up."""
+        self._reached: dict[int, Reached | None] = {}
+
+    def _taken(self) -> int:
+        """Only without a pair, and not on a backup. Either may be where the log goes on from."""
+        if not self._stands_in or self.era.lost:
+            return 0
+        told, own = map(self._reached.get, self._ready), (self.era.log, self.era.last_loss)
+        rounds = (each.round for each in told if each and (each.log, each.last_loss) == own)
+        return max((each for each in rounds if self._possible(each * self._round_slots, 1)), default=0)
 
     @staticmethod
     def _lead_of(slot: int, at_s: float) -> float:
@@ -677,6 +699,7 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
         return False
 
     def _receive(self, peer: int, report: GatewayToStation, now_s: float) -> None:
+        self._reached[peer] = report.reached
         super()._receive(peer, report, now_s)
         if report.running and report.slot == self._clock:
             self._clock_s = now_s
