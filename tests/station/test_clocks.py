@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
@@ -62,6 +63,15 @@ def test_only_a_lone_station_of_the_same_log_goes_on_from_a_kept_round(wired, te
     wired.lead(term, 5)
     report(wired, 1, 0, 0, running=False, reached=reached)
     assert report(wired, 0, 0, 0, running=False)[0].clock == first * ROUND
+
+
+@known_issue("each reconnection of the only peer begins the wait for the others again")
+def test_two_programs_on_one_row_make_rounds_while_the_other_row_is_empty(wired):
+    decided = []
+    for now_s in range(100):
+        wired.peer_down(0)
+        decided += report(wired, 0, now_s, 100 * now_s)[1]
+    assert decided
 
 
 @pytest.mark.parametrize(("restarting", "clock"), [([1], 5 * ROUND), ([0, 1], None)])

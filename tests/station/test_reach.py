@@ -151,13 +151,16 @@ def test_a_verdict_under_a_revision_that_a_restore_has_lost_is_never_saved(histo
 
 
 def test_a_lone_station_covers_a_gateway_that_has_missed_the_borrowed_revision_too(history, tmp_path):
-    desk, *_ = borrowing(revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"}))
-    reply, _ = report(desk, 1, 2, 200, digest=history.digests[0])
+    desk, stamp, _ = borrowing(revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"}))
+    assert report(desk, 1, 2, 200, digest=history.digests[0])[0].revisions == []  # It may not be due yet.
+    report(desk, 0, 3, 300, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
+    reply, _ = report(desk, 1, 3, 300, digest=history.digests[0])
     assert [each.revision.number for each in reply.revisions] == [1]
 
 
 def test_but_not_one_that_another_station_has_told_to_forget_it(history):
     desk, stamp, _ = borrowing(history)
+    report(desk, 0, 2, 200, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
     report(desk, 1, 2, 200, **stamp)
     assert report(desk, 1, 3, 300, digest=history.digests[0])[0].revisions == []
 
@@ -183,8 +186,9 @@ def test_it_does_not_take_back_what_another_station_gives_a_gateway(history):
 
 
 def test_a_backup_passes_a_borrowed_revision_to_no_gateway_and_it_ranks_below_a_saved_one(history):
-    desk, _, reply = borrowing(history)
+    desk, stamp, reply = borrowing(history)
     desk.era = Era(lost=True)
+    report(desk, 0, 2, 200, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
     assert (reply.term, desk.gateways_up) == (-1, 0)
     assert report(desk, 1, 2, 200, digest=history.digests[0])[0].revisions == []
 

@@ -95,6 +95,11 @@ class Dispatch:
         self._due += [max(earliest, each.scripted or 0) for each in history.revisions[len(self._due) :]]
         self._history = history
 
+    def extend(self, history: History) -> None:
+        """By any further revisions, which are due at once."""
+        if len(history.revisions) > len(self._due):
+            self.follow(history, 0)
+
     def in_force(self, revision: int) -> None:
         """A saved round has it. So a peer that starts may install it at once, though it has no clock yet."""
         self._due[: revision + 1] = [0] * len(self._due[: revision + 1])

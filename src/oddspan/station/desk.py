@@ -329,13 +329,15 @@ class ClockDesk(Desk[Report, Reply]):
         """A peer that forgets revisions while connected was told to. One that restarts has lost them."""
         forgot = peer == self._loan.lender or report.revision < self._had[peer]
         missed = not (forgot or self.era.lost)
-        lacks = self._loan.is_open and report.revision < self._history.site.revision
+        # It is not told when a borrowed revision is due, and a pair may be about to tell this peer.
+        last = self._conductor.begun if report.running else self._history.site.revision
+        lacks = max(report.revision, self._logged.site.revision) < last
         if not lacks or (report.running and not missed):
             self._relending.pop(peer, None)
         elif peer not in self._relending and (missed or peer not in self._greeted):
             self._relending[peer] = Dispatch(self._logged.first(self._judged + 1))
         if peer in self._relending:
-            self._relending[peer].follow(self._history, 0)
+            self._relending[peer].extend(self._history.first(last + 1))
         else:
             self._loan.hear(peer, report, now_s)
             self._follow_loan()

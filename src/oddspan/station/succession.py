@@ -102,6 +102,11 @@ class Succession:
         return self._conductor.awaited()
 
     @property
+    def begun(self) -> int:
+        """The last revision that is known to have come into force."""
+        return max(self._firsts(), default=0)
+
+    @property
     def refusal_call(self) -> int:
         return self._conductor.refusal_call
 
