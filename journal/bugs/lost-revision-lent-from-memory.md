@@ -7,10 +7,12 @@ It came back while one station was alone. That paged no crack, and all its round
 
 **Cause.** `last_loss` guarded only the gateway's file, not what a running gateway lent. And the file took a leader's `last_loss` 2 s before that leader took the revision back.
 
-**Fix and cost.** A peer takes a station's `last_loss` only once that station's log has all its revisions, and reports it. A station with another one borrows nothing from that peer, and has it
+**Fix and cost.** A peer takes a station's `last_loss` only once that station's log has all its revisions, and reports it. A station that knows it for an earlier one borrows nothing from that peer, and has it
 forget them after 2 s. So a restored station now shows its pending verdicts under a borrowed revision, unless it is on a backup. It costs a digest in each reply, and a number in each report.
 
 **Test.** `test_it_borrows_no_revision_from_before_a_restore` and `test_nor_if_it_heard_the_restored_leader_too_briefly_to_be_told_so`.
 `test_after_a_restore_it_shows_those_verdicts_unless_it_is_on_a_backup` has real processes. It replaces an expected failure whose fake could not tell the two cases apart.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first form took saved revisions back in two cases. A station on an old disk took a later mark for an earlier one. It now borrows under a mark that it does not know,
+with a backup's doubts. So a revision can still come back if a second rebuild from the same backup has forgotten the first. And a gateway without its folder kept the mark 0 for
+revisions that a lone station had passed on. That station now vouches for them.

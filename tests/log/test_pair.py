@@ -441,6 +441,7 @@ def test_a_station_knows_whether_a_restore_may_have_lost_a_revision(lost, kept):
     stations.start("c")
     stations.run(1)
     assert (stations.status("c").lost, stations.status("c").last_loss != 0) == (lost, kept is not None)
+    assert stations.status("c").earlier_losses == (() if kept is None else (0,))
 
 
 def with_a_rejected_backup():

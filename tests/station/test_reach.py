@@ -166,22 +166,35 @@ def test_but_not_one_that_another_station_has_told_to_forget_it(history):
 
 
 @pytest.mark.parametrize("on_a_backup_first", [False, True])
-@pytest.mark.parametrize(("last_loss", "kept", "revision"), [(0, 1, 0), (5, 1, 0), (7, None, 1)])
+@pytest.mark.parametrize(
+    ("last_loss", "kept", "revision"), [(0, 1, 0), (5, 1, 0), (7, None, 1), (9, None, 1)]
+)
 def test_it_borrows_no_revision_from_before_a_restore(history, on_a_backup_first, last_loss, kept, revision):
     desk, revisions, replies = wired(history.first(1), term=2), [], []
     stamp = {"revision": 1, "digest": history.digests[1], "last_loss": last_loss}
     for now_s in range(6):
-        desk.era = Era(lost=on_a_backup_first and now_s < 3, last_loss=7)
+        desk.era = Era(lost=on_a_backup_first and now_s < 3, last_loss=7, earlier_losses=(0, 5))
         replies.append(report(desk, 0, now_s, 100 * now_s, revisions=revisions, **stamp)[0])
         revisions = lent(history, replies[-1])
     assert (replies[-1].kept, desk._history.site.revision) == (kept, revision)
+    assert desk.doubts_loan == (last_loss == 9)
+
+
+@pytest.mark.parametrize(("last_loss", "vouched"), [(0, True), (9, False)])
+def test_it_vouches_for_a_revision_that_it_passes_to_a_new_gateway(history, last_loss, vouched):
+    desk, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
+    desk.era = Era(last_loss=7, earlier_losses=(0,))
+    reply, _ = report(desk, 0, 0, 0, last_loss=7, **stamp)
+    report(desk, 0, 1, 100, revisions=lent(history, reply), last_loss=7, **stamp)
+    reply, _ = report(desk, 1, 2, 200, last_loss=last_loss, **stamp)
+    assert (reply.digest == history.digests[1]) == vouched
 
 
 def test_it_does_not_take_back_what_another_station_gives_a_gateway(history):
     desk = wired(history.first(1), term=2)
-    desk.era = Era(last_loss=7)
-    report(desk, 0, 0, 0, digest=history.digests[0], last_loss=9)
-    stamp = {"revision": 1, "digest": history.digests[1], "last_loss": 9}
+    desk.era = Era(last_loss=7, earlier_losses=(0,))
+    report(desk, 0, 0, 0, digest=history.digests[0], last_loss=0)
+    stamp = {"revision": 1, "digest": history.digests[1], "last_loss": 0}
     assert not any(report(desk, 0, now_s, 100 * now_s, **stamp)[0].kept for now_s in range(1, 6))
 
 

@@ -55,6 +55,11 @@ class Disks(Struct, frozen=True, array_like=True):
         """The mark of the last replacement that accepted a loss, or 0."""
         return next((each.mark for each in reversed(self.lineage) if each.kept is not None), 0)
 
+    @property
+    def earlier_losses(self) -> tuple[int, ...]:
+        """What `last_loss` has been before."""
+        return (0, *(each.mark for each in self.lineage if each.kept is not None))[:-1]
+
     def parted_from(self, theirs: "Disks") -> bool:
         return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))
 

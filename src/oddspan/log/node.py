@@ -548,6 +548,7 @@ class ReplicaNode:
                     given_up=self._given_up,
                     lost=state.lost,
                     last_loss=self._disks.last_loss,
+                    earlier_losses=self._disks.earlier_losses,
                 )
             return False
         self._synced, self._stuck, self._wrote_s = head, None, now_s
@@ -736,6 +737,7 @@ class ReplicaNode:
             outdated=election.outdated,
             lost=replica.state.lost,
             last_loss=self._disks.last_loss,
+            earlier_losses=self._disks.earlier_losses,
             last=self._calendar.saved,
             frontier=election.frontier,
             considered=self._considered,

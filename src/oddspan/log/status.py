@@ -46,6 +46,7 @@ class Status(Struct, frozen=True):
     """It is on a backup or an empty disk, and has heard no peer."""
     lost: bool = False
     """It is on a backup or an empty disk, and has not caught up."""
+    earlier_losses: tuple[int, ...] = ()
     last_loss: int = 0
     """As in `Disks`."""
     last: Sighting | None = None

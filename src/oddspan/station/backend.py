@@ -139,7 +139,7 @@ class StationBackend:
         return self._desk.desk.borrowed.get(seal)
 
     def restored(self) -> bool:
-        return self._replica_node.status.lost
+        return self._replica_node.status.lost or self._desk.desk.doubts_loan
 
     def recounts(self) -> int:
         return self._replica_node.status.recounts

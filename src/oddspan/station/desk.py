@@ -69,6 +69,7 @@ class Era(NamedTuple):
     lost: bool = False
     """This station's copy is from a backup, with which the log may be about to begin again."""
     last_loss: int = 0
+    earlier_losses: tuple[int, ...] = ()
 
 
 Report = TypeVar("Report", bound=GatewayToStation)
@@ -91,6 +92,8 @@ class Desk(ABC, Generic[Report, Reply]):
         """How often it has forgotten its clock."""
         self.borrowed: dict[bytes, History] = {}
         """By seal, the revisions under which it has withheld verdicts. Any thread may read it."""
+        self.doubts_loan = False
+        """A lender names a loss that may be before its log's last, or after. Any thread may read it."""
         self.first_new = ENDLESS_ROUNDS
         """Earlier rounds may have been saved before this desk was made. Any thread may read it."""
         settings = settings_for(site, cluster.protocol)
@@ -310,6 +313,8 @@ class ClockDesk(Desk[Report, Reply]):
         for peer, reply in replies:
             self._dispatch_to(peer).fill(peer, reply)
             self._loan.fill(peer, reply)
+            if (report := self._running.get(peer)) and self._vouches_for_loan(report):
+                reply.digest = report.digest
             if reply.term is not None and self._stands_in and (report := self._running.get(peer)):
                 # Another stand-in may have the peer's revision in its log, and then goes first.
                 if report.revision > self._history.site.revision:
@@ -328,7 +333,9 @@ class ClockDesk(Desk[Report, Reply]):
     def _borrow(self, peer: int, report: Report, now_s: float) -> None:
         """A peer that forgets revisions while connected was told to. One that restarts has lost them."""
         forgot = peer == self._loan.lender or report.revision < self._had[peer]
-        missed = not (forgot or self.era.lost)
+        if self.era.last_loss and report.revision > self._history.site.revision:
+            self.doubts_loan |= report.last_loss not in (None, self.era.last_loss, *self.era.earlier_losses)
+        missed = not (forgot or self.era.lost or self.doubts_loan)
         # It is not told when a borrowed revision is due, and a pair may be about to tell this peer.
         last = self._conductor.begun if report.running else self._history.site.revision
         lacks = max(report.revision, self._logged.site.revision) < last
@@ -349,9 +356,15 @@ class ClockDesk(Desk[Report, Reply]):
 
     def _has_lost_revisions(self, report: Report) -> bool:
         """Whether the peer's further ones are from before the log's last loss."""
-        stale = self.era.last_loss != 0 and report.last_loss not in (None, self.era.last_loss)
+        stale = report.last_loss in self.era.earlier_losses
         ahead = report.revision > self._logged.site.revision
         return stale and ahead and not (self.era.lost or self._history.has(report.revision, report.digest))
+
+    def _vouches_for_loan(self, report: Report) -> bool:
+        """Whether the peer has borrowed revisions that its `last_loss` would pass off as lost."""
+        sure = report.last_loss in self.era.earlier_losses and not (self.era.lost or self.doubts_loan)
+        ahead = report.revision > self._logged.site.revision
+        return sure and ahead and self._history.has(report.revision, report.digest)
 
     def _heed_restore(self) -> None:
         """What it borrowed before a loss was accepted may be lost."""
@@ -570,7 +583,9 @@ class ClockDesk(Desk[Report, Reply]):
         self._conductor.gateway_up(gateway)
 
     def drain(self, now_s: float) -> tuple[list[tuple[int, Reply]], list[Decision]]:
+        self._heed_restore()
         if self.saving and not self._stands_in:
+            self.doubts_loan = False
             self._loan.end()
             self._follow_loan()
         judging = (self._running or now_s >= self._return_s) and self._gathered(now_s)

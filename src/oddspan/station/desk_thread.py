@@ -135,6 +135,7 @@ class DeskThread(Worker):
                 status.last,
                 status.lost,
                 status.last_loss,
+                status.earlier_losses,
             )
         if status.recounts > self._recounts:
             self._recounts, self._term = status.recounts, None
