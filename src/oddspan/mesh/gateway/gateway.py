@@ -199,7 +199,7 @@ class Gateway:
     def _follow_revisions(self) -> None:
         """Not before the standing pass: a round's first steps are chosen while the last round still lasts."""
         old, new = self._post.edition, self._editions.current
-        self._post = PostOffice(new, self.relay)
+        self._post = PostOffice(new, self.relay, self._post)
         if new.lanes != old.lanes or (not self.link.round and new.lanes != self.relay.kinds.channels):
             self.relay.plan = self._former = None
         if new.layout is not old.layout:
