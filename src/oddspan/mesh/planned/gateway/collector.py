@@ -72,8 +72,8 @@ class Collector:
         """These two are of any report."""
         self.calls, self.call_due = 0, self._link.timetable.fallback_end(self._sweeps)
         self._bytes = self._longest = 0
-        self.direct = 0
-        """How many values came from its own cluster."""
+        self.direct = frozenset[int]()
+        """The keys of the values that came from its own cluster."""
 
     @property
     def deadline(self) -> int:
@@ -92,7 +92,7 @@ class Collector:
         yield from self._parent.collect(route.families, self.cargo, notice)
         awaited = {child.node for child in self.aggregators.roles[link.node].children}
         yield from self.listen(timetable.backups.stop)
-        self.direct = len(self.cargo.values)
+        self.direct = frozenset(self.cargo.values)
         while awaited and (messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))):
             awaited -= {message.sender for message in messages}
             self._unpack(messages)

@@ -244,10 +244,11 @@ class Shifts:
         ledger, size = self.ledger, self.graph.size
         too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
         too_many |= remarked * _STRAINED_PART > size
-        self._strained_rounds = self._strained_rounds + 1 if too_many else 0
         self._ailing.append(strained + len(missing))
         # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
+        if too_many or most_heard:  # A round that has lost the strained ones is no sign of relief.
+            self._strained_rounds = self._strained_rounds + 1 if too_many else 0
         if not (self._planning or ledger.coming) and (resurveyed or (most_heard and self._is_due(number))):
             self._planning = self._plan(number, missing, traffic)
         try:
