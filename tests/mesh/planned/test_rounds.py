@@ -193,10 +193,12 @@ def test_a_wake_up_spreads_among_sensors_that_have_long_been_blind(tmp_path):
     assert "complete" in unpowered_for_80_rounds(tmp_path, 300, 12, 1, 60)
 
 
-@known_issue("those that a wake-up misses scan rarely, and requests to hail them are lost on the way")
-def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_150_rounds(tmp_path):
-    for seed in 1, 2, 3:
-        assert "complete" in unpowered_for_80_rounds(tmp_path / str(seed), 100, 6, seed, 150)
+SLOW_TO_WAKE = known_issue("those that a wake-up misses scan rarely, and requests to hail them are lost")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=SLOW_TO_WAKE), 2, 3])
+def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_150_rounds(tmp_path, seed):
+    assert "complete" in unpowered_for_80_rounds(tmp_path, 100, 6, seed, 150)
 
 
 def test_a_sensor_that_nobody_could_hail_so_far_is_hailed_in_every_round(tmp_path):

@@ -190,7 +190,6 @@ def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
     assert not unreached(played(site, *away(site, 150, 8), protocol="planned").decisions[-1])
 
 
-@known_issue("no new schedule seems to be made while half of a gateway's own sensors are missing")
 def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path):
     grid(
         tmp_path, [(n // 4 * 10, n % 4 * 10, 0) for n in range(200)], 200, (167.67, 16, 0), (173.18, 18.05, 0)
