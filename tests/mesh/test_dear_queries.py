@@ -1,6 +1,7 @@
 """Queries that are dear for a mesh, with no fault. No verdict is wrong in any."""
 
 import numpy as np
+import pytest
 
 from harness.known import known_issue
 from harness.scenes import played
@@ -10,6 +11,8 @@ from oddspan.net.life import projected_uc
 from tests.mesh.test_hard_sites import share_of_raw
 from tests.mesh.test_limits import THREE_YEARS_UC
 
+NEW_TREE = known_issue("only the first tree bears it, and that ends within 30 rounds")
+
 
 def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, degree=14):
     readings = WORKLOADS[workload](np.random.default_rng(seed), sensors, 34)[2][:rounds]
@@ -17,13 +20,15 @@ def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, 
     return random_site(folder, shape, sensors, seed=seed, degree=degree, channels=channels, readings=readings)
 
 
-def test_a_very_low_threshold_is_decided_in_a_deep_mesh(tmp_path):
-    site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 5}], 8, "low threshold", 201, 20)
+@pytest.mark.parametrize("rounds", [8, pytest.param(31, marks=NEW_TREE)])
+def test_a_very_low_threshold_is_decided_in_a_deep_mesh(tmp_path, rounds):
+    site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 5}], rounds, "low threshold", 201, 20)
     assert {each.status for each in played(site, seed=201).decisions[1:]} == {"complete"}
 
 
-def test_forty_channels_stay_under_a_fifth_of_raw(tmp_path):
-    site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 60, "top": 20}] * 40, 6)
+@pytest.mark.parametrize("rounds", [6, pytest.param(34, marks=NEW_TREE)])
+def test_forty_channels_stay_under_a_fifth_of_raw(tmp_path, rounds):
+    site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 60, "top": 20}] * 40, rounds)
     assert share_of_raw(played(site).radio[2:]) < 0.2
 
 
