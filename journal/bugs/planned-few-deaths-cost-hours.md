@@ -1,0 +1,30 @@
+# On the planned mesh, four deaths cost most of a small mesh for hours
+
+**Found by** a model testing [the deputy](planned-standby-never-took-over.md). The code before that was no better.
+
+**How it shows.** One of two gateways is dead, and 12 sensors die, four of them the other's. Of its 44 live ones, 31 are out for 460 rounds. With both gateways up it is 100.
+
+**Cause.** The deaths cut the trunk, and left one chain of live sensors past the cut. Three rules then kept the mesh from using it.
+
+- A sensor kept no memory of failures, and tried its dead ways first in every round. Each try costs a sweep of the fallback, so the reports never got through.
+  With most sensors missing, the gateway makes no schedule.
+- A round that lost all the strained sensors counted as one without strain, and began the count of 30 anew.
+- A deputy counted no strain at all, not even that of its own sensors.
+
+**Fix.** A way that has failed in four rounds since it was last heard is tried last. It gets its usual turn 16 rounds after its last failure, and a gateway always does.
+A round with most sensors missing does not reset the count, and a deputy leaves out only its wards' strain.
+
+| site | before | now |
+|---|---|---|
+| The test's | Over 30 live sensors out in every round | They are out in about half of the next 50 rounds. Then a new schedule starts, and none is |
+| The same with both gateways up | | Whole after 56 rounds |
+| 16 strips of 80 sensors, of which 24 die: readings lost that had a path | 2,334 | 1,198. Three strips are worse, and all end whole both times |
+
+What is lost until the new schedule belongs to [an open bug](planned-many-deaths-cost-sound-sensors-open.md).
+
+**Cost.** Two small numbers for each of a sensor's five ways. A way that is back can be passed over for 16 rounds, while the others work.
+Every rough site has failing ways, so its runs change: see [the scores](../mesh-scores.md).
+
+**Tests.** `test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long`, and `tests/mesh/planned/test_deaths.py`.
+
+**Attempts that failed.** Making and starting schedules while most sensors are missing. Their routes hardly got past the cut, and after two of them and 115 rounds, 7 sensors were still out.
