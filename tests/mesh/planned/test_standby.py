@@ -190,9 +190,17 @@ def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
     assert not unreached(played(site, *away(site, 150, 8), protocol="planned").decisions[-1])
 
 
-def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path):
+NO_MEND = known_issue("no mend gets past them, so the far side limps until a new schedule")
+
+
+@pytest.mark.parametrize("rounds", [200, pytest.param(110, marks=NO_MEND)])
+def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path, rounds):
     grid(
-        tmp_path, [(n // 4 * 10, n % 4 * 10, 0) for n in range(200)], 200, (167.67, 16, 0), (173.18, 18.05, 0)
+        tmp_path,
+        [(n // 4 * 10, n % 4 * 10, 0) for n in range(200)],
+        rounds,
+        (167.67, 16, 0),
+        (173.18, 18.05, 0),
     )
     edit_site(tmp_path, tmp_path, toml={"range_m = 25": "range_m = 21", "loss = 0.02": "loss = 0.03"})
     site, dead = load_site(tmp_path), [102, 164, 7, 117, 124, 116, 99, 126, 146, 49, 103, 22]
