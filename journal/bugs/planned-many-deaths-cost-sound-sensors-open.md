@@ -8,10 +8,10 @@
 is made for 30 more. Meanwhile about 250 values a round go by name. The missing sensors are nearly all attached, and each has a live way: their values, or a whole
 report, are still in the mesh when the round ends.
 
-**Lessened** by [trying dead ways last](planned-few-deaths-cost-hours.md). Up to round 59, two seeds lost 2,903 and 1,482 sound readings before that, and 1,666 and 775 with it.
+**Lessened** by [trying dead ways last](planned-few-deaths-cost-hours-open.md). Up to round 59, two seeds lost 2,903 and 1,482 sound readings before that, and 1,453 and 281 with it.
 The worst round is no better. In the first seed, the branch that stays out reports by a trail of over 20 hops, and gets no call. Its mends are replaced before they have all arrived.
 
-**Attempts that failed.** Carrying the count of strained rounds over a schedule's start lost 1,160 and 781, and changed nothing in the test's rounds. It was not kept.
+**Attempts that failed.** Carrying the count of strained rounds over a schedule's start lost 1,160 and 781, against 1,666 and 775, with an earlier form of that fix. It changed nothing in the test's rounds, and was not kept.
 
 **Not tried.** Making a schedule afresh when many of its sensors have died before its start.
 

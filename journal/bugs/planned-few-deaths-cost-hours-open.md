@@ -1,4 +1,4 @@
-# On the planned mesh, four deaths cost most of a small mesh for hours
+# On the planned mesh, four deaths cost most of a small mesh for hours (partly open)
 
 **Found by** a model testing [the deputy](planned-standby-never-took-over.md). The code before that was no better.
 
@@ -11,20 +11,22 @@
 - A round that lost all the strained sensors counted as one without strain, and began the count of 30 anew.
 - A deputy counted no strain at all, not even that of its own sensors.
 
-**Fix.** A way that has failed in four rounds since it was last heard is tried last. It gets its usual turn 16 rounds after its last failure, and a gateway always does.
+**Fix.** A way that has failed as the first choice in four rounds since it was last heard is tried last. It gets its usual turn 16 rounds after its last failure, and a gateway always does.
 A round with most sensors missing does not reset the count, and a deputy leaves out only its wards' strain.
 
 | site | before | now |
 |---|---|---|
-| The test's | Over 30 live sensors out in every round | They are out in about half of the next 50 rounds. Then a new schedule starts, and none is |
-| The same with both gateways up | | Whole after 56 rounds |
-| 16 strips of 80 sensors, of which 24 die: readings lost that had a path | 2,334 | 1,198. Three strips are worse, and all end whole both times |
+| The test's | Over 30 live sensors out in every round | They are out in most rounds, and whole after 92 |
+| The same, with the deaths in rounds 78, 82 or 90 | Not played | Whole after 41, 54 and 50 rounds. The first loses 34 sensors in three later rounds |
+| The same with both gateways up | 100 rounds | Whole after 60 rounds |
+| 16 strips of 80 sensors, of which 24 die: readings lost that had a path | 2,334 | 1,398. Four strips are worse, and all end whole both times |
 
-What is lost until the new schedule belongs to [an open bug](planned-many-deaths-cost-sound-sensors-open.md).
+**Still open.** No mend gets past the cut, so the far side loses many readings until a new schedule starts. A mesh that never again hears half of its sensors still gets none.
 
 **Cost.** Two small numbers for each of a sensor's five ways. A way that is back can be passed over for 16 rounds, while the others work.
 Every rough site has failing ways, so its runs change: see [the scores](../mesh-scores.md).
 
-**Tests.** `test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long`, and `tests/mesh/planned/test_deaths.py`.
+**Tests.** `test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long`, and `tests/mesh/planned/test_deaths.py`. The first is also played to only 25 rounds after the deaths, and is then expected to fail.
 
 **Attempts that failed.** Making and starting schedules while most sensors are missing. Their routes hardly got past the cut, and after two of them and 115 rounds, 7 sensors were still out.
+Counting every failed try, not only first choices, made the test's site whole in 50 rounds. But collisions then got live ways put last, and a disc of 12 with rounds of 1 s lost 6 readings in place of 1.
