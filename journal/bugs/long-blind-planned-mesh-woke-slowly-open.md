@@ -29,5 +29,6 @@ Those twelve runs lost 115,940 readings before, and 42,236 now.
 
 **Still open.** The third cause. Relays are also deaf while they pass a wake-up on. Two fixes were tried on six strips of 100, which were whole in 29 to 168 rounds
 and lost 18,210 readings. With relays that stay busy while many are missing, they lost 18,201, and one was not whole in 170. With senders that leave out
-every second round, they lost 17,953, and took up to 156. Neither was kept. The few sensors that a wake-up misses can take over 150 rounds in a sparse mesh.
-One of those tests shows it in one seed of three, which is expected to fail.
+every second round, they lost 17,953, and took up to 156. Neither was kept. The few sensors that a wake-up misses can take over an hour in a sparse mesh.
+Since [dead ways are tried last](planned-few-deaths-cost-hours-open.md), 36 seeds of the first strip take 28 to 147 rounds, and two of them over 120.
+So the test of 150 rounds passes, and one of an hour is expected to fail.

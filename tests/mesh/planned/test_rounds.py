@@ -193,10 +193,12 @@ def test_a_wake_up_spreads_among_sensors_that_have_long_been_blind(tmp_path):
     assert "complete" in unpowered_for_80_rounds(tmp_path, 300, 12, 1, 60)
 
 
-SLOW_TO_WAKE = known_issue("those that a wake-up misses scan rarely, and requests to hail them are lost")
+@known_issue("those that a wake-up misses scan rarely, and requests to hail them are lost on the way")
+def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_an_hour(tmp_path):
+    assert "complete" in unpowered_for_80_rounds(tmp_path, 100, 6, 1, 120)
 
 
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=SLOW_TO_WAKE), 2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_150_rounds(tmp_path, seed):
     assert "complete" in unpowered_for_80_rounds(tmp_path, 100, 6, seed, 150)
 
