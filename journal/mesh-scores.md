@@ -93,6 +93,17 @@ The last row lost one more round. On seeds 7302 to 7304 it has the same coverage
 [The manual's table](../docs/measurements.md#reference-sites) and [that of `steel`](../docs/mesh-planned.md#figures) were played at 14f365e. The three sections above have what has changed since.
 Earlier days, before the fixes of beacons: `field` 0.996, 17.1%, 6.0 years; `steady` 1, 11.2%, 12.4; four of `steel` 0.995 to 0.9995, 15.6 to 17.2%, 3.8 to 4.4.
 
+## After dead ways were put last
+
+Short runs at db56c4d, and with the fixes for [a few deaths](bugs/planned-few-deaths-cost-hours-open.md) and [far letters](bugs/letters-never-reach-the-far-end.md). No verdict was wrong.
+
+| site, seed | before: settled coverage, share of raw, years | now | rounds not exact, before and now |
+|---|---|---|---|
+| `steel`, 3401 | 0.9995, 16.9%, 3.4 | 0.99997, 16.7%, 3.4 | 0, 0 |
+| `steel`, 3402 | 0.9976, 16.7%, 3.0 | 0.9990, 15.5%, 3.0 | 1, 0 |
+
+Neither `steel-fades` nor a day was played with them. Grown trees change only where there is a revision: 80 rounds of `field` give the same `radio.csv` to the byte.
+
 ## The reference sites at 0.2.0
 
 The share of `outage` here is not comparable with later ones, which are under half of it.
