@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from harness.known import known_issue
 from harness.revised_sites import RevisedSite
 from harness.sites import write_site
 from harness.web.fake import Log, as_watched, decide_exactly
@@ -164,3 +165,18 @@ def test_a_revision_in_an_outage_of_the_hangers_does_not_make_the_deck_their_hom
     rows[:, SLACK], rows[20:, SLACK], rows[35:, [*range(SLACK), 9]] = 5000, 1550, np.nan
     played = Played(tmp_path, rows, named=[SLACK], edits={140: {"toml": {"= 200": "= 190"}}})
     assert [*played.active] == [SLACK]
+
+
+@pytest.mark.parametrize("then", ["slack", "undone", "its own zero"])
+def test_a_gauge_that_new_zeros_leave_behind_has_no_home_where_they_put_the_others(tmp_path, then):
+    rows, edits = bridge(45, deck=0), {10: new_zeros(2000, OTHERS)}
+    if then == "slack":
+        rows[25:, SLACK] -= 2000
+    else:
+        edits[25] = new_zeros(0, OTHERS) if then == "undone" else new_zeros(2000, [SLACK])
+    assert [*Played(tmp_path, rows, edits=edits).active] == [SLACK] * (then == "slack")
+
+
+@known_issue("its new channel's only crowd is taken for its home")
+def test_a_hanger_that_is_put_in_the_decks_channel_keeps_its_alarm_when_it_goes_slack(tmp_path):
+    assert list(RevisedSite(tmp_path, 758).play()) == []

@@ -9,9 +9,9 @@ from oddspan.alarms.former import has_first_homes
 from oddspan.alarms.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.alarms.judged import Judged, Span, count_by_channel, is_among
 from oddspan.alarms.origins import Origins, View, Views
-from oddspan.alarms.peers import is_unchanged_since
+from oddspan.alarms.peers import is_unchanged_since, peers_since
 from oddspan.alarms.retired import Retired
-from oddspan.alarms.revised import OWN_CAUSES, Cause, Terms
+from oddspan.alarms.revised import OWN_CAUSES, SETTLING_ROUNDS, Cause, Terms
 from oddspan.alarms.severity import Course, outlier_severity
 from oddspan.alarms.warmth import LEAP
 from oddspan.log.decision import Outlier, ranges
@@ -84,6 +84,8 @@ class Outliers(Episodic, tag=4):
     """By sensor, the round in which its alarm ended. No earlier listing shows that it has come anywhere."""
     retired: dict[int, Retired] = field(default_factory=dict)
     """Until they are put back. Those that were in alarm must then stay at home for `off_rounds`, or alarm."""
+    settling: list[tuple[int, int]] = field(default_factory=list)
+    """The revisions that have lately been replaced, each with the number of verdicts since."""
     first_homes: bool = False
     """Whether the last round `has_first_homes`. An action comes under the rules of the round before it."""
 
@@ -95,6 +97,7 @@ class Outliers(Episodic, tag=4):
         """
         self.valued |= bool(round.decision.values)
         self.first_homes = has_first_homes(round.decision)
+        self.settling = [(each, n + round.has_verdict) for each, n in self.settling if n < SETTLING_ROUNDS]
         self.homes = {sensor: home for sensor, home in self.homes.items() if sensor in timed}
         suspect = {*timed, *round.listed}
         self.origins.recall(round, timed)
@@ -231,6 +234,7 @@ class Outliers(Episodic, tag=4):
             if sensor in terms.moved and not terms.keeps(sensor) and sensor not in self.retired:
                 self.retired[sensor] = Retired.of(sensor, terms.sites[0], None, self.origins)
         self.origins.revise(terms)
+        self.settling.append((terms.sites[0].revision, 0))
         for each in self.retired.values():
             each.carry_over(terms, self.origins)
         for sensor, home in list(self.homes.items()):
@@ -286,6 +290,10 @@ class Outliers(Episodic, tag=4):
         )
         plain = self.origins.plain.get(round.site.channels[round.channel(sensor)].name)
         home.first_revision, home.plain = round.site.revision, None if plain and not lone else plain
+        home.revision = next(self._before_its_peers_left(sensor, round), home.revision)
+        home.deserted = sensor in round.listed and (
+            home.revision < round.site.revision or self.origins.is_deserted(first, round)
+        )
         if former := self.retired[sensor].home if sensor in self.retired else None:
             home.revision, home.first_revision, home.plain = (
                 former.revision,
@@ -298,7 +306,6 @@ class Outliers(Episodic, tag=4):
         census = self.origins.census(sensor, round)
         home.grown, home.newcomer = grown(), census is not None and is_among(sensor, census.unheard)
         home.sudden, home.lost = self.origins.is_sudden(first, round), self.origins.lost(sensor, round)
-        home.deserted = sensor in round.listed and self.origins.is_deserted(first, round)
         home.wanting = round.site.channels[round.channel(sensor)].k - len(round.near(first))
         thinned = (
             not proved and count_by_channel(round.site, home.lost)[round.channel(sensor)] >= home.wanting
@@ -312,6 +319,13 @@ class Outliers(Episodic, tag=4):
         if before is not None and home.span is None:
             home.company = self.origins.company(sensor, round)
         return home
+
+    def _before_its_peers_left(self, sensor: int, round: Judged) -> Iterator[int]:
+        """If revisions have just moved its crowd or taken it away, that may be why it is listed."""
+        for revision, _ in self.settling:
+            peers = peers_since(revision, round.site, sensor)
+            if (peers.rezeroed or not peers.stayed) and is_unchanged_since(revision, round.site, sensor):
+                yield revision
 
     def _undo(self, sensor: int, round: Judged) -> None:
         """No revision ends an alarm whose sensor again has the zero and the channel with which it rose."""
