@@ -1,7 +1,7 @@
 """Where a readings file joins the log, over seeded lives of a site. Each round is judged centrally."""
 
 import random
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, timezone
 from types import SimpleNamespace
 from unittest.mock import patch
 from zoneinfo import ZoneInfo
@@ -527,13 +527,13 @@ def test_mended_records_that_were_never_played_do_not_make_it_another_file(tmp_p
 class Spring(Logger):
     """Its clock is put forward for summer time at the record 30, and `had` goes by the readings."""
 
-    zone, offsets = "UTC", None
+    zone, offsets, ahead = "UTC", None, timedelta()
 
     def write(self):
         lines = [",".join(["time", *self.names])]
         for record in range(self.skipped, self.count):
             time = datetime(2026, 3, 29, 2) + timedelta(minutes=5 * (record - 30) + 60 * (record >= 30))
-            time = time.replace(tzinfo=self.offsets)
+            time = time.replace(tzinfo=self.offsets) + self.ahead
             lines.append(",".join(map(str, [time, record, *self.series[record][1:]])))
         (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
         (self.folder / "site.toml").write_text(f'{self.toml}\n[readings]\ntime_zone = "{self.zone}"')
@@ -677,3 +677,106 @@ def test_a_rounded_overlap_with_a_later_start_time_plays_each_record_once(tmp_pa
     life.series, life.error_h, life.skipped = whole, 1, 15
     life.up()
     assert life.had == list(range(45))
+
+
+class Fast(Logger):
+    """It writes three undated records a round, and `had` goes by the readings."""
+
+    def write(self):
+        lines = [",".join(["time (s)", *self.names])]
+        for row, record in enumerate(range(self.skipped, self.count)):
+            lines.append(",".join(map(str, [10 * row, record, *self.series[record][1:]])))
+        (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
+
+    up = Spring.up
+
+
+@pytest.mark.parametrize(
+    "begins", [60, pytest.param(61, marks=known_issue("the two files' rounds take no record in common"))]
+)
+def test_an_undated_overlap_of_a_logger_that_is_faster_than_the_rounds_skips_no_round(tmp_path, begins):
+    life = Fast(tmp_path, "time (s)")
+    life.count = 88
+    life.up()
+    life.skipped, life.count = begins, begins + 118
+    life.up()
+    assert [record // 3 for record in life.had] == list(range(60))
+
+
+@pytest.mark.parametrize(
+    "played", [20, pytest.param(10, marks=known_issue("a file's own later dates outweigh equal readings"))]
+)
+def test_a_file_that_is_exported_again_with_a_western_offset_plays_no_record_again(tmp_path, played):
+    life = Spring(tmp_path, "time")
+    life.up(played)
+    life.offsets = timezone(timedelta(hours=-1))
+    life.up()
+    assert life.had == list(range(30))
+
+
+@pytest.mark.parametrize(
+    "begins", [0, pytest.param(15, marks=known_issue("nothing shows that the log's times were local"))]
+)
+def test_a_next_download_that_is_the_first_with_an_eastern_offset_skips_no_record(tmp_path, begins):
+    life = Spring(tmp_path, "time")
+    life.count = 15
+    life.up()
+    life.skipped, life.count, life.offsets = begins, 30, ZoneInfo("Europe/Berlin")
+    life.up()
+    assert life.had == list(range(30))
+
+
+def test_a_file_that_is_exported_again_in_local_time_by_a_mended_clock_plays_no_record_again(tmp_path):
+    life = Spring(tmp_path, "time")
+    life.count = 16
+    life.up(10)
+    life.ahead, life.zone = timedelta(minutes=65), "+01:00"
+    life.up()
+    assert life.had == list(range(16))
+
+
+@known_issue("a next download with its own start_time would look the same")
+def test_a_numbered_file_that_gets_a_gauge_factor_and_its_first_start_time_plays_no_record_again(tmp_path):
+    life = Logger(tmp_path, "round")
+    life.up(15)
+    life.series = [[1.5 * value for value in row] for row in life.series]
+    life.write()
+    with (tmp_path / "site.toml").open("a") as file, patch.object(life, "write"):
+        print(f'start_time = "{DAY}"', file=file, flush=True)
+        life.up()
+    assert life.had == list(range(30))
+
+
+class Autumn(Spring):
+    """Its clock keeps the time of `local`, and is put back at `change`, which is the record 50."""
+
+    def write(self):
+        lines = [",".join(["time", *self.names])]
+        for record in range(self.skipped, self.count):
+            time = (self.change + timedelta(minutes=10 * (record - 50))).astimezone(ZoneInfo(self.local))
+            lines.append(",".join(map(str, [f"{time:%F %T}", record, *self.series[record][1:]])))
+        (self.folder / "readings.csv").write_text("\n".join(lines) + "\n")
+        (self.folder / "site.toml").write_text(f'{self.toml}\n[readings]\ntime_zone = "{self.zone}"')
+
+
+@pytest.mark.parametrize("begins", [0, 10, 30])
+@pytest.mark.parametrize(
+    ("zone", "change"), [("Europe/Berlin", "2026-10-25T01:00Z"), ("America/New_York", "2026-11-01T06:00Z")]
+)
+def test_a_zone_that_autumn_s_repeated_hour_calls_for_plays_each_record_once(tmp_path, zone, change, begins):
+    life = Autumn(tmp_path, "time")
+    life.local, life.change = zone, datetime.fromisoformat(change)
+    life.up()
+    life.skipped, life.count, life.zone = begins, 70, zone
+    life.up()
+    assert life.had == list(range(70))
+
+
+@known_issue("read as UTC, it begins with the hour's second pass")
+def test_a_zone_that_comes_with_a_download_from_within_the_repeated_hour_skips_no_record(tmp_path):
+    life = Autumn(tmp_path, "time")
+    life.local, life.change, life.count = "Europe/Berlin", datetime(2026, 10, 25, 1, tzinfo=UTC), 47
+    life.up()
+    life.skipped, life.count, life.zone = 47, 53, life.local
+    life.up()
+    assert life.had == list(range(53))

@@ -245,6 +245,39 @@ def test_nor_on_one_that_an_earlier_time_zone_has_dated(tmp_path):
     assert not placement.misdates(Specimen.of(history.site), ending(29))
 
 
+@pytest.mark.parametrize("settings", ['start_time = "2027-02-28T23:10Z"', 'time_zone = "+01:00"'])
+def test_dates_that_may_be_corrected_with_the_upgrade_pass_over_no_more_than_the_log_has(tmp_path, settings):
+    """The log has ten rounds, and by these dates it would have had 30 records or more."""
+    old = series(tmp_path / "old/site", range(20, 30))
+    new = series(tmp_path / "new/site", range(400), settings, dated="zone" in settings)
+    history = History.begin(new, Revision(0, old.files)).then(Revision(1, new.files))
+    assert placement.due_by_dates(Specimen.of(history.site), ending(29), 10, new.reads_by) is None
+
+
+def test_nor_do_those_of_a_heading_that_now_overrules_the_time_zone(tmp_path):
+    readings = series(tmp_path / "site", range(400), 'time_zone = "-01:00"').folder / "readings.csv"
+    readings.write_text(readings.read_text().replace(" ", ",").replace("time", "Date (UTC),Time (UTC)"))
+    site = load_site(readings.parent)
+    assert placement.due_by_dates(Specimen.of(site), ending(129), 10, site.reads_by) is None
+
+
+@pytest.mark.parametrize(("judged", "started"), [(1, True), (0, False)])
+def test_the_upgrade_stops_no_host_for_a_start_time_that_rounds_were_judged_under(tmp_path, judged, started):
+    """0.2.0 went on dating them by the first. One that is revised later may be a next download's."""
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
+    old, new = (
+        series(tmp_path / f"{hour}/site", range(99), f'start_time = "2027-03-01T0{hour}:00Z"', dated=False)
+        for hour in (0, 1)
+    )
+    history = History.begin(new, Revision(0, old.files)).then(Revision(1, new.files))
+    desk, host = gateway_desk(cluster, history.sites[0]), PacedHost(cluster, new, 0, tmp_path)
+    desk.follow(history, judged)
+    desk.lead(1, 10)
+    desk.era, host._history = Era(last=ending(9)), history
+    outcome, reason = asks_to_start(desk, host)
+    assert outcome == started and (started or "set first_round = 11 " in reason)
+
+
 @known_issue("a log of 0.2.0 has no specimen, and a clock's times say nothing of the file")
 def test_no_host_starts_on_a_next_download_though_a_clock_has_dated_the_log_of_0_2_0(tmp_path):
     site = series(tmp_path / "b/site", range(90, 120))
@@ -313,6 +346,16 @@ def test_no_host_starts_on_a_next_download_under_the_last_one_s_start_time(tmp_p
     assert by_hand(tmp_path, site, played, 20, settings, placed=placed_at(site, 0))[0]
     longer = series(tmp_path / "c/site", range(60), settings, dated=False, mended=3)
     assert by_hand(tmp_path, longer, played, 20, settings)[0]
+
+
+def test_the_placed_that_is_advised_for_mended_values_does_not_vouch_for_the_next_download(tmp_path):
+    settings = 'start_time = "2027-03-01T00:00Z"'
+    old, mended, new = (
+        series(tmp_path / f"{n}/site", range(n, n + 30), settings, dated=False) for n in (0, 100, 200)
+    )
+    placed = by_hand(tmp_path, mended, Specimen.of(old), 20, settings)[1].split('"')[1]
+    assert by_hand(tmp_path, mended, Specimen.of(old), 20, settings, placed=placed)[0]
+    assert not by_hand(tmp_path, new, Specimen.of(mended), 25, settings, placed=placed)[0]
 
 
 def test_no_host_starts_where_a_corrected_zone_closes_a_gap_that_the_log_has_passed(tmp_path):

@@ -17,7 +17,15 @@ from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.site.specimen import Specimen, without_gap
 from oddspan.station.desk import ClockDesk, Desk, PortDesk
-from oddspan.station.placement import due_by_dates, due_round, has_stale_start, in_doubt, misdates, placed_at
+from oddspan.station.placement import (
+    due_by_dates,
+    due_round,
+    has_stale_start,
+    ignored_start_time,
+    in_doubt,
+    misdates,
+    vouchers,
+)
 from oddspan.station.turns import Turns
 
 log = logging.getLogger(__name__)
@@ -131,9 +139,7 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
 
     def _holds(self, peer: int, report: HostToStation, file: Specimen) -> bool:
         """Whether a host that waits to start would skip or repeat records of a next download."""
-        unchecked = (
-            self._running or report.running or placed_at(file, file.first_round) == self._cluster.placed
-        )
+        unchecked = self._running or report.running or self._cluster.placed in vouchers(file)
         self._ends.pop(peer, None)
         unbegun = -(-report.slot // self._round_slots)
         if unchecked or not (advice := self._objection(peer, report, file, unbegun)):
@@ -146,8 +152,9 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
 
     def _objection(self, peer: int, report: HostToStation, file: Specimen, unbegun: int) -> str:
         next_round, first, played = max(self._next_round, self.era.saved), file.first_round, self.played
-        overrule, due, found = f'set placed = "{placed_at(file, first)}"', None, None
-        if played and self._history.site.reads_by.start_time and has_stale_start(played, file, next_round):
+        stated = self._history.site.reads_by
+        overrule, due, found = f'set placed = "{vouchers(file)[bool(stated.start_time)]}"', None, None
+        if played and stated.start_time and has_stale_start(played, file, next_round):
             return (
                 "the readings are new, but the last file's start_time is in force, so records would be"
                 " skipped. Set this file's own in [readings], and save it with `oddspan revise`. If it is the"
@@ -161,7 +168,8 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
                 return "they are looking for the log's end in the readings file"
             due, found = due_round(played, file, next_round), places[end]
         elif not played and (last := self.era.last) and misdates(file, last):
-            due = due_by_dates(file, last, next_round)
+            if not ignored_start_time(self._history.site, self._judged):
+                due = due_by_dates(file, last, next_round, stated)
             if due is None and not self._warned:
                 self._warned = True
                 log.warning(

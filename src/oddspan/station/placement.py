@@ -6,6 +6,7 @@ there by mistake, and never played, leaves no trace.
 
 import logging
 import math
+import zlib
 from contextlib import suppress
 from datetime import UTC, datetime
 from typing import NamedTuple
@@ -17,7 +18,8 @@ from oddspan.log.record import is_placeholder
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.port import Saved
 from oddspan.site.model import Site
-from oddspan.site.specimen import Specimen, records_until
+from oddspan.site.settings import ReadingsSettings
+from oddspan.site.specimen import ENDS, Specimen, records_until
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +57,12 @@ def placed_at(file: Site | Specimen, first_round: int) -> str:
     """The cluster file's `placed`. It vouches for one place, and lapses when `first_round` is changed."""
     start = file.start
     return f"{start.isoformat()} in round {first_round}, every {file.interval_s:g} s" if start else ""
+
+
+def vouchers(file: Specimen) -> tuple[str, str]:
+    """Its `placed`; and one that lapses with it, as a stale `start_time` gives the next file its dates."""
+    placed, head = placed_at(file, file.first_round), file.values[: 8 * len(file.sensors) * ENDS]
+    return placed, f"{placed}, readings {zlib.crc32(head):08x}"
 
 
 def due_round(played: Specimen, file: Specimen, next_round: int) -> int | None:
@@ -106,16 +114,25 @@ def misdates(file: Specimen, last: Saved) -> bool:
     return all(abs(start.timestamp() - began_s) >= file.interval_s / 2 for start in starts)
 
 
-def due_by_dates(file: Specimen, last: Saved, next_round: int) -> int | None:
+def ignored_start_time(site: Site, judged: int) -> bool:
+    """Whether the revisions up to that one led to its `start_time`. 0.2.0 went on dating by the first."""
+    stated = [each.settings.readings.start_time for each in site.lineage()[: judged + 1]]
+    return stated[0] != stated[-1] == site.reads_by.start_time
+
+
+def due_by_dates(file: Specimen, last: Saved, next_round: int, stated: ReadingsSettings) -> int | None:
     """The place of a next download in a log of 0.2.0, which has no specimen.
 
     None if a clock may have dated that log: it then ends neither before the file nor at a record.
+    None too if the file begins before the log by a setting that may not have dated the log.
     """
     if not (file.start and misdates(file, last)):
         return None
     end = datetime.fromtimestamp(last[1] / 1000 + (next_round - 1 - last[0]) * file.interval_s, UTC)
     starts = file.start, *dict(file.former_starts).values()  # Any of these datings may be the log's.
     had = records_until(end, max(starts), file.interval_s)
+    if had > next_round and (stated.start_time or stated.time_zone or file.former_starts):
+        return None
     off_s = min(abs(math.remainder((end - start).total_seconds(), file.interval_s)) for start in starts)
     return next_round - had if had <= 0 or (had < file.length and off_s < 0.001) else None
 

@@ -116,6 +116,27 @@ def test_a_column_of_am_and_pm_is_part_of_the_time(load, head, form):
     assert (site.start.hour, site.rounds) == (12, 3)
 
 
+@pytest.mark.parametrize(
+    ("head", "time"),
+    [
+        ("Date,Time", "2027-03-16,14:15:00"),
+        ("Date,Time", "2027-03-16,02:15:00"),
+        ("Time", "2027-03-16 02:15:00 pm"),
+        ("Timestamp", "2027-03-16T14:15:00Z"),
+        ("Timestamp", "1805206500"),
+    ],
+)
+def test_a_column_of_am_and_pm_may_repeat_what_the_time_says(load, head, time):
+    site = load(f"{head},AM/PM,007\n{time},PM,1\n")
+    assert f"{site.start:%F %R}" == "2027-03-16 14:15"
+
+
+@pytest.mark.parametrize("time", ["14:15:00", "02:15:00 PM"])
+def test_but_it_may_not_deny_that(load, time):
+    with pytest.raises(UserError, match="is not a date and time"):
+        load(f"Date,Time,AM/PM,007\n2027-03-16,{time},AM,1\n")
+
+
 def test_pm_is_never_dropped(load):
     assert load(long([("2027-03-16 08:00:00.000000 PM +01:00", "007", 1)])).start.hour == 19
     with pytest.raises(UserError, match="would lose its AM or PM"):

@@ -304,7 +304,9 @@ def test_the_order_in_which_files_are_named_dates_no_record(tmp_path):
 def test_an_import_of_local_times_without_their_zone_is_told_to_be_repeated(tmp_path):
     start, toml = datetime(2027, 3, 27, 20, tzinfo=UTC), tmp_path / "site/site.toml"
     files = downloads(tmp_path, start, 60, [(0, 12)])
-    assert "if they are local, import again with --time-zone and --replace" in imported(tmp_path, *files)[0]
+    note = imported(tmp_path, *files)[0]
+    assert "if they are local, import again with --time-zone and --replace" in note
+    assert "has played some by then, name a new data folder" in note
     toml.write_text(f'{toml.read_text()}\n[readings]\ntime_zone = "{BERLIN}"\n')
     with pytest.raises(UserError, match="if import-toa5 wrote this file, import again"):
         load_site(tmp_path / "site").check()

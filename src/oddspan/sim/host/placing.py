@@ -199,7 +199,15 @@ class Join:
         return None if found == self._kept else found
 
     def _start(self, stated: ReadingsSettings) -> datetime | None:
-        return self._site.recording.contents(stated).start if self._site.recording else None
+        """A zone that cannot read the file, as for autumn's repeated hour, still dates its first record."""
+        if not (recording := self._site.recording):
+            return None
+        rezoned = structs.replace(stated, time_zone=self._now.time_zone)
+        if stated.start_time or recording.has_read(stated) or not recording.has_read(rezoned):
+            return recording.contents(stated).start
+        old_zone, new_zone = (time_zone(each.time_zone or "UTC") for each in (stated, rezoned))
+        start = recording.contents(rezoned).start
+        return start and start.astimezone(new_zone).replace(tzinfo=old_zone).astimezone(UTC)
 
     def _dated(self, stated: ReadingsSettings) -> int | None:
         """Its place by its dates, as these settings read them."""
@@ -331,8 +339,9 @@ class Join:
         # begun under the last one's `start_time` is played whole once it has its own.
         later = dated >= self._next and (self._beheaded if now.start_time else not redated)
         former = None if now.start_time or then.start_time else self._dated(then)
-        later |= former is not None and former >= self._next
         at_kept, at_dates, first = self._likeness(kept), self._likeness(dated), dated
+        if dated >= self._next or at_kept.differing:
+            later |= former is not None and former >= self._next
         fits_better = at_kept.doubt < at_dates.doubt or (redated and at_kept.doubt == at_dates.doubt)
         if dated != kept and not (at_dates.same and not (at_kept.same and fits_better)):
             if self._has_its_old_dates():

@@ -22,6 +22,11 @@ from oddspan.site.formats.table import Rows, Table, logger_format, of_a_record
 from oddspan.site.settings import ReadingsSettings, how_to_set
 
 RECENT_TIMES: Final = 2**18
+_NEEDLESS_HALF: Final = re.compile(
+    r"(\d{10}[\d.]*|[\d-]+T[\d:.]+(Z|[+-][\d:]+)|.*[\sT](1[3-9]|2\d):[\d:.,]+(?= pm)|.*([ap]m)(?= \4)) [ap]m",
+    re.IGNORECASE,
+)
+"""A time that is whole without the cell of AM or PM after it."""
 
 
 class Batch(NamedTuple):
@@ -56,6 +61,8 @@ def _joined(date: str, time: str, *milliseconds: str) -> str:
         elif theirs <= ours:
             date = ""
     whole = " ".join([date, time, *milliseconds]).strip()
+    if whole.endswith(("M", "m")) and (bare := _NEEDLESS_HALF.fullmatch(whole)):
+        return bare[1]
     return re.sub(r"(?<=:\d\d:\d\d) (\d{1,3})$", lambda ms: f".{ms[1]:0>3}", whole)
 
 

@@ -256,8 +256,11 @@ class _Import:
             raise self.files[owners[bad.index]].table.error(row, cause) from None
         self.notes += notices
         if not self.zoned:
-            cure = "import again with --time-zone and --replace"
-            self.notes.append(f"the times are taken as UTC; if they are local, {cure}")
+            self.notes.append(
+                "the times are taken as UTC; if they are local, import again with --time-zone and --replace."
+                " If a cluster has played some by then, name a new data folder too, or records can be skipped"
+                " or played twice"
+            )
         for group, names in groups.items():
             self._keep_loggers_apart(group, names[-1])
         return timeline

@@ -1,0 +1,17 @@
+# A zone that was set for autumn's repeated hour skipped records (partly open)
+
+**Found by** a model testing next downloads.
+
+**How it showed.** Local times were played as UTC, until a download held the repeated hour and was refused. With `time_zone` set as the refusal advises,
+`up` skipped two hours in Berlin, and repeated an overlap in New York.
+
+**Cause.** The old zone could not read the new file, so the folder's dates stood in for its own. The file then did not seem to be dated anew.
+
+**Fix and cost.** If only the zone keeps earlier settings from reading a file, its first record's clock time is taken in that zone. Of 1,161 random cases of this kind,
+122 skip records under `up` where 300 did, and none is worse than before.
+
+**Still open.** In 74 of the 122 a clock had dated the log. Of the rest, some have [readings that tell little](rounded-and-redated-file-open.md), and most begin within
+the repeated hour. The old zone can then read the file, but puts the hour's second pass first, before the log's end. No fix was tried for that.
+
+**Tests.** `test_a_zone_that_autumn_s_repeated_hour_calls_for_plays_each_record_once`.
+`test_a_zone_that_comes_with_a_download_from_within_the_repeated_hour_skips_no_record` is marked `known_issue`.
