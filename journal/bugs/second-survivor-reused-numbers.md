@@ -14,4 +14,6 @@ A pair does not go by the note, as it would refuse the rounds of a station that 
 So numbers can still be given twice there, or if no gateway has its file. A power cut between a verdict and that write can cost one verdict.
 Verdicts are also still late if the clocks were set back among the missed rounds: 4 of 8 in a trial, where it was 7.
 
-**Test.** `test_after_a_power_cut_a_station_that_was_down_gives_no_number_again` and `test_only_a_lone_station_of_the_same_log_goes_on_from_a_kept_round`. No attempt failed.
+**Test.** `test_after_a_power_cut_a_station_that_was_down_gives_no_number_again` and `test_only_a_lone_station_of_the_same_log_goes_on_from_a_kept_round`.
+
+**Attempts that failed.** The first form also went by a note from before the log's last round, whose numbers had been given anew. That made up 27 refusals. The note now has a time.

@@ -65,6 +65,14 @@ def test_only_a_lone_station_of_the_same_log_goes_on_from_a_kept_round(wired, te
     assert report(wired, 0, 0, 0, running=False)[0].clock == first * ROUND
 
 
+@pytest.mark.parametrize(("time_ms", "first"), [(9000, 40), (7000, 5)])
+def test_but_not_from_one_whose_numbers_the_log_has_given_anew_since(wired, time_ms, first):
+    wired.era = wired.era._replace(last=(4, 8000))
+    wired.lead(1, 5)
+    report(wired, 1, 0, 0, running=False, reached=Reached("log", 0, 40, time_ms))
+    assert report(wired, 0, 0, 0, running=False)[0].clock == first * ROUND
+
+
 @known_issue("each reconnection of the only peer begins the wait for the others again")
 def test_two_programs_on_one_row_make_rounds_while_the_other_row_is_empty(wired):
     decided = []

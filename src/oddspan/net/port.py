@@ -46,6 +46,8 @@ class Reached(Struct, frozen=True, array_like=True):
     log: str = ""
     last_loss: int = 0
     round: Annotated[int, Meta(ge=0, le=2**40)] = 0
+    time_ms: Milliseconds = 0
+    """When it learnt that, by its own clock."""
 
 
 class GatewayToStation(Struct, tag="report", omit_defaults=True):

@@ -668,7 +668,9 @@ class PortDesk(ClockDesk[GatewayToStation, StationToGateway]):
         if not self._stands_in or self.era.lost:
             return 0
         told, own = map(self._reached.get, self._ready), (self.era.log, self.era.last_loss)
-        rounds = (each.round for each in told if each and (each.log, each.last_loss) == own)
+        # A log that has gone on since has either passed those numbers or is giving them anew.
+        recent = (each for each in told if each and not (self.era.last and each.time_ms < self.era.last[1]))
+        rounds = (each.round for each in recent if (each.log, each.last_loss) == own)
         return max((each for each in rounds if self._possible(each * self._round_slots, 1)), default=0)
 
     @staticmethod
