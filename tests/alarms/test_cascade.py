@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from tests.alarms.test_proof import DECK, FIVE, HANGERS, SLACK, Played, bridge
 
 REST = [each for each in range(HANGERS) if each not in FIVE]
@@ -43,3 +44,46 @@ def test_a_gauge_that_a_load_has_passed_by_clears_when_the_others_are_back(tmp_p
 
 def test_rounds_of_version_4_keep_their_events(tmp_path):
     assert Played(tmp_path, cascade(), fields=lambda _: {"version": 4}).active == {}
+
+
+DESERTED = known_issue("one that was first listed where its crowd had lain awaits that crowd for good")
+
+
+@pytest.mark.parametrize(
+    ("share", "snaps"), [(250, False), (250, True), pytest.param(0, True, marks=DESERTED)]
+)
+def test_so_does_one_that_felt_little_of_the_load_unless_it_snapped_under_it(tmp_path, share, snaps):
+    rows, others = bridge(60, deck=0), np.arange(HANGERS) != SLACK
+    rows[10:25] += np.where(others, 1500, share)
+    if snaps:
+        rows[25:, SLACK] -= 1500 - share
+        rows[35:, others] -= 1500 - share
+    assert [*Played(tmp_path, rows).active] == [SLACK] * snaps
+
+
+@known_issue("any leap of its own ends the doubt, also one that all share")
+@pytest.mark.parametrize("load", [[500, 250], [500] * 15], ids=["a lorry", "a jam"])
+def test_no_load_clears_them_however_it_leaves(tmp_path, load):
+    rows = cascade()
+    rows[45 : 45 + len(load)] += np.array(load)[:, None]
+    assert Played(tmp_path, rows, named=FIVE).cleared == {}
+
+
+@known_issue("the load's end reads like the whole crowd's failure")
+@pytest.mark.parametrize("load", ["from the start", "reaches it first"])
+def test_a_sound_gauge_clears_after_any_load(tmp_path, load):
+    rows, others = bridge(55, deck=0), np.arange(HANGERS) != SLACK
+    if load == "from the start":
+        rows[:15, others] += 1500
+    else:
+        rows[10:14, SLACK] += 1200
+        rows[14:] += np.interp(range(14, 55), (20, 30), (1200, 0))[:, None]
+    assert Played(tmp_path, rows).active == {}
+
+
+@known_issue("all that home has moved while it was unheard counts as one leap")
+def test_a_gauge_that_is_mended_unheard_clears_though_all_have_cooled_by_as_much(tmp_path):
+    rows = bridge(105, deck=0) - np.interp(range(105), (25, 85), (0, 900))[:, None]
+    rows[10:25, SLACK] -= 1000
+    rows[25:85, SLACK] = np.nan
+    assert Played(tmp_path, rows).active == {}

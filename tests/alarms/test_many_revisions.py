@@ -9,10 +9,11 @@ from msgspec import structs
 from harness.known import known_issue
 from harness.revised_sites import RevisedSite
 from harness.sites import write_site
-from harness.web.fake import Log, as_watched, decide_exactly
-from harness.web.helpers import without
+from harness.web.fake import Log, as_watched, decide, decide_exactly
+from harness.web.helpers import small_site, with_sensor, without
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, encode_note
+from oddspan.alarms.rules import Tracker
 from tests.alarms.test_proof import (
     DECK,
     HANGERS,
@@ -180,3 +181,62 @@ def test_a_gauge_that_new_zeros_leave_behind_has_no_home_where_they_put_the_othe
 @known_issue("its new channel's only crowd is taken for its home")
 def test_a_hanger_that_is_put_in_the_decks_channel_keeps_its_alarm_when_it_goes_slack(tmp_path):
     assert list(RevisedSite(tmp_path, 758).play()) == []
+
+
+@pytest.mark.parametrize("status", ["refused", "complete"])
+def test_a_round_under_an_older_revision_stops_no_alarm(tmp_path, status):
+    rows, edits = bridge(16, deck=0), {2: new_zeros(1, [0]), 3: new_zeros(2, [0]), 15: new_zeros(5, [SLACK])}
+    rows[5:, SLACK] = 4000
+    played = Played(tmp_path, rows, edits=edits, gone={15: [(SLACK, SLACK + 1)]})
+    first = played.site.lineage()[0]
+    for number in range(16, 19):
+        played.tracker.take(decide(first, number, [3, SLACK], status=status), first)
+    assert {*played.active} == ({SLACK} if status == "refused" else {3, SLACK})
+
+
+@pytest.mark.parametrize("status", ["refused", "complete"])
+def test_nor_does_one_that_lacks_a_sensor_in_alarm(tmp_path, status):
+    log, tracker = Log(first := small_site(tmp_path)), Tracker()
+    log.edit(**with_sensor("new"))
+    for number in range(3):
+        tracker.take(structs.replace(decide(log.site, number, [first.sensors]), revision=1), log.site)
+    for number in range(3, 20):
+        tracker.take(decide(first, number, [3], status=status), first)
+    alarmed = {alarm.sensor for alarm in tracker.active() if alarm.kind == "outlier"}
+    assert alarmed == ({first.sensors} if status == "refused" else {3, first.sensors})
+
+
+@pytest.mark.parametrize("mended", [False, True])
+def test_a_few_new_gauges_in_a_large_crowd_leave_it_the_home_of_one_that_is_put_back(tmp_path, mended):
+    rows, new = np.tile(bridge(65, deck=0), 4), range(20, 28)
+    rows[10 : 30 if mended else 65, SLACK] -= 1000
+    rows[30:, new] += 1000 * mended  # Or else their zeros bring them to it.
+    edits = rosters(rows, {20: [SLACK], 45: ()})
+    back, zeros = edits[45]["sensors"], new_zeros(1000, new)
+    edits[30], edits[45]["sensors"] = zeros, lambda table: zeros["sensors"](back(table))
+    assert [*Played(tmp_path, rows, edits=edits, fields=all_heard).active] == [SLACK][mended:]
+
+
+@pytest.mark.parametrize("mended", [False, True])
+def test_one_that_is_put_back_without_a_threshold_is_judged_once_there_is_one(tmp_path, mended):
+    rows = hidden_in_the_deck(75)
+    rows[40:, SLACK] = 6056 if mended else 1550
+    edits = rosters(rows, {35: [SLACK], 40: ()}) | {55: {"toml": {"top = 3": "threshold = 200"}}}
+    edits[40]["toml"] = {"threshold = 200": "top = 3"}
+    assert [*Played(tmp_path, rows, named=[SLACK], edits=edits).active] == [SLACK][mended:]
+
+
+@known_issue("only the zero of its first listing counts as the one to return to")
+def test_a_zero_that_is_undone_ends_no_alarm_that_has_outlasted_an_earlier_one(tmp_path):
+    edits = {number: new_zeros(zero, [SLACK]) for number, zero in {9: 5, 30: 500, 34: 5}.items()}
+    assert [*Played(tmp_path, hidden_in_the_deck(55), named=[SLACK], edits=edits).active] == [SLACK]
+
+
+@known_issue("nothing is kept of an alarm that a revision has ended")
+@pytest.mark.parametrize("wrong", ["zero", "threshold"])
+def test_a_hidden_alarm_that_a_mistaken_revision_has_ended_is_back_once_that_is_undone(tmp_path, wrong):
+    edits = {
+        "zero": {30: new_zeros(10, [SLACK]), 50: new_zeros(0, [SLACK])},
+        "threshold": {30: {"toml": {"= 200": "= 4000"}}, 50: {"toml": {"= 4000": "= 200"}}},
+    }
+    assert [*Played(tmp_path, hidden_in_the_deck(70), named=[SLACK], edits=edits[wrong]).active] == [SLACK]

@@ -150,7 +150,7 @@ class Played:
         for number, row in enumerate(rows):
             if number in (edits or {}):
                 log.edit(**edits[number])
-            site = log.site
+            site = self.site = log.site
             row = np.rint(row - site.zeros(np.arange(sensors)) / site.channels[0].resolution)
             decision = decide_exactly(site, number, row, (gone or {}).get(number, ()))
             decision = as_watched(site, decision, row, {*named, *wanted(site, self.tracker, pins).sensors})

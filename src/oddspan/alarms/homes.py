@@ -125,6 +125,8 @@ class Home(Struct, omit_defaults=True):
     """Its last known value, without temperature's shift."""
     deserted: bool = False
     """It was first listed where a crowd had just lain, which may come back."""
+    vacated: Span | None = None
+    """Where a crowd had lain beside it, as that was read, which leapt away as it was first listed."""
     apart: tuple[float, float] | None = None
     """Its last known value as it was read, and how far that lay from home."""
     overrun: float | None = None
@@ -154,6 +156,8 @@ class Home(Struct, omit_defaults=True):
         if lone is None or has_first_homes(round.decision):
             return lone
         peers = peers_since(self.revision, round.site, sensor)
+        if self.plain and peers.stayed and peers.nearly_all_stayed:
+            return lone
         other = peers.rezeroed or peers.came or self.plain is False or (peers.went and not self.plain)
         return lone if peers.stayed and not other else None
 
@@ -256,11 +260,13 @@ class Home(Struct, omit_defaults=True):
         before, was = self.apart or (value, 0)
         gap = was if gap is None else min(gap, SLACK * threshold) if there else gap
         leapt, self.apart = abs(value - before) >= leap, (value, gap)
+        self.vacated = None if leapt else self.vacated
+        awaited = self.deserted or (self.vacated is not None and not self.vacated.gap(value))
         if gap > leap and crowds and all(crowd.gap(value) > leap for crowd in crowds):
             self.overrun = None
         elif self.overrun is not None:
             self.overrun += (value - before) * leapt
-        elif there and not (leapt or self.deserted) and was - gap - abs(value - before) > leap:
+        elif there and not (leapt or awaited) and was - gap - abs(value - before) > leap:
             self.overrun = 0
 
     def is_overrun(self, threshold: int) -> bool:
@@ -325,7 +331,7 @@ class Home(Struct, omit_defaults=True):
         """A revision has changed its own value, by `jump` if it is the same gauge."""
         if jump is None or self.crowd:
             self.span = None
-        self.crowd = self.vouched = self.apart = self.overrun = None
+        self.crowd = self.vouched = self.vacated = self.apart = self.overrun = None
         self.revision, self.plain = revision, None if jump is None else self.plain
         self.jump, self.company = jump and jump + (self.jump or 0), []
 
@@ -349,6 +355,7 @@ class Home(Struct, omit_defaults=True):
             for place, distance, missing in (self.first, self.last)
         )
         self.span, self.crowd = (each and each.scaled(scale) for each in (self.span, self.crowd))
+        self.vacated = self.vacated and self.vacated.scaled(scale)
         self.threshold, self.place = self.threshold * scale, self.place * scale
         self.vouched, self.jump = (each and each * scale for each in (self.vouched, self.jump))
         self.rest, self.overrun = (each and each * scale for each in (self.rest, self.overrun))

@@ -100,7 +100,8 @@ class Judged:
         return count_by_channel(self.site, self.missing)
 
     def channel(self, sensor: int) -> int:
-        return int(self.site.channel_of[sensor])
+        """-1 for one that only a later revision has. A round can come after one under that."""
+        return int(self.site.channel_of[sensor]) if sensor < self.site.sensors else -1
 
     def threshold(self, sensor: int) -> int:
         return self.site.channels[self.channel(sensor)].threshold_steps or 1

@@ -207,6 +207,13 @@ class Origins(Struct, omit_defaults=True):
         then = self._outline_at(round.decision.round - 1, first.sensor, round)
         return then is not None and any(not crowd.gap(first.value) for crowd in then.crowds)
 
+    def vacated(self, first: Outlier, round: Judged) -> Span | None:
+        """The crowd that lay within a leap of its value in the round before, if that has leapt away."""
+        then = self._outline_at(round.decision.round - 1, first.sensor, round)
+        leap = LEAP * round.threshold(first.sensor)
+        reach, crowds = min(leap, first.distance - leap), then.crowds if then else []
+        return next((crowd for crowd in crowds if crowd.gap(first.value) < reach), None)
+
     def lost(self, sensor: int, round: Judged) -> Ranges:
         """Who has gone missing since the last verdict or, if that did not judge the sensor, all that are."""
         return round.missing if is_among(sensor, self.missing) else without(round.missing, self.missing)

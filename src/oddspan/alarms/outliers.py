@@ -109,12 +109,12 @@ class Outliers(Episodic, tag=4):
             if sensor not in self.homes:
                 self._find_home(outlier, round, view(round.channel(sensor)), round.proves(outlier))
         for sensor, home in self.homes.items():
-            if home.cause in OWN_CAUSES and not self.first_homes:
+            if home.cause in OWN_CAUSES and not self.first_homes and home.revision <= round.site.revision:
                 self._undo(sensor, round)
             place = home.span.low if home.span else home.first.place
             if not home.span and home.warmth.outline and not home.warmth.outline.crowds:
                 home.warmth.outline = None  # No home can go astray if it starts anew.
-            if round.has_verdict and not self._is_held(sensor, round):
+            if round.has_verdict and sensor < round.site.sensors and not self._is_held(sensor, round):
                 outline, lone, _ = view(round.channel(sensor))
                 home.warmth.follow(sensor, round, suspect, place, outline, bool(home.crowd and lone))
                 if known := round.values.get(sensor):
@@ -154,7 +154,7 @@ class Outliers(Episodic, tag=4):
     def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
         """For an active alarm. If that is raised in this round, or raised again: its reading and severity."""
         home, number, known = self.homes[sensor], round.decision.round, round.values.get(sensor)
-        if sensor not in round.listed:
+        if sensor not in round.listed and round.decision.status != "refused":
             home.note_move(number, round.threshold(sensor))
         if outlier := round.listed.get(sensor):
             proved, reading = round.proves(outlier), Reading(*outlier)
@@ -294,6 +294,8 @@ class Outliers(Episodic, tag=4):
         home.deserted = sensor in round.listed and (
             home.revision < round.site.revision or self.origins.is_deserted(first, round)
         )
+        if proved and sensor in round.listed:
+            home.vacated = self.origins.vacated(first, round)
         if former := self.retired[sensor].home if sensor in self.retired else None:
             home.revision, home.first_revision, home.plain = (
                 former.revision,
@@ -369,6 +371,8 @@ class Outliers(Episodic, tag=4):
         for sensor, was in [*self.retired.items()]:
             if not (was.home and sensor in round.values and round.has_verdict):
                 continue
+            if round.site.channels[round.channel(sensor)].threshold_steps is None and not self.first_homes:
+                continue  # Nothing can show yet whether it is back.
             now = view(round.channel(sensor)).outline
             if sensor in self.courses or not was.put_back(sensor, round, now):
                 del self.retired[sensor]

@@ -1,11 +1,13 @@
 """What all the revisions since an earlier one have done, taken together, to a sensor and its channel.
 
-Small changes add up, and one that has been undone is none.
+Small changes add up, and one that has been undone is none. A round under an older revision shows nothing
+about a later one.
 """
 
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
+from oddspan.alarms.outline import FEW
 from oddspan.alarms.revised import Terms
 from oddspan.site.model import Site
 
@@ -21,17 +23,24 @@ class Peers(NamedTuple):
     """By over a whole one."""
     came: bool
     went: bool
+    nearly_all_stayed: bool = False
+    """Too few have come, gone or been moved for the rest to be missing beside an only crowd."""
+
+
+_UNKNOWN: Final = Peers(False, True, True, True, True)
 
 
 def peers_since(revision: int, site: Site, sensor: int) -> Peers:
     if revision == site.revision:
-        return Peers(True, False, False, False, False)
+        return Peers(True, False, False, False, False, True)
+    if revision > site.revision:
+        return _UNKNOWN
     return _peers(revision, site, int(site.channel_of[sensor]))
 
 
 def is_unchanged_since(revision: int, site: Site, sensor: int) -> bool:
     """Whether it has the zero and the channel that it had."""
-    return sensor not in _terms(revision, site).moved
+    return revision <= site.revision and sensor not in _terms(revision, site).moved
 
 
 @lru_cache(16)
@@ -44,8 +53,9 @@ def _peers(revision: int, site: Site, index: int) -> Peers:
     channel = site.channels[index]
     heir = next((each for each in _terms(revision, site).successions if each.after is channel), None)
     if heir is None:
-        return Peers(False, True, True, True, True)
+        return _UNKNOWN
     displaced = sum(stop - start for start, stop in heir.displaced)
     stayed, went = heir.stayed + heir.rezeroed - heir.far, heir.changed - displaced
     counts = stayed * (stayed >= went), heir.rezeroed, heir.far, displaced - heir.rezeroed, went
-    return Peers(*(count > channel.k for count in counts))
+    peers = Peers(*(count > channel.k for count in counts))
+    return peers._replace(nearly_all_stayed=heir.changed <= FEW * heir.stayed)

@@ -21,9 +21,9 @@ from typing import Final, Literal, NamedTuple, TypeVar
 
 from msgspec import Struct, field
 
-from oddspan.alarms.former import guesses_homes, has_first_rules, has_former_rules
+from oddspan.alarms.former import guesses_homes, has_first_homes, has_first_rules, has_former_rules
 from oddspan.alarms.former.outliers import FormerOutliers, FormerTerms
-from oddspan.alarms.judged import Judged, Return, count_by_channel
+from oddspan.alarms.judged import Judged, Return, count_by_channel, is_among
 from oddspan.alarms.outliers import Outliers, Reading, Remarks
 from oddspan.alarms.revised import LETTER_ROUNDS, SETTLING_ROUNDS, Ending, Terms
 from oddspan.alarms.severity import absence_severity
@@ -286,8 +286,12 @@ class Tracker(Struct, omit_defaults=True):
                 *self.runs.get("top", ()),
             ]
             followed += self.runs.get("threshold", ())
-            unjudged = [s for a, b, _ in followed for s in range(a, b) if site.channel_of[s] in too_few]
+            unjudged = [s for a, b, _ in followed for s in range(a, min(b, site.sensors))]
+            unjudged = [s for s in unjudged if site.channel_of[s] in too_few]
             unjudged = list(compress(unjudged, site.in_use(unjudged)))
+        if site.revision < self.revision and not has_first_homes(decision):
+            timed = members([(a, b) for a, b, _ in self.timers.get("outlier", ())])
+            unjudged += (sensor for sensor in timed if not is_among(sensor, site.roster))
         unknown = ranges(unjudged, [*unreached, *decision.no_reading])
         # Outliers are never joined into ranges, as each has an alarm of its own.
         return {
