@@ -240,3 +240,10 @@ def test_a_hidden_alarm_that_a_mistaken_revision_has_ended_is_back_once_that_is_
         "threshold": {30: {"toml": {"= 200": "= 4000"}}, 50: {"toml": {"= 4000": "= 200"}}},
     }
     assert [*Played(tmp_path, hidden_in_the_deck(70), named=[SLACK], edits=edits[wrong]).active] == [SLACK]
+
+
+def test_a_few_new_zeros_that_stretch_a_large_crowd_to_it_clear_no_alarm(tmp_path):
+    rows = np.tile(bridge(65, deck=0), 4)
+    rows[5:, SLACK] -= 500
+    edits = {15: new_zeros(5, [SLACK]), 30: new_zeros(210, range(20, 24)), 31: new_zeros(380, range(24, 30))}
+    assert [*Played(tmp_path, rows, edits=edits).active] == [SLACK]

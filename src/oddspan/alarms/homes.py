@@ -156,8 +156,9 @@ class Home(Struct, omit_defaults=True):
         if lone is None or has_first_homes(round.decision):
             return lone
         peers = peers_since(self.revision, round.site, sensor)
-        if self.plain and peers.stayed and peers.nearly_all_stayed:
-            return lone
+        unstretched = lone.high - lone.low <= SLACK * round.threshold(sensor)
+        if self.plain and unstretched and peers.stayed and peers.nearly_all_stayed:
+            return Span(median(lone), median(lone))  # Either edge may be of the few.
         other = peers.rezeroed or peers.came or self.plain is False or (peers.went and not self.plain)
         return lone if peers.stayed and not other else None
 
