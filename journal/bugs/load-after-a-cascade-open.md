@@ -1,0 +1,13 @@
+# A load lets a cascade clear its alarms (open)
+
+**Found by** a model testing the stations.
+
+**How it shows.** All hangers have fallen by 10 d to an alarmed one. A load of 2.5 d on all then leaves in two steps, or lasts for `off_rounds`, and the alarm clears.
+A hanger that is listed because a load passes it by, and then snaps, clears at the cascade itself.
+
+**Cause.** `Home.overrun` sums the gauge's leaps, also those that its crowd shares, and any 2 d end the doubt. `Home.deserted` never ends.
+
+**Test.** `test_no_load_clears_them_however_it_leaves`, and one case of `test_so_does_one_that_felt_little_of_the_load_unless_it_snapped_under_it`, in `tests/alarms/test_cascade.py`, are expected to fail.
+
+**Attempts that failed.** None was made. Shared leaps cannot just be left out, as a repair of all hangers at once is one.
+Left to try: require the leaps to undo the move of home, and end `deserted` at a leap. Both would keep [more sound gauges](sound-gauge-taken-for-a-cascade-open.md) in alarm.

@@ -1,0 +1,12 @@
+# A gauge that felt a little of a load kept its alarm
+
+**Found by** a model testing the stations.
+
+**How it showed.** A jam added 7.5 d to a channel, and 1.25 d to one gauge. Its alarm stood after the jam.
+
+**Cause.** [The rule for cascades](cascade-cleared-every-alarm.md) spared a gauge only if it was listed right inside the place that its crowd had left.
+
+**Fix and cost.** It also spares one that was listed within 2 d of that place as the crowd leapt away, has not leapt since, and now reads inside it.
+Damage that cancels a lasting load in the same round, and that all others later share, reads the same and clears.
+
+**Test.** `test_so_does_one_that_felt_little_of_the_load_unless_it_snapped_under_it`, in `tests/alarms/test_cascade.py`. No attempt failed.
