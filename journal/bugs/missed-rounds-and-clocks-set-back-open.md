@@ -22,5 +22,8 @@ readings after newer ones in the second. They are kept apart in both.
 `test_a_station_that_missed_rounds_keeps_its_verdicts_though_all_clocks_were_set_back`. The known issue is
 `test_they_are_saved_though_there_was_a_standstill_among_the_missed_rounds`.
 
+**Also open, if the clocks are set back to a time among the missed rounds.** The gateway's [kept round](second-survivor-reused-numbers.md) gives c free numbers, but its verdicts
+that are dated before the last missed round are still late: 4 of 8 in `test_no_verdict_is_lost_if_the_clocks_were_set_back_among_the_missed_rounds`, which is expected to fail, and 8 of 8 in another trial.
+
 **Attempts that failed.** Noting that time in every draft. A gateway's clock that has run on through a standstill gives numbers ahead of the line too, and
 the log skipped to them: `test_numbers_that_are_ahead_of_their_time_are_not_taken_for_clocks_that_were_set_back`.

@@ -198,7 +198,7 @@ class Port:
             self._saved, self._finished = reply.saved, max(finished, default=self._finished)
         for _, _, word in reply.words if self._obeys(reply) else ():
             if isinstance(word, Finish) and word.round + 1 == self._next_round:
-                now_ms = round(1000 * time.time())
+                now_ms = max(round(1000 * time.time()), reply.saved[1] if reply.saved else 0)
                 self._reached.keep(Reached(self._log, reply.last_loss, self._next_round, now_ms))
         if self._follower.take(reply):
             self._told = []

@@ -187,6 +187,17 @@ def test_a_lone_station_shows_the_verdict_under_a_borrowed_revision_while_it_is_
         assert [each["status"] for each in get(f"{cluster.urls[0]}/api/pending")] == ["refused"]
 
 
+@known_issue("a backup cannot tell a revision that it missed from one that a restore will lose")
+def test_so_does_one_on_a_backup_if_that_revision_is_saved(tmp_path):
+    with served(site := small_site(tmp_path), tmp_path) as cluster:
+        cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)
+        cluster.backends[0].from_backup = True
+        cluster.pending.append(withheld(site, 0, [4]))
+        cluster.saving = False
+        (shown,) = eventually(lambda: get(f"{cluster.urls[0]}/api/pending"))
+        assert shown["status"] == "complete"
+
+
 def test_pending_rounds_raise_alarms_under_numbers_that_were_withdrawn(tmp_path):
     with served(site := small_site(tmp_path), tmp_path) as cluster:
         url = f"{cluster.urls[0]}/api/pending/alarms"

@@ -93,6 +93,24 @@ def test_the_wait_for_an_absent_station_begins_again_only_if_every_gateway_has_l
     assert reply.clock == clock
 
 
+@pytest.mark.parametrize(
+    "flapping", [[1], pytest.param([1, 2], marks=known_issue("each return after 30 s begins the wait again"))]
+)
+def test_gateways_that_return_by_turns_hold_up_no_sound_one(tmp_path, flapping):
+    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=3)
+    desk = gateway_desk(cluster, random_site(tmp_path, "star", 9, gateways=3))
+    desk.lead(3, 0)
+    desk.follow_log(5, 5, True)
+    for now_s in range(600):
+        for gateway in flapping:
+            if (now_s + 25 * gateway) % 50 < 10:
+                report(desk, gateway, now_s, 0, running=False)
+            else:
+                desk.peer_down(gateway)
+        reply, _ = report(desk, 0, now_s, 0, running=False)
+    assert reply.clock == 5 * ROUND
+
+
 @pytest.mark.parametrize("connected", [True, False])
 @pytest.mark.parametrize(
     "fields",

@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 import pytest
 from msgspec import structs
 
+from harness.known import known_issue
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
@@ -204,6 +205,29 @@ def test_a_backup_passes_a_borrowed_revision_to_no_gateway_and_it_ranks_below_a_
     report(desk, 0, 2, 200, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
     assert (reply.term, desk.gateways_up) == (-1, 0)
     assert report(desk, 1, 2, 200, digest=history.digests[0])[0].revisions == []
+
+
+@known_issue("a backup cannot tell a revision that it missed from one that a restore will lose")
+def test_a_backup_covers_a_gateway_that_has_missed_a_saved_revision(history, tmp_path):
+    desk, stamp, _ = borrowing(revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"}))
+    desk.era = Era(lost=True)
+    report(desk, 1, 2, 200, digest=history.digests[0])
+    report(desk, 0, 3, 300, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
+    reply, _ = report(desk, 1, 3, 300, digest=history.digests[0])
+    assert [each.revision.number for each in reply.revisions] == [1]
+
+
+@known_issue("the backup does not know the first restore's mark, which could as well be a later one")
+def test_it_borrows_no_lost_revision_after_a_second_rebuild_from_one_backup(history):
+    stations = Stations()
+    stations.run_until(stations.leader, 30)
+    first, second = (stations.machines["a"].disk.synced.disks.replacing("b", kept=1) for _ in range(2))
+    desk = wired(history.first(1), term=2)
+    desk.era = Era(last_loss=second.last_loss, earlier_losses=second.earlier_losses)
+    stamp = {"revision": 1, "digest": history.digests[1], "last_loss": first.last_loss}
+    reply, _ = report(desk, 0, 0, 0, **stamp)
+    report(desk, 0, 1, 100, revisions=lent(history, reply), **stamp)
+    assert desk._history.site.revision == 0
 
 
 def test_a_lender_that_has_restarted_gets_the_borrowed_revision_back(history):

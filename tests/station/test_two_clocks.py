@@ -1,8 +1,11 @@
 """Real gateways, after a partition has given the same numbers to different moments."""
 
+import shutil
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
+from msgspec import structs
 
 from harness.known import known_issue
 from harness.log.wired import wired
@@ -93,7 +96,10 @@ def test_what_a_stand_in_goes_on_to_judge_under_its_old_numbers_is_saved(tmp_pat
         assert len(judged) > 5 and all(each in saved for each in judged)
 
 
-def test_so_is_what_it_judged_with_another_gateway_just_after_the_pair_s_last_round(tmp_path):
+@pytest.mark.parametrize(
+    "rounds", [8, pytest.param(1, marks=known_issue("the log skips to no rounds that are so little later"))]
+)
+def test_so_is_what_it_judged_with_another_gateway_just_after_the_pair_s_last_round(tmp_path, rounds):
     with wired(tmp_path, 2, ROUND_S) as cluster:
         renumber(cluster, 0)
         cluster.reach[0], last_s = set(), cluster.moments(cluster.stations.decisions()[-1])[0]
@@ -104,7 +110,7 @@ def test_so_is_what_it_judged_with_another_gateway_just_after_the_pair_s_last_ro
 
         assert cluster.stations.run_until(later, 2 * ROUND_S, cluster)
         cluster.reach[0] = {"c"}
-        cluster.run(8 * ROUND_S)
+        cluster.run(rounds * ROUND_S)
         judged = later()
         saved = [*map(cluster.moments, healed(cluster))]
         assert [each for each in judged if each not in saved] == []
@@ -167,6 +173,90 @@ def test_after_a_power_cut_a_station_that_was_down_gives_no_number_again(tmp_pat
         assert cluster.desks["c"].desk.first_new == cluster.judged[before][1].round
         judged = [cluster.moments(each) for _, each in cluster.judged]
         assert [*map(cluster.moments, healed(cluster))][: len(judged)] == judged
+
+
+def lost_once_it_has_judged(cluster, rounds):
+    """The moments of all verdicts that are not saved after so many more, and a heal."""
+    goal = len(cluster.judged) + rounds
+    if not cluster.stations.run_until(lambda: len(cluster.judged) >= goal, 70, cluster):
+        pytest.fail("nobody judges")
+    judged = [cluster.moments(each) for _, each in cluster.judged]
+    saved = [*map(cluster.moments, healed(cluster))]
+    return [each for each in judged if each not in saved]
+
+
+def power_cut(cluster, down="bc"):
+    """These stations have missed the last six rounds before it."""
+    cluster.run(4 * ROUND_S)
+    cluster.stations.kill(*down)
+    cluster.run(6.5 * ROUND_S)
+    cluster.stations.kill(*sorted(EVERY.difference(down)))
+    cluster.stop(0)
+    cluster.run(1)
+
+
+@pytest.mark.parametrize("down", ["c", "bc"])
+def test_nor_is_a_number_given_again_if_the_gateway_s_clock_is_slow(tmp_path, down):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        cluster.errors_s[0] = -3600
+        power_cut(cluster, down)
+        cluster.start(0)
+        cluster.stations.start("c")
+        assert lost_once_it_has_judged(cluster, 4) == []
+
+
+@known_issue("nothing that it goes by tells the station which numbers are taken")
+@pytest.mark.parametrize("fault", ["backup", "folder"])
+def test_nor_on_a_backup_or_if_the_gateway_has_lost_its_folder(tmp_path, fault):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        power_cut(cluster)
+        if fault == "backup":
+            image = cluster.stations.machines["c"].disk.synced
+            cluster.stations.restore("c", replace(image, state=structs.replace(image.state, lost=True)))
+        else:
+            shutil.rmtree(cluster.cluster.data)
+        cluster.start(0)
+        cluster.stations.start("c")
+        assert lost_once_it_has_judged(cluster, 4) == []
+
+
+@known_issue("a pair goes on from its log, whatever the gateway has kept")
+def test_nor_by_a_pair_while_the_station_that_used_it_is_cut_off(tmp_path):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        renumber(cluster, 0)
+        assert lost_once_it_has_judged(cluster, 1) == []
+
+
+@known_issue("verdicts that are dated among the missed rounds pass for older ones")
+def test_no_verdict_is_lost_if_the_clocks_were_set_back_among_the_missed_rounds(tmp_path):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        power_cut(cluster)
+        cluster.errors_s = dict.fromkeys([*EVERY, 0], -40)
+        cluster.start(0)
+        cluster.stations.start("c")
+        assert lost_once_it_has_judged(cluster, 8) == []
+
+
+@pytest.mark.parametrize(
+    "ahead_s", [-3600, pytest.param(3600, marks=known_issue("its date makes the kept round look new"))]
+)
+def test_a_kept_round_whose_number_was_given_anew_makes_up_no_rounds(tmp_path, ahead_s):
+    with wired(tmp_path, 2, ROUND_S) as cluster:
+        stations, cluster.errors_s[1] = cluster.stations, ahead_s
+        cut_off(cluster)
+        cluster.stop(1)
+        stations.heal()
+        cluster.reach, goal = dict.fromkeys(cluster.reach, EVERY), len(stations.rounds) + 4
+        stations.kill("c")
+        cluster.start(0)
+        stations.run_until(lambda: len(stations.rounds) >= goal, 60, cluster)
+        stations.start("c")
+        power_cut(cluster)
+        stations.start("a")
+        for row in cluster.reach:
+            cluster.start(row)
+        cluster.run(40)
+        assert [each.round for each in healed(cluster) if each.status == "refused"] == []
 
 
 @pytest.mark.parametrize(("slow", "restarted"), [("c", False), (0, False), ("c", True), (0, True)])

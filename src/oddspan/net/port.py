@@ -47,7 +47,7 @@ class Reached(Struct, frozen=True, array_like=True):
     last_loss: int = 0
     round: Annotated[int, Meta(ge=0, le=2**40)] = 0
     time_ms: Milliseconds = 0
-    """When it learnt that, by its own clock."""
+    """When it learnt that, by its own clock, but not before its station's last saved round."""
 
 
 class GatewayToStation(Struct, tag="report", omit_defaults=True):
