@@ -25,6 +25,8 @@ A round with most sensors missing does not reset the count, and a deputy leaves 
 
 **Cost.** Two small numbers for each of a sensor's five ways. A way that is back can be passed over for 16 rounds, while the others work.
 Every rough site has failing ways, so its runs change: see [the scores](../mesh-scores.md).
+A way that fades or collides can be taken for dead too. A model testing this found 23 to 30% more readings lost in strips of 20 to 25 hops with fades of 5 s (12 runs), and 38% more
+in one strip with rounds of 3 s and 15% loss (14 runs). Small `steel` sites with fades lost 27% fewer (9 runs). The rule stays, as hours without most of a mesh are worse.
 
 **Tests.** `test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long`, and `tests/mesh/planned/test_deaths.py`. The first is also played to only 25 rounds after the deaths, and is then expected to fail.
 

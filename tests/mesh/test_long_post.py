@@ -1,5 +1,6 @@
 """Letters that have far to go."""
 
+from harness.scenes import event
 from harness.sites import edit_site
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
@@ -28,3 +29,16 @@ def test_long_letters_reach_the_far_end_of_a_deep_mesh(tmp_path):
         toml={"resolution = 1": "resolution = 0.5"},
     )
     assert play(load_site(tmp_path)).decisions[-1].unreached == []
+
+
+def test_the_post_regains_its_pace_after_a_storm(tmp_path):
+    grid(tmp_path, [(n // 20 * 10, n % 20 * 10, 0) for n in range(1000)], 26, (250, 95, 0))
+    edit_site(tmp_path, tmp_path, toml={"loss = 0.02": "loss = 0.05\nburst_slots = 200"})
+    edit_site(
+        tmp_path,
+        tmp_path / "revisions/4",
+        sensors=lambda rows: [row | {"zero": 1 + n / 137} for n, row in enumerate(rows)],
+    )
+    site = load_site(tmp_path)
+    storm = [event(site, 4, 0, "link_loss", value=0.6), event(site, 10, 0, "link_loss", value=0.05)]
+    assert sum(stop - start for start, stop in play(site, events=storm).decisions[-1].unreached) < 10

@@ -67,7 +67,7 @@ class PostOffice:
         if arrived == {False}:
             longest = max(sum(len(letter) + 1 for letter in each.values()) for each in self._sent)
             self._parcel_bytes = max(_LEAST_BYTES, min(longest, self._parcel_bytes) // 2)
-        elif arrived == {True}:
+        elif arrived:
             self._parcel_bytes = min(PARCEL_BYTES, 2 * self._parcel_bytes)
 
     def _pack(self) -> list[Letters]:
