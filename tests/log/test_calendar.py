@@ -193,3 +193,14 @@ def test_a_clock_is_known_to_be_wrong_while_it_keeps_being_outvoted():
         known.append(calendar.errors_ms["a"])
         assert calendar.errors_ms["b"] == 0
     assert known == [0, 0, 0, 0, 0, 0, -60_000, -60_000, 0]
+
+
+@pytest.mark.parametrize("round_ms", [4000, 30_000])
+def test_the_old_answers_of_a_host_that_ran_on_through_a_standstill_turn_no_time_back(round_ms):
+    calendar = Calendar(round_ms, replayed=True)
+    calendar.saved = Sighting(7, 16 * round_ms)
+    for witness in "abc":
+        calendar.sight(witness, Sighting(17, 17 * round_ms))
+    times_ms = [calendar.date(number, 0, heard=True) for number in range(11, 18)]
+    assert calendar.saved.time_ms <= times_ms[0] and times_ms == sorted(times_ms)
+    assert times_ms[-1] == 17 * round_ms

@@ -169,12 +169,17 @@ class Calendar:
         # By whole seconds, so that whole times stay whole.
         gap_ms = 0 if abs(seen_ms - expected_ms) <= AGREEMENT_MS else (seen_ms - expected_ms) // 1000 * 1000
         time_ms = expected_ms + gap_ms
-        far = self._far_before(time_ms, known)
+        # The clocks vouch only for the round that was seen. A host that ran ahead answers earlier ones too.
+        vouched = source if self.replayed else round
+        vouched_ms = self._after(Sighting(round, time_ms), vouched)
+        far, step_ms = self._far_before(vouched_ms, known), min(1000, self.round_ms // 2)
+        if vouched > round:
+            step_ms = min(step_ms, max(vouched_ms - known.time_ms, 0) // (vouched - round + 1))
         # A number that skips others may be from a clock that has run ahead, and of a moment just past.
         if known.round < round and time_ms < known.time_ms and (round == known.round + 1 or far):
             self.set_back_from = self.saved
         if known.round < round and not far:
-            time_ms = max(time_ms, known.time_ms + self._whole(min(1000, self.round_ms // 2)))
+            time_ms = max(time_ms, known.time_ms + self._whole(step_ms))
         self._decided = Sighting(round, time_ms)
         return time_ms
 
