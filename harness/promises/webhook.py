@@ -39,12 +39,17 @@ def breaches(history, found, speed):
 
 
 def _repeats(history):
-    bodies, accepted, again = {}, set(), set()
+    bodies, accepted, again, stopped = {}, set(), set(), {}
     for delivery in history.events["delivery"]:
         sequence = delivery["body"]["sequence"]
         if not is_saved(delivery["body"]):
             # A station that cannot save cannot note its progress either.
             accepted.clear()
+            for change in delivery["body"]["changes"]:
+                if change["change"] == "not_saving":
+                    stopped[change["alarm"]] = change["round"]
+                elif change["change"] == "saving_again":
+                    stopped.pop(change["alarm"], None)
             continue
         if bodies.setdefault(sequence, delivery["body"]) != delivery["body"]:
             yield f"delivery {sequence} came again with other content"
@@ -52,7 +57,9 @@ def _repeats(history):
         if len(again) > MOST_REPEATS:
             yield f"more than {MOST_REPEATS} deliveries came again, from {min(again)} on"
             again = set()
-        if delivery["accepted"]:
+        # Nor can it note the backlog that it sends after `not_saving`.
+        unnoted = any(delivery["body"]["changes"][0]["round"] < number for number in stopped.values())
+        if delivery["accepted"] and not unnoted:
             accepted.add(sequence)
 
 
