@@ -780,3 +780,19 @@ def test_a_zone_that_comes_with_a_download_from_within_the_repeated_hour_skips_n
     life.skipped, life.count, life.zone = 47, 53, life.local
     life.up()
     assert life.had == list(range(53))
+
+
+@known_issue("the old zone dates the new file too, though only the last one was in it")
+@pytest.mark.parametrize(
+    ("zone", "change", "begins", "released"),
+    [("Europe/Berlin", "2026-10-25T01:00Z", 23, False), ("America/New_York", "2026-11-01T06:00Z", 24, True)],
+)
+def test_a_logger_that_goes_from_utc_to_local_time_in_autumn_has_each_record_played_once(
+    tmp_path, zone, change, begins, released
+):
+    life = Autumn(tmp_path, "time")
+    life.local, life.change, life.count, life.released = "UTC", datetime.fromisoformat(change), 24, released
+    life.up()
+    life.skipped, life.count, life.zone, life.local = begins, 70, zone, zone
+    life.up()
+    assert life.had == list(range(70))

@@ -278,6 +278,36 @@ def test_the_upgrade_stops_no_host_for_a_start_time_that_rounds_were_judged_unde
     assert outcome == started and (started or "set first_round = 11 " in reason)
 
 
+@pytest.mark.parametrize(("judged", "started"), [(1, True), (0, False)])
+@pytest.mark.parametrize(
+    ("setting", "values"),
+    [
+        ('start_time = "2027-01-03 00:00"\ntime_zone = "{}"', ("UTC", "America/New_York")),
+        ('date_order = "{}"', ("mdy", "dmy")),
+        ('time_format = "{}/%Y %H:%M:%S"', ("%m/%d", "%d/%m")),
+    ],
+)
+def test_nor_for_another_revised_setting_that_moves_the_dates(tmp_path, setting, values, judged, started):
+    def read_by(value):
+        folder = series(
+            tmp_path / f"{values.index(value)}/site", range(99), dated="zone" not in setting
+        ).folder
+        readings, toml = folder / "readings.csv", folder / "site.toml"
+        readings.write_text(readings.read_text().replace("2027-03-01", "01/03/2027"))
+        toml.write_text(f"{toml.read_text()}\n{setting.format(value)}")
+        return load_site(folder)
+
+    cluster = Cluster("", STATIONS, Hosts(("127.0.0.1:3",)), speed=10, data=str(tmp_path))
+    old, new = map(read_by, values)
+    history = History.begin(new, Revision(0, old.files)).then(Revision(1, new.files))
+    desk, host = gateway_desk(cluster, history.sites[0]), PacedHost(cluster, new, 0, tmp_path)
+    desk.follow(history, judged)
+    desk.lead(1, 10)
+    desk.era, host._history = Era(last=(9, round(1000 * old.time_of(9).timestamp()))), history
+    outcome, reason = asks_to_start(desk, host)
+    assert outcome == started and (started or "set first_round = 11 " in reason)
+
+
 @known_issue("a log of 0.2.0 has no specimen, and a clock's times say nothing of the file")
 def test_no_host_starts_on_a_next_download_though_a_clock_has_dated_the_log_of_0_2_0(tmp_path):
     site = series(tmp_path / "b/site", range(90, 120))

@@ -21,7 +21,7 @@ from oddspan.station.placement import (
     due_by_dates,
     due_round,
     has_stale_start,
-    ignored_start_time,
+    ignored_dating,
     in_doubt,
     misdates,
     vouchers,
@@ -168,7 +168,7 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
                 return "they are looking for the log's end in the readings file"
             due, found = due_round(played, file, next_round), places[end]
         elif not played and (last := self.era.last) and misdates(file, last):
-            if not ignored_start_time(self._history.site, self._judged):
+            if not ignored_dating(self._history.site, self._judged):
                 due = due_by_dates(file, last, next_round, stated)
             if due is None and not self._warned:
                 self._warned = True

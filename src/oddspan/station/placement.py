@@ -114,10 +114,11 @@ def misdates(file: Specimen, last: Saved) -> bool:
     return all(abs(start.timestamp() - began_s) >= file.interval_s / 2 for start in starts)
 
 
-def ignored_start_time(site: Site, judged: int) -> bool:
-    """Whether the revisions up to that one led to its `start_time`. 0.2.0 went on dating by the first."""
-    stated = [each.settings.readings.start_time for each in site.lineage()[: judged + 1]]
-    return stated[0] != stated[-1] == site.reads_by.start_time
+def ignored_dating(site: Site, judged: int) -> bool:
+    """Whether the revisions up to that one led to a setting that dates it. 0.2.0 went on by the first."""
+    stated, now = [each.settings.readings for each in site.lineage()[: judged + 1]], site.reads_by
+    keys = ["start_time", "date_order", "time_format"] + ["time_zone"] * bool(now.start_time)
+    return any(getattr(stated[0], key) != getattr(stated[-1], key) == getattr(now, key) for key in keys)
 
 
 def due_by_dates(file: Specimen, last: Saved, next_round: int, stated: ReadingsSettings) -> int | None:

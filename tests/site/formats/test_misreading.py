@@ -131,7 +131,28 @@ def test_a_column_of_am_and_pm_may_repeat_what_the_time_says(load, head, time):
     assert f"{site.start:%F %R}" == "2027-03-16 14:15"
 
 
-@pytest.mark.parametrize("time", ["14:15:00", "02:15:00 PM"])
+@pytest.mark.parametrize(
+    ("head", "form", "settings"),
+    [
+        *(("time", form, {}) for form in ("%F %T+00:00", "%F %TZ", "%F %T UTC", "%F %I:%M %p UTC")),
+        *(("time", form, {}) for form in ("%F %T:000", "%Y%m%dT%H%M%S", "%F_%T")),
+        ("time", "%F %T", {"time_format": "%Y-%m-%d %H:%M:%S"}),
+        ("time (UTC+1)", "%F %T", {}),
+        ("time (h)", "%H", {}),
+    ],
+)
+def test_a_column_of_am_and_pm_that_agrees_with_the_times_changes_nothing(load, head, form, settings):
+    rows = "".join(f"{datetime(2027, 3, 16, hour):{form},%p},1\n" for hour in range(24))
+    site, plain = (load(f"{head},{other},007\n{rows}", **settings) for other in ("AM/PM", "note"))
+    assert (site.start, site.interval_s, site.rounds) == (plain.start, 3600, 24)
+
+
+def test_a_time_format_of_twelve_hours_gets_each_am_and_pm(load):
+    text = "Date,Time,AM/PM,007\n2027-03-16,12:15,PM,1\n"
+    assert load(text, time_format="%Y-%m-%d %I:%M %p").start.hour == 12
+
+
+@pytest.mark.parametrize("time", ["14:15:00", "02:15:00 PM", "12:15:00 UTC"])
 def test_but_it_may_not_deny_that(load, time):
     with pytest.raises(UserError, match="is not a date and time"):
         load(f"Date,Time,AM/PM,007\n2027-03-16,{time},AM,1\n")

@@ -127,7 +127,10 @@ class Columns:
             raise UserError(f"{path} has a row for each reading, so time_column cannot be {NO_TIMES!r}")
         self.clock = [] if self.by_rows else list(map(self._find, stated.time_column or [])) or self._clock()
         """The columns that give the time, such as a date and a time of day."""
-        self.label = [part for column in self.clock for part in (header[column], units[column]) if part]
+        whole = [column for column in self.clock if stated.time_column or column != self._only("half")]
+        self.optional_half = whole != self.clock and "%I" not in (stated.time_format or "")
+        """The clock ends in a column of AM and PM that no setting calls for."""
+        self.label = [part for column in whole for part in (header[column], units[column]) if part]
         used = [self.round, *self.clock]
         if self.long:
             self.sensor, self.value = self._roles.index("sensor"), self._roles.index("value")

@@ -27,6 +27,8 @@ _NEEDLESS_HALF: Final = re.compile(
     re.IGNORECASE,
 )
 """A time that is whole without the cell of AM or PM after it."""
+_HALF: Final = re.compile(r"(?<![a-z])([ap])\.?m\b\.?")
+_HOUR: Final = re.compile(r"(?:[\s,t_](?=\d\d?:)|(?<=\d)t)(\d\d?)")
 
 
 class Batch(NamedTuple):
@@ -64,6 +66,19 @@ def _joined(date: str, time: str, *milliseconds: str) -> str:
     if whole.endswith(("M", "m")) and (bare := _NEEDLESS_HALF.fullmatch(whole)):
         return bare[1]
     return re.sub(r"(?<=:\d\d:\d\d) (\d{1,3})$", lambda ms: f".{ms[1]:0>3}", whole)
+
+
+def _joined_with_half(*cells: str) -> str:
+    """The last cell is AM or PM. It is passed over if the time is in that half of the day without it."""
+    time = _joined(*cells[:-1]) if len(cells) > 2 else cells[0]
+    if own := _HALF.search(time.lower()):
+        halves = own[1]
+    elif hour := _HOUR.search(time.lower()):
+        halves = "p" if 12 <= int(hour[1]) < 24 else "a"
+    else:
+        halves = "ap" if re.fullmatch(r"-?\d+([.,]\d+)?", time) else ""
+    half = _HALF.fullmatch(cells[-1].lower())
+    return time if half and half[1] in halves else _joined(*cells)
 
 
 class Written:
@@ -112,9 +127,8 @@ class Source(ABC):
 
     def numbered(self, *parts: list[str]) -> NDArray[np.int64]:
         """Takes the cells of the clock's columns."""
-        return self.stamps.numbered(
-            list(map(_joined, *parts)) if len(parts) > 1 else parts[0] if parts else []
-        )
+        join = _joined_with_half if self.columns.optional_half else _joined
+        return self.stamps.numbered(list(map(join, *parts)) if len(parts) > 1 else parts[0] if parts else [])
 
     def unused(self, stated: ReadingsSettings) -> list[str]:
         keys = self.needless
