@@ -87,3 +87,15 @@ def test_a_gauge_that_is_mended_unheard_clears_though_all_have_cooled_by_as_much
     rows[10:25, SLACK] -= 1000
     rows[25:85, SLACK] = np.nan
     assert Played(tmp_path, rows).active == {}
+
+
+ALWAYS_LOADED = known_issue("a load that outlasts the memory of its channel passes for the crowd's own place")
+
+
+@pytest.mark.parametrize("start", [9, 3, pytest.param(0, marks=ALWAYS_LOADED)])
+def test_a_hanger_that_stays_where_a_load_put_it_awaits_no_crowd(tmp_path, start):
+    rows = bridge(55, deck=0)
+    rows[start:10] -= 2000
+    rows[10:, SLACK] = np.interp(range(10, 55), (10, 18), (3750, 4050))
+    rows[30:, np.arange(HANGERS) != SLACK] -= 2000
+    assert [*Played(tmp_path, rows).active] == [SLACK]

@@ -208,9 +208,18 @@ class Origins(Struct, omit_defaults=True):
         return then is not None and any(not crowd.gap(first.value) for crowd in then.crowds)
 
     def vacated(self, first: Outlier, round: Judged) -> Span | None:
-        """The crowd that lay within a leap of its value in the round before, if that has leapt away."""
-        then = self._outline_at(round.decision.round - 1, first.sensor, round)
-        leap = LEAP * round.threshold(first.sensor)
+        """The crowd that lay within a leap of its value in the round before, if that has leapt away.
+
+        It must have lain there for all of `MEMORY_ROUNDS` that are known. Else a load may have put it there.
+        """
+        number, leap = round.decision.round, LEAP * round.threshold(first.sensor)
+        then = self._outline_at(number - 1, first.sensor, round)
+        drawn = self.outlines.get(round.site.channels[round.channel(first.sensor)].name, [])
+        for since, outline in reversed(drawn):
+            if all(crowd.gap(first.value) >= leap for crowd in outline.crowds):
+                return None
+            if since <= number - MEMORY_ROUNDS:
+                break
         reach, crowds = min(leap, first.distance - leap), then.crowds if then else []
         return next((crowd for crowd in crowds if crowd.gap(first.value) < reach), None)
 
