@@ -247,3 +247,22 @@ def test_a_few_new_zeros_that_stretch_a_large_crowd_to_it_clear_no_alarm(tmp_pat
     rows[5:, SLACK] -= 500
     edits = {15: new_zeros(5, [SLACK]), 30: new_zeros(210, range(20, 24)), 31: new_zeros(380, range(24, 30))}
     assert [*Played(tmp_path, rows, edits=edits).active] == [SLACK]
+
+
+@pytest.mark.parametrize(("gap", "stands"), [(300, False), (1500, True)])
+def test_crowds_that_only_a_far_too_low_threshold_told_apart_are_one_home(tmp_path, gap, stands):
+    rows = bridge(50)
+    rows[:, HANGERS:] += 4400 - gap
+    rows[:25, SLACK], rows[25:, SLACK] = 11000, 5950 - gap
+    played = Played(tmp_path, rows, edits={15: {"toml": {"= 200": "= 2000"}}})
+    assert [*played.active] == [SLACK] * stands
+
+
+@known_issue("a new crowd leaves no only crowd to stand in for its unknown home")
+def test_a_mended_gauge_that_is_put_back_raises_no_alarm_though_others_have_failed(tmp_path):
+    rows = bridge(75, deck=0)
+    rows[:20, SLACK] -= 700
+    rows[24:, 20:27] -= 700
+    edits = rosters(rows, {15: [SLACK], 42: ()}) | {52: {"toml": {"top = 3": "threshold = 200"}}}
+    edits[42]["toml"] = {"threshold = 200": "top = 3"}
+    assert SLACK not in Played(tmp_path, rows, edits=edits, fields=all_heard).active

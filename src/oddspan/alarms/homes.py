@@ -80,6 +80,8 @@ class Home(Struct, omit_defaults=True):
     """The former, if that is known."""
     plain: bool | None = None
     """Whether its channel had only one crowd when it was first listed, if that is known."""
+    parting: float | None = None
+    """If it had several, and none could be missing, the widest gap between them."""
     sighted: int = -1
     """The round of `last`."""
     adrift: bool = False
@@ -159,7 +161,10 @@ class Home(Struct, omit_defaults=True):
         unstretched = lone.high - lone.low <= SLACK * round.threshold(sensor)
         if self.plain and unstretched and peers.stayed and peers.nearly_all_stayed:
             return Span(median(lone), median(lone))  # Either edge may be of the few.
-        other = peers.rezeroed or peers.came or self.plain is False or (peers.went and not self.plain)
+        # Crowds that only a far lower threshold told apart were one all along.
+        one = self.parting is not None and LEAP * self.parting < round.threshold(sensor)
+        several = self.plain is False and not one
+        other = peers.rezeroed or peers.came or several or (peers.went and not self.plain)
         return lone if peers.stayed and not other else None
 
     def find(
@@ -357,6 +362,7 @@ class Home(Struct, omit_defaults=True):
         )
         self.span, self.crowd = (each and each.scaled(scale) for each in (self.span, self.crowd))
         self.vacated = self.vacated and self.vacated.scaled(scale)
+        self.parting = self.parting and self.parting * scale
         self.threshold, self.place = self.threshold * scale, self.place * scale
         self.vouched, self.jump = (each and each * scale for each in (self.vouched, self.jump))
         self.rest, self.overrun = (each and each * scale for each in (self.rest, self.overrun))

@@ -1,6 +1,7 @@
 """What is remembered of each outlier alarm besides its timer, and what a round does to that."""
 
 from collections.abc import Collection, Container, Iterator
+from itertools import pairwise
 from typing import Final, NamedTuple, get_args
 
 from msgspec import Struct, field
@@ -302,6 +303,8 @@ class Outliers(Episodic, tag=4):
                 former.first_revision,
                 former.plain,
             )
+        elif round.missing_by_channel[round.channel(sensor)] <= round.k(sensor):
+            home.parting = max((b.low - a.high for a, b in pairwise(now.crowds)), default=None)
         lone = home.own_crowd(sensor, round, lone)
         telling = before is None and not self._hidden_one_leaps(round, round.channel(sensor))
         left = self.origins.left(round, round.channel(sensor)) if telling and not torn else None
