@@ -1336,3 +1336,19 @@ def test_nor_do_still_smaller_ones_in_a_channel_of_one_crowd(tmp_path):
     rows[10:, SLACK] -= 700
     edits = {30 + 8 * n: new_zeros(100 * (n + 1), others) for n in range(7)}
     assert SLACK in Played(tmp_path, rows, edits=edits).active
+
+
+@pytest.mark.parametrize(
+    "last_saved", [12, pytest.param(11, marks=known_issue("no later round brings its value up to date"))]
+)
+def test_a_mended_hanger_that_was_first_listed_in_an_outage_clears_by_its_saved_value(tmp_path, last_saved):
+    rows, named = bridge(60), [SLACK]
+    rows[20:26, SLACK] = 8200
+
+    def forget(number):
+        if number == last_saved:
+            named.clear()
+        return {}
+
+    played = Played(tmp_path, rows, named=named, gone=during(20, 21, (18, 40)), fields=forget)
+    assert (played.rises[0][1], played.active) == (SLACK, {})

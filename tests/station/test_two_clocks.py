@@ -205,6 +205,26 @@ def test_nor_is_a_number_given_again_if_the_gateway_s_clock_is_slow(tmp_path, do
         assert lost_once_it_has_judged(cluster, 4) == []
 
 
+@pytest.mark.parametrize(
+    "error_s", [0, pytest.param(-3600, marks=known_issue("its kept round is dated before the log's end"))]
+)
+def test_nor_if_the_station_that_used_it_had_missed_rounds(tmp_path, error_s):
+    with wired(tmp_path, 1, ROUND_S) as cluster:
+        cluster.errors_s[0] = error_s
+        power_cut(cluster, "c")
+        cluster.start(0)
+        cluster.stations.start("c")
+        goal = len(cluster.judged) + 4
+        cluster.stations.run_until(lambda: len(cluster.judged) >= goal, 70, cluster)
+        cluster.run(ROUND_S / 2)
+        cluster.stations.kill("c")
+        cluster.stop(0)
+        cluster.run(1)
+        cluster.start(0)
+        cluster.stations.start("a")
+        assert lost_once_it_has_judged(cluster, 4) == []
+
+
 @known_issue("nothing that it goes by tells the station which numbers are taken")
 @pytest.mark.parametrize("fault", ["backup", "folder"])
 def test_nor_on_a_backup_or_if_the_gateway_has_lost_its_folder(tmp_path, fault):
