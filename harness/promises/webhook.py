@@ -46,8 +46,8 @@ def _repeats(history):
             # A station that cannot save cannot note its progress either.
             accepted.clear()
             for change in delivery["body"]["changes"]:
-                if change["change"] == "not_saving":
-                    stopped[change["alarm"]] = change["round"]
+                if change["change"] == "not_saving" and "cannot save" in change["reason"]:
+                    stopped[change["alarm"]] = change["round"], set()
                 elif change["change"] == "saving_again":
                     stopped.pop(change["alarm"], None)
             continue
@@ -58,9 +58,10 @@ def _repeats(history):
             yield f"more than {MOST_REPEATS} deliveries came again, from {min(again)} on"
             again = set()
         # Nor can it note the backlog that it sends after `not_saving`.
-        unnoted = any(delivery["body"]["changes"][0]["round"] < number for number in stopped.values())
-        if delivery["accepted"] and not unnoted:
-            accepted.add(sequence)
+        number = delivery["body"]["changes"][0]["round"]
+        unnoted = (sent for end, sent in stopped.values() if number < end and sequence not in sent)
+        if delivery["accepted"]:
+            next(unnoted, accepted).add(sequence)
 
 
 def _of_rounds(history, changes, found):

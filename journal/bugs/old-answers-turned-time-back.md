@@ -8,7 +8,7 @@ The script's timing lies within a second of the limit, so it had passed before.
 **Cause.** The host still answered its last five rounds, which were dated back from the round that the stations saw begin. The first lay more than a round and 10 s
 before the log's end, and that was taken for clocks that had been set back.
 
-**Fix and cost.** With hosts, only the round that was seen can show that. The earlier ones follow the log's end a second apart, or share the time that there was. So they are dated later than the host played them.
+**Fix and cost.** With hosts, only the round that was seen can show that. The earlier ones follow the log's end a second apart, or share the time that there was. So they are dated later than the host played them, and several can have the same time.
 Real gateways are not touched: one that returns ahead is started afresh.
 
 **Test.** `test_the_old_answers_of_a_host_that_ran_on_through_a_standstill_turn_no_time_back`.

@@ -142,3 +142,11 @@ def test_any_period_has_the_availability_of_its_records(tmp_path, seed):
             first, stop = sorted(rng.choice(edges, 2, replace=False))
             expected = 100 * np.mean(truth[first:stop])
             assert availability(cluster, first / 2, stop / 2) == pytest.approx(expected, abs=0.011)
+
+
+def test_a_gap_of_no_length_hides_none_that_begins_with_it(cluster):
+    download(cluster, 0, 10, 4)
+    for status in "refused", None, "incomplete":
+        save_from(cluster, 40, 1, status=status)
+    save_from(cluster, 50, 1)
+    assert "1 gap, 10 min in all" in words(cluster)

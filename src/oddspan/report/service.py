@@ -233,7 +233,8 @@ class Service:
     @property
     def outages(self) -> int:
         """Gaps that follow one another without a break, as at a restart, count as one."""
-        return len({gap.start_s for gap in self.gaps} - {gap.end_s for gap in self.gaps})
+        ends_s = {gap.end_s for gap in self.gaps if gap.end_s > gap.start_s}
+        return len({gap.start_s for gap in self.gaps} - ends_s)
 
     @property
     def lost_s(self) -> float:
