@@ -4,7 +4,7 @@
 
 **How it shows.** All hangers have fallen by 10 d to an alarmed one. A load of 2.5 d on all then leaves in two steps, or lasts for `off_rounds`, and the alarm clears.
 A hanger that is listed because a load passes it by, and then snaps, clears at the cascade itself.
-So does one that stays near where a load had put all, if that load was there from the log's start or for over 120 rounds.
+So does one that stays near where a load had put all, if that load was there from the log's start or for over 90 rounds.
 
 **Cause.** `Home.overrun` sums the gauge's leaps, also those that its crowd shares, and any 2 d end the doubt. `Home.deserted` never ends.
 `Origins.vacated` takes so long a load for the crowd's own place.

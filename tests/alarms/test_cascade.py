@@ -99,3 +99,15 @@ def test_a_hanger_that_stays_where_a_load_put_it_awaits_no_crowd(tmp_path, start
     rows[10:, SLACK] = np.interp(range(10, 55), (10, 18), (3750, 4050))
     rows[30:, np.arange(HANGERS) != SLACK] -= 2000
     assert [*Played(tmp_path, rows).active] == [SLACK]
+
+
+@pytest.mark.parametrize("earlier", ["a lorry", "warming"])
+def test_one_that_felt_little_of_a_load_clears_though_its_crowd_had_moved_before(tmp_path, earlier):
+    rows = bridge(90, deck=0)
+    if earlier == "a lorry":
+        rows[20] += 900
+    else:
+        rows += np.interp(range(90), (0, 30), (-400, 0))[:, None]
+    rows[40:55] += np.where(np.arange(HANGERS) != SLACK, 1500, 250)
+    played = Played(tmp_path, rows)
+    assert ([*played.cleared], played.active) == ([SLACK], {})

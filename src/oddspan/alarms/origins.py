@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Container, Iterator, Set
 from copy import copy
 from functools import cache
+from itertools import pairwise
 from statistics import median
 from typing import Final, NamedTuple
 
@@ -210,16 +211,19 @@ class Origins(Struct, omit_defaults=True):
     def vacated(self, first: Outlier, round: Judged) -> Span | None:
         """The crowd that lay within a leap of its value in the round before, if that has leapt away.
 
-        It must have lain there for all of `MEMORY_ROUNDS` that are known. Else a load may have put it there.
+        It must have lain about there in three of four remembered rounds. Else a load may have put it there.
         """
         number, leap = round.decision.round, LEAP * round.threshold(first.sensor)
         then = self._outline_at(number - 1, first.sensor, round)
         drawn = self.outlines.get(round.site.channels[round.channel(first.sensor)].name, [])
-        for since, outline in reversed(drawn):
-            if all(crowd.gap(first.value) >= leap for crowd in outline.crowds):
-                return None
-            if since <= number - MEMORY_ROUNDS:
-                break
+        starts = [*(max(since, number - MEMORY_ROUNDS) for since, _ in drawn), number]
+        away = sum(
+            stop - start
+            for (start, stop), (_, outline) in zip(pairwise(starts), drawn, strict=True)
+            if all(crowd.gap(first.value) >= max(leap, first.distance / 2) for crowd in outline.crowds)
+        )
+        if 4 * away > number - starts[0]:
+            return None
         reach, crowds = min(leap, first.distance - leap), then.crowds if then else []
         return next((crowd for crowd in crowds if crowd.gap(first.value) < reach), None)
 
