@@ -135,7 +135,7 @@ def test_a_column_of_am_and_pm_may_repeat_what_the_time_says(load, head, time):
     ("head", "form", "settings"),
     [
         *(("time", form, {}) for form in ("%F %T+00:00", "%F %TZ", "%F %T UTC", "%F %I:%M %p UTC")),
-        *(("time", form, {}) for form in ("%F %T:000", "%Y%m%dT%H%M%S", "%F_%T")),
+        *(("time", form, {}) for form in ("%F %T:000", "%Y%m%dT%H%M%S", "%F %H%M%S", "%F_%T")),
         ("time", "%F %T", {"time_format": "%Y-%m-%d %H:%M:%S"}),
         ("time (UTC+1)", "%F %T", {}),
         ("time (h)", "%H", {}),

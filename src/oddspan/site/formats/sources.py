@@ -28,7 +28,7 @@ _NEEDLESS_HALF: Final = re.compile(
 )
 """A time that is whole without the cell of AM or PM after it."""
 _HALF: Final = re.compile(r"(?<![a-z])([ap])\.?m\b\.?")
-_HOUR: Final = re.compile(r"(?:[\s,t_](?=\d\d?:)|(?<=\d)t)(\d\d?)")
+_HOUR: Final = re.compile(r"(?:[\s,t_](?=\d\d?:|\d{6}$)|(?<=\d)t)(\d\d?)")
 
 
 class Batch(NamedTuple):
