@@ -90,7 +90,9 @@ The last row lost one more round. On seeds 7302 to 7304 it has the same coverage
 
 ## Days on fresh seeds
 
-[The manual's table](../docs/measurements.md#reference-sites) and [that of `steel`](../docs/mesh-planned.md#figures) were played at 14f365e. The three sections above have what has changed since.
+In [the manual's table](../docs/measurements.md#reference-sites), `field` was played at db56c4d and the rest at 14f365e. The three sections above have what changed in between.
+[That of `steel`](../docs/mesh-planned.md#figures) was played with the fixes of the next section. At db56c4d its seeds gave 0.997 to 0.9997, 15.0 to 15.8%, and 3.8 to 4.5 years.
+At 14f365e, seeds 7301 to 7303 gave `field` 0.992 to 0.999, 16.8 to 19.6%, and 4.1 to 6.3 years; and `steel` 0.993 to 0.9996, 14.6 to 16.4%, and 3.8 to 4.5.
 Earlier days, before the fixes of beacons: `field` 0.996, 17.1%, 6.0 years; `steady` 1, 11.2%, 12.4; four of `steel` 0.995 to 0.9995, 15.6 to 17.2%, 3.8 to 4.4.
 
 ## After dead ways were put last
@@ -102,7 +104,7 @@ Short runs at db56c4d, and with the fixes for [a few deaths](bugs/planned-few-de
 | `steel`, 3401 | 0.9995, 16.9%, 3.4 | 0.99997, 16.7%, 3.4 | 0, 0 |
 | `steel`, 3402 | 0.9976, 16.7%, 3.0 | 0.9990, 15.5%, 3.0 | 1, 0 |
 
-Neither `steel-fades` nor a day was played with them. Grown trees change only where there is a revision: 80 rounds of `field` give the same `radio.csv` to the byte.
+`steel-fades` was not played with them. Grown trees change only where there is a revision: 80 rounds of `field` give the same `radio.csv` to the byte.
 
 ## The reference sites at 0.2.0
 

@@ -69,6 +69,18 @@ And after the fixes for short cuts, kept revisions and next downloads, by the mo
 | `disks sectors outages --speed 6` | ffc2258 | 129 | **Failed**, as nothing was confirmed for 5.3 s after the first kill (5). No other breach |
 | The same, by another model, with the change in (5) | e28d17a | 151 | Passed |
 
+And after the fixes for power cuts, cascades and revisions that add up, by the model that merged them:
+
+| scenarios and options | commit | rounds | result |
+|---|---|---|---|
+| `revisions lost_revisions --speed 6` | 31a7ed7, and 289c192 | 77, and 80 | Passed |
+| `growth gateways --speed 6` | 31a7ed7 | 101 | Passed |
+| `runbook hosts restore --speed 6` | 31a7ed7 | 118, then 172 | Passed |
+| `disks sectors outages --speed 6` | 31a7ed7 | 143 | Passed |
+| `partitions long_partitions --speed 6` | 31a7ed7 | 56 | **Failed** on repeated deliveries (6). No other breach |
+| `upkeep late_station no_host full_disks new_zeros` | 31a7ed7 | 144 | **Failed** on [an alarm that stands after its repair](bugs/first-listed-in-an-outage-open.md), now a known issue. No other breach |
+| `failover one_host standstill`, in real time | 289c192 | 33 | **Failed**: one round was served after 31.5 s (7). No other breach |
+
 The runs with `revisions` or `restore` had no steady round, so their share of raw was not judged.
 
 1. The whole machine stood still for 19.4 s, which all four recorders that were running show at the same moment. With that listed as a
@@ -82,6 +94,11 @@ The runs with `revisions` or `restore` had no steady round, so their share of ra
    The station's status counted five, and all were saved as `complete`. Pending rounds now have a poll of their own.
 5. The hosts lagged, so the kill came before the first alarm, and the recorder had nothing to acknowledge for 4.6 s. Its first action was
    confirmed 0.7 s after it was sent. The driver waited for a time there. It [now waits for an acknowledgement too](bugs/promise-check-went-by-the-clock.md).
+6. Two lone stations sent a backlog of 125 deliveries, which came again after the heal. The manual allows that, and the checker did not. It now excuses one copy for each
+   station that cannot save, and the same record passes. Another model judged that, and tightened a first version of the rule. After any unsaved delivery the checker
+   still forgives one repeat of every earlier one, which is more than the manual does.
+7. While a host was paused, one round stayed in doubt until 29.4 s, and was served 2 s later. The next lagged as much, and the machine was busy. That is the likely cause,
+   but was not shown. The row was not run again.
 
 After a lost or cut-off leader, saving resumed within 1.8 s, apart from (1).
 
@@ -94,13 +111,17 @@ clients revise the site, pin sensors, plan works and acknowledge alarms, and it 
 |---|---|---|---|---|---|
 | `chaos.py --seed 1 --secs 300` | 77f129d | 308 | 60 | 30 | One complaint, about works that were refused for a retired sensor. Its counts showed the bug with pins |
 | `chaos.py --seed 1801 --secs 240` | 5feac19 | 233 | 55 | 21 | Passed |
+| `chaos.py --seed 4802 --secs 240` | 289c192 | 242 | 41 | 29 | One complaint, about works that were rightly refused for a retired sensor |
 
 Seeds 1701 and 1702, for 300 s each at 2f29d3b, failed no client's check. In the second, the last `verify` still found damage that the
 script had done 37 s before. Whether the scrub would have mended it was not confirmed.
 
-The 86 scripts with which testers showed the bugs of 0.2.0 all pass at f1f0ce7. At ffc2258, 84 passed, and two timed out in their set-up on the overloaded machine.
-Both pass at 787d99c or just before it. `chaos.py --seed 2701 --secs 240` passes at 950af64.
+Seed 2701 passes at 950af64, and 4801 at 31a7ed7. Another model ran its own version of that script with real gateways, on three seeds at 686ad39 and three at f07d06c.
+It saw no broken promise in 459 faults, 1,229 rounds, 468 pending verdicts, 161 revisions and 5,398 confirmed actions.
+
+The 86 scripts with which testers showed the bugs of 0.2.0 all pass at 289c192. At 31a7ed7 two had failed: one on a new rule for crowds, and one on
+[an older bug](bugs/old-answers-turned-time-back.md) that its timing had hidden. Both are fixed.
 
 ## Not covered
 
-Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, real time after b21e8ab, and any commit after those named.
+Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, and any commit after those named.
