@@ -58,7 +58,7 @@ def _repeats(history):
             yield f"more than {MOST_REPEATS} deliveries came again, from {min(again)} on"
             again = set()
         # Nor can it note the backlog that it sends after `not_saving`.
-        number = delivery["body"]["changes"][0]["round"]
+        number = min((change["round"] for change in delivery["body"]["changes"]), default=math.inf)
         unnoted = (sent for end, sent in stopped.values() if number < end and sequence not in sent)
         if delivery["accepted"]:
             next(unnoted, accepted).add(sequence)
