@@ -88,12 +88,15 @@ def check(
         print(f"  sensors with only one path{among}: {some(site.names, reach.one_path)}")
     counts = np.bincount(site.channel_of, minlength=len(site.channels))
     for channel, count in zip(site.channels, counts, strict=True):
-        query = [f"{count:,} sensor" + "s" * int(count != 1), f"k = {channel.k}"]
+        query = [f"{count:,} sensor" + "s" * int(count != 1)]
+        if channel.has_query:
+            query.append(f"k = {channel.k}")
         if channel.threshold_steps is not None:
             threshold = f"{channel.in_units(channel.threshold_steps)} {channel.unit}".strip()
             query.append(f"threshold = {threshold} ({channel.threshold_steps:,} steps)")
         if channel.top is not None:
             query.append(f"top = {channel.top}")
+        query += [f"{name} = {channel.in_units(steps)}" for name, steps in channel.limits]
         print(f"  {channel.name}: {', '.join(query)}")
     for notice in notices:
         print(f"Note: {notice}", flush=True)

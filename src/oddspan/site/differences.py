@@ -70,7 +70,8 @@ def _channels(old: Site, new: Site) -> Iterator[str]:
 
 def _as_written(channel: Channel) -> dict[str, object]:
     fields, steps = _fields(channel), channel.threshold_steps
-    del fields["name"], fields["threshold_steps"]
+    del fields["name"], fields["threshold_steps"], fields["limits"]
+    fields.update({limit.name: channel.in_units(limit.steps) for limit in channel.limits})
     return fields | {"threshold": None if steps is None else channel.in_units(steps)}
 
 

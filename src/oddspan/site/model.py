@@ -9,7 +9,6 @@ import hashlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import astuple
 from datetime import datetime, timedelta
 from functools import cached_property
 from pathlib import Path
@@ -377,7 +376,18 @@ class Site(ABC):
     @cached_property
     def fingerprint(self) -> str:
         """A digest of all that gives a verdict its meaning: the round's length, the queries, the roster."""
-        queries = [astuple(channel)[:-1] for channel in self.channels]
+        queries = [
+            (
+                each.name,
+                each.unit,
+                each.resolution,
+                each.k,
+                each.threshold_steps,
+                each.top,
+                *map(tuple, each.limits),
+            )
+            for each in self.channels
+        ]
         identity = self.round_slots, queries, self._roster_identity()
         return hashlib.sha256(ascii(identity).encode()).hexdigest()[:32]
 

@@ -10,11 +10,13 @@ from datetime import date, datetime, tzinfo
 from decimal import Decimal
 from difflib import get_close_matches
 from fractions import Fraction
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Final
 
 from msgspec import Struct
 
+from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.errors import UserError
 from oddspan.site import limits
 
@@ -44,6 +46,12 @@ class Channel:
     threshold_steps: int | None
     top: int | None
     sample_uc: float
+    limits: Limits = ()
+
+    @property
+    def has_query(self) -> bool:
+        """Whether it asks for distances. If not, k and its number of sensors do not matter."""
+        return self.threshold_steps is not None or self.top is not None
 
     def crowding(self, sensors: int) -> str | None:
         """Why k is too great for so many sensors: a healthy one's k-th nearest would be a faulty one."""
@@ -251,20 +259,42 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
             f"{path}: the channel name {name!r} must be 1 to {limits.MAX_NAME_CHARS} printable characters, "
             "with no space at either end"
         )
-    section = _Section(f"{path}: [channels.{name}]", table, "unit resolution k threshold top sample_uc")
-    section.require("resolution", "k")
+    keys = f"unit resolution k threshold top sample_uc {' '.join(LIMIT_NAMES)}"
+    section = _Section(f"{path}: [channels.{name}]", table, keys)
+    section.require("resolution")
     resolution, k = section.exact("resolution", 1e-30, 1e30), section.whole("k", 1, limits.MAX_K)
-    assert resolution is not None and k is not None
+    assert resolution is not None
+    fixed = _limits(section, resolution)
+    if not fixed or section.values.keys() & {"threshold", "top"}:
+        section.require("k")
     threshold, sample_uc = section.exact("threshold", 0, 1e40), section.number("sample_uc", 0, 10**10)
     return Channel(
         name=name,
         unit=section.text("unit", ""),
         resolution=float(resolution),
-        k=k,
+        k=k or 1,
         threshold_steps=None if threshold is None else min(math.ceil(threshold / resolution), STEP_RANGE),
         top=section.whole("top", 0, limits.MAX_TOP) or None,
         sample_uc=40 if sample_uc is None else sample_uc,
+        limits=fixed,
     )
+
+
+def _limits(section: _Section, resolution: Fraction) -> Limits:
+    """Each is rounded inwards to a whole step, which leaves the same readings beyond it."""
+    values = {name: section.exact(name, -1e40, 1e40) for name in LIMIT_NAMES}
+    given = {name: value for name, value in values.items() if value is not None}
+    for lower, higher in pairwise(given):
+        if given[lower] >= given[higher]:
+            raise UserError(
+                f"{section.where} {lower} is {section.values[lower]}; "
+                f"it must be below {higher}, which is {section.values[higher]}"
+            )
+    found = []
+    for name, value in given.items():
+        steps = (math.floor if name.startswith("high") else math.ceil)(value / resolution)
+        found.append(Limit(name, max(-STEP_RANGE, min(steps, STEP_RANGE))))
+    return tuple(found)
 
 
 def _battery(path: Path, table: Any) -> Battery:

@@ -231,10 +231,10 @@ class TableSite(Site):
             )
         counts = np.bincount(self.channel_of, minlength=len(self.channels))
         for channel, count in zip(self.channels, counts, strict=True):
-            if count <= channel.k:
+            if count <= channel.k and (channel.has_query or not channel.limits):
                 notices.append(f"channel {channel.name} has too few sensors for k = {channel.k}: {count}")
             if crowding := channel.crowding(int(count)):
                 notices.append(crowding)
-            if channel.threshold_steps is None and channel.top is None:
+            if not (channel.has_query or channel.limits):
                 notices.append(f"channel {channel.name} sets neither threshold nor top, so it lists nothing")
         return notices
