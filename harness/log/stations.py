@@ -73,6 +73,8 @@ class Stations:
         """(sender, receiver) pairs between which nothing passes."""
         self.lost = set()
         """The stations that have lost data and not yet caught up."""
+        self.twins = []
+        """The machines of a station that has two at once. The disk of the one that is paused still counts."""
         self.rounds = []
         self.notes = []
         self.sent_bytes = 0
@@ -228,6 +230,8 @@ class Stations:
     def _check_copies(self):
         """This finds a bug that only a further fault would turn into a lost round."""
         sound = [machine.disk for name, machine in self.machines.items() if name not in self.lost]
+        in_use = [id(machine) for machine in self.machines.values()]
+        sound += [machine.disk for machine in self.twins if id(machine) not in in_use]
         for record in self.rounds[-1:] + self.notes[-1:]:
             if sum(disk.holds(record) for disk in sound) < 2 - len(self.lost):
                 raise BrokenPromise(f"too few sound disks hold the saved record {record.number}")

@@ -61,11 +61,11 @@ def test_a_station_starts_on_a_copy_of_the_folder_of_another(cluster, tmp_path, 
 def move(stations, snapshot):
     """Starts a on another machine, and returns the first, which is only paused."""
     first, disk = stations.machines["a"], FakeDisk()
-    stations._check_copies = lambda: None  # It counts one disk a station.
     if snapshot:
         disk.restore(first.disk.synced)
     disk.ever_synced = set(first.disk.ever_synced)
     stations.machines["a"] = Machine(disk)
+    stations.twins = [first, stations.machines["a"]]
     stations.lost.add("a")
     stations.start("a")
     stations.run(3)

@@ -285,7 +285,8 @@ def test_a_station_that_was_only_paused_is_not_heard_beside_one_that_began_with_
     stations.run(3)
     stations.isolate("b")
     stations.run(4, rounds)
-    stations.machines["a"], stations._check_copies = twin, lambda: None  # It counts one disk a station.
+    stations.twins = [twin, stations.machines["a"]]
+    stations.machines["a"] = twin
     stations.cuts = set()
     stations.isolate("c")
     note = stations.submit("b", "id")

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from harness.known import known_issue
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
 from tests.station.test_conductor import mend, paced, warm
 
@@ -32,3 +33,11 @@ def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
     decision = mend(mesh, [1500], 2 * ROUND_SLOTS, answers=answers)
     assert max(asked[0], asked[1]) + PASS_SLOTS <= decision.decided_slot < ROUND_SLOTS
     assert decision.unreached == [(1500, 1501)]
+
+
+@known_issue("a gateway does not break off its repair for a query, so its doubts leave the round incomplete")
+def test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact():
+    mesh = warm()
+    for gateway in mesh.gateways:
+        gateway.plan = next(iter(gateway.known))
+    assert mend(mesh, [1500], 2 * ROUND_SLOTS).status == "partial"

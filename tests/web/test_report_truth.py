@@ -109,6 +109,11 @@ def test_whether_a_loss_lasted_goes_by_its_own_downloads_interval(cluster, blind
     assert gaps in play(cluster, [], 1)
 
 
+@known_issue("0.2.0 saved no intervals, so two equal outages look like a slower download")
+def test_equal_outages_around_a_download_of_one_record_are_gaps(cluster):
+    assert "2 gaps" in play(cluster, [0, 60, 120, 600, 1080, 1140, 1200], 60)
+
+
 def test_a_standstill_as_long_as_the_next_downloads_interval_is_a_gap(cluster):
     """A download begins with a refused round, in which the nodes start."""
     for minute in 0, 10, 20, 80:

@@ -100,15 +100,21 @@ def test_the_worst_clocks_are_kept_in_long_rounds(tmp_path, round_seconds):
     ("round_seconds", "shape", "sensors"),
     [
         (1, "chain", 3),
-        (1, "disc", 12),
+        pytest.param(1, "disc", 12, marks=known_issue("a round of 1 s has no time for its retries")),
         (2, "disc", 30),
-        (3, "disc", 60),
+        pytest.param(3, "disc", 60, marks=known_issue("one round in a hundred lacks a reading")),
         (5, "disc", 150),
         (10, "strip", 300),
     ],
 )
 def test_a_short_round_serves_a_mesh_that_fits_it(tmp_path, round_seconds, shape, sensors):
     site = random_site(tmp_path, shape, sensors, rounds=100, degree=10, round_seconds=round_seconds)
+    assert {decision.status for decision in played(site).decisions} == {"complete"}
+
+
+@pytest.mark.parametrize(("round_seconds", "sensors"), [(1, 12), (3, 60)])
+def test_a_short_round_loses_under_one_reading_in_a_thousand(tmp_path, round_seconds, sensors):
+    site = random_site(tmp_path, "disc", sensors, rounds=100, degree=10, round_seconds=round_seconds)
     decisions = played(site).decisions
     assert {decision.status for decision in decisions} <= {"complete", "partial"}
     assert sum(decision.covered for decision in decisions) > 0.999 * sensors * len(decisions)
