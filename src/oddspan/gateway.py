@@ -14,7 +14,6 @@ from msgspec import structs
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
-from oddspan.detect.watch import EARLIER
 from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
@@ -54,8 +53,6 @@ class Port:
         self._void = False
         """The round that it last yielded was counted by a clock that it has since forgotten."""
         self._told: list[Answer] = []
-        self._readings: dict[int, list[tuple[int, int, int]]] = {}
-        """Of the last two rounds, as a station may ask where a new outlier was before."""
         self._terms: dict[str, int] = {}
         self._words: dict[str, Ask | Finish] = {}
         """The last of each station, until it is heard."""
@@ -114,10 +111,6 @@ class Port:
         )
         known = ~np.isnan(steps)
         triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
-        earlier = self._readings.get(round - 1, [])
-        self._readings = {round - 1: earlier, round: triples}
-        if ask:
-            triples = triples + [(sensor + EARLIER, lane, value) for sensor, lane, value in earlier]
         decoded = map(Query.decode, queries)
         return Answer(
             gateway=self.row,

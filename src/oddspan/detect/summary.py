@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_SHIFT, NAMES, Lane, Query
-from oddspan.detect.watch import EARLIER, read_watched, write_watched
+from oddspan.detect.watch import read_watched, write_watched
 from oddspan.errors import DecodeError
 
 WIRED_FACTOR: Final = 8
@@ -51,18 +51,10 @@ Summary = list[LaneSummary]
 def summarize(query: Query, readings: Iterable[tuple[int, int, int]]) -> Summary:
     """Summarize (sensor, channel, value) triples."""
     by_channel: list[list[tuple[int, int]]] = [[] for _ in query.lanes]
-    earlier = []
     for sensor, channel, value in readings:
-        if channel >= len(by_channel):
-            continue
-        if sensor // EARLIER != 1:
+        if channel < len(by_channel):
             by_channel[channel].append((sensor, value))
-        elif sensor in query.lanes[channel].watched:
-            earlier.append((sensor, channel, value))
-    summary = [summarize_lane(lane, own) for lane, own in zip(query.lanes, by_channel, strict=True)]
-    for sensor, channel, value in earlier:
-        summary[channel].watched[sensor] = value
-    return summary
+    return [summarize_lane(lane, own) for lane, own in zip(query.lanes, by_channel, strict=True)]
 
 
 def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
@@ -103,7 +95,7 @@ def sensors_in(summary: Summary) -> set[int]:
     """Every sensor that it gives by number."""
     sensors: set[int] = set()
     for tallies, first, watched in summary:
-        sensors.update((sensor & ~EARLIER for sensor in watched), (sensor for sensor, _ in first))
+        sensors.update(watched, (sensor for sensor, _ in first))
         sensors.update(sensor for tally in tallies.values() for _, sensor in tally.names or ())
     return sensors
 

@@ -3,20 +3,13 @@
 The list goes down with the standing plan, about once in ten rounds, and the readings come up in every round.
 So the list carries all that it can. A reading goes in the list's order, without its sensor's number, as its
 difference from the list's guess. One that the summary names anyway is not sent again.
-
-A query may also watch a sensor's *earlier* reading, that of the round before, under its number plus EARLIER.
-Whoever still holds that reading answers, and it is counted nowhere.
 """
 
 from collections.abc import Container, Mapping
 from math import gcd
-from typing import Final
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
-
-EARLIER: Final = 2**28
-"""Beyond every sensor's number."""
 
 Watch = tuple[tuple[int, int], ...]
 """Sensors, rising, each with a guess at its reading. Round guesses are shorter, and 0 is the shortest."""

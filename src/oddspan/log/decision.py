@@ -108,7 +108,7 @@ class Decision(Struct, frozen=True):
     values: bytes = b""
     """Further exact readings, in the code of `values.py`. Few readers want them, so they stay encoded."""
     earlier: list[tuple[int, int]] = []
-    """By rising sensor, what some of its new outliers read in the round before."""
+    """By rising sensor, what some of its new outliers read in the round before. Only 0.3.0 saved any."""
     withheld: Withheld | None = None
     """Only in a refusal that is not saved yet."""
 

@@ -320,9 +320,7 @@ class Duty:
         if report.contributors.sensors:
             asked = [relay.plan[1]] if queries is None and relay.plan else queries or []
             try:
-                recalled = relay.recalled(queries or [])
-                kept = relay.kept | recalled if recalled else relay.kept
-                report = report._replace(summaries=memory.digest.answer(asked, kept, parts))
+                report = report._replace(summaries=memory.digest.answer(asked, relay.kept, parts))
             except (DecodeError, IndexError):
                 report = unanswered
         if sum(map(len, report.summaries)) > frames.MOST_BYTES // 2:

@@ -80,7 +80,7 @@ class Sensor:
         settings: Settings,
     ) -> None:
         self.link = Link(node, flash.route, timeline)
-        self.relay = Relay(self.link, kinds, recalls=True)
+        self.relay = Relay(self.link, kinds)
         self.memory = Memory(flash.around, digest, flash.calibration)
         self.memory.under_aggregator = flash.route.under_aggregator
         self.misses = 0

@@ -30,7 +30,6 @@ from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.station.audience import Audience
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluation, Evaluator, ParsedAnswer
-from oddspan.station.recall import recalled
 from oddspan.station.watcher import Watcher
 
 KEPT_ROUNDS: Final = 8
@@ -79,8 +78,6 @@ class _Round:
         self.exclude: dict[int, set[int]] = defaultdict(set)
         self.fetched = False
         """It has asked for watched values that the plan lacked."""
-        self.settled: Evaluation | None = None
-        """The verdict from before it asked, if no time was left to settle a new doubt."""
 
 
 class Conductor:
@@ -111,8 +108,6 @@ class Conductor:
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
         self._planner = self._strategy.planner(self._channels)
         self.watcher = watcher
-        self._recalls = settings.protocol in ("detector", "planned")
-        """No baseline keeps earlier readings."""
         self._inherit = True
         self._standing = b""
         """The plan of the last Finish. A late gateway gets it too, even if a review has made another."""
@@ -312,8 +307,6 @@ class Conductor:
         this.slot = self._next_slot()
         alive = self._up - {gateway for gateway in this.late if self._overdue(gateway)}
         evaluation = this.evaluator.best(this.queries, reports, alive)
-        if this.settled:
-            evaluation = max(evaluation or this.settled, this.settled, key=lambda each: each.rank(alive))
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if evaluation and not evaluation.reached:
             outdated = any(answer.outdated for answer in evaluation.answers.values())
@@ -326,7 +319,6 @@ class Conductor:
             decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc)
             if self._strategy is CLASSIC:  # It watches nobody, so no alarm may wait for a value.
                 decision = structs.replace(decision, values=b"")
-            decision = structs.replace(decision, earlier=recalled(evaluation.scenes))
             if not self._inherit or self._adopt_plan(evaluation.queries):
                 self._planner.observe(evaluation.scenes, self._slow(evaluation))
                 if self.watcher:
@@ -420,32 +412,25 @@ class Conductor:
         return owing | able & ({g for g in {*evaluation.answers, *owing} if reports[g].owes(query)} or able)
 
     def _fetch_values(self, evaluation: Evaluation, audience: Audience) -> set[int]:
-        """The gateways that have a watched value which no query asked for, or an outlier's earlier one.
+        """The gateways that have a watched value which no query asked for.
 
-        A pass can lose readings and so reopen the verdict. There must be time left to settle that, except
-        for an earlier value, which no later round can fetch. The verdict from before then stands in reserve.
+        A pass can lose readings and so reopen the verdict. There must be time left to settle that.
         """
         this, coverage = self._round, evaluation.coverage
         if not self.watcher or this.fetched:
             return set()
         absent = [*coverage.unreached, *coverage.no_reading]
         lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
-        recall = self.watcher.recall
-        earlier = recall.wanted(this.number, evaluation.scenes, coverage.unreached) if self._recalls else []
-        if audience.passes_left < 2 and not earlier:
+        if audience.passes_left < 2:
             return set()
-        homes = set(self._roster.home[[*lacking, *earlier]].tolist())
+        homes = set(self._roster.home[lacking].tolist())
         holders = {
             gateway
             for gateway, answer in evaluation.answers.items()
-            if gateway in homes or any(each in answer.guests for each in (*lacking, *earlier))
+            if gateway in homes or any(each in answer.guests for each in lacking)
         } & audience.able
         if holders:
-            this.queries, this.fetched = (
-                [*this.queries, self.watcher.query_for(lacking, earlier).encode()],
-                True,
-            )
-            this.settled = evaluation if audience.passes_left < 2 else None
+            this.queries, this.fetched = [*this.queries, self.watcher.query_for(lacking).encode()], True
         return holders
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:

@@ -7,7 +7,6 @@ import numpy as np
 
 from oddspan.detect.bounds import Finding
 from oddspan.detect.picture import Picture
-from oddspan.detect.watch import EARLIER
 from oddspan.log.decision import Band, Fate
 from oddspan.log.values import Value
 
@@ -49,7 +48,7 @@ def kept_values(findings: Sequence[Finding]) -> list[Value]:
     kept: dict[int, Value] = {}
     for finding in findings:
         picture, verdict = finding.picture, finding.verdict
-        readings = picture.named | {s: value for s, value in picture.watched.items() if s < EARLIER}
+        readings = picture.named | picture.watched
         for entry in *verdict.threshold, *verdict.top:
             readings.pop(entry.sensor, None)
         values = list(map(Value, readings, readings.values(), finding.distances(list(readings.values()))))

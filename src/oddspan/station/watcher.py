@@ -17,10 +17,9 @@ from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
 from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
-from oddspan.detect.watch import EARLIER, Watch
+from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision, Explanation, Ranges
 from oddspan.site.model import Site
-from oddspan.station.recall import Recall
 
 PATIENCE_ROUNDS: Final = 24
 """How long a change that is not pressing waits for a new plan to ride with."""
@@ -34,7 +33,6 @@ class Watcher:
         """From the saved alarms and pins; any thread may set it. Without it, its own decisions say."""
         self.tracker = Tracker()
         """Of its own decisions."""
-        self.recall = Recall(site.lane_count)
         self._site = site
         self._watches: list[Watch] = [()] * site.lane_count
         self._plan: Query | None = None
@@ -74,14 +72,11 @@ class Watcher:
             due = due.difference(scene.finding.picture.watched, scene.finding.picture.named)
         return [s for s in self._in_use(due) if not any(start <= s < stop for start, stop in absent)]
 
-    def query_for(self, sensors: list[int], earlier: list[int]) -> Query:
-        lanes = zip(self._by_lane(sensors), self._by_lane(earlier), strict=True)
-        watched = ([*now, *(sensor + EARLIER for sensor in before)] for now, before in lanes)
-        return Query(tuple(Lane(watch=tuple((sensor, 0) for sensor in own)) for own in watched))
+    def query_for(self, sensors: list[int]) -> Query:
+        return Query(tuple(Lane(watch=tuple((each, 0) for each in own)) for own in self._by_lane(sensors)))
 
     def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
-        self.recall.close(decision, scenes)
         if self.told is None and decision.round >= self.tracker.rounds:
             lanes, bands = self._site.lanes, decision.explanation.histograms
             channels = [decision.channels[lane] for lane in lanes]

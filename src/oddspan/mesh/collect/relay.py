@@ -13,7 +13,6 @@ from oddspan.detect.query import Query
 from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
-from oddspan.mesh.collect.earlier import recalled
 from oddspan.mesh.collect.messages import (
     Call,
     Contributors,
@@ -73,7 +72,6 @@ class Relay:
     __slots__ = (
         "calls",
         "current",
-        "earlier",
         "forgotten",
         "forwarded",
         "kept",
@@ -81,24 +79,17 @@ class Relay:
         "link",
         "listed",
         "named",
-        "opened",
         "plan",
-        "recalls",
         "reports",
     )
 
-    def __init__(self, link: Link, kinds: Kinds, recalls: bool = False) -> None:
-        """One that `recalls` keeps its readings for one more round."""
-        self.link, self.kinds, self.recalls = link, kinds, recalls
+    def __init__(self, link: Link, kinds: Kinds) -> None:
+        self.link, self.kinds = link, kinds
         self.plan: tuple[PlanId, bytes] | None = None
         self.named: Values = {}
         """To be passed on."""
         self.kept: Values = {}
         """Counted here, in every pass of this round."""
-        self.earlier: Values = {}
-        """What it counted in the round before, which a station may ask for."""
-        self.opened = 0
-        """The last round that it began."""
         self.forwarded: dict[int, Values] = {}
         """What each child has named in this round, which says where to send an errand."""
         self.forgotten: dict[int, set[int]] = {}
@@ -114,11 +105,6 @@ class Relay:
 
     def open(self, own: Values) -> list[Feed]:
         """Begin a round. Returns the children to await."""
-        gateway, number = self.link.route.parent < 0, self.link.round
-        remembers = (
-            self.recalls and self.opened == number - 1 and (gateway or len(self.kept) <= MOST_PLANLESS)
-        )
-        self.earlier, self.opened = (self.named if gateway else self.kept) if remembers else {}, number
         self.named, self.kept, self.forwarded, self.reports = own, {}, {}, {}
         self.current.clear()
         self.forgotten.clear()
@@ -214,9 +200,6 @@ class Relay:
         count, note = self.kinds.count, self.kinds.note
         self.kept = self.named
         self.named = {key: self.kept.pop(key) for key in list(self.kept) if key % count == note}
-
-    def recalled(self, queries: list[bytes]) -> Values:
-        return recalled(self.earlier, queries, self.kinds)
 
     def merged(self, queries: list[bytes] | None) -> tuple[Report, list[list[bytes]]]:
         """Its report, less the summaries, and the children's summaries that belong in it.

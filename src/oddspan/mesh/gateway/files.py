@@ -31,8 +31,6 @@ class Files:
         self.latest = self._files[0]
         """That of the last pass."""
         self.named: Values = {}
-        self.recalled: Values = {}
-        """As `Relay.recalled`, for the queries that it is about to answer."""
         self.excluded: frozenset[int] = frozenset()
         """Sensors that another gateway has counted, or that are outdated."""
         self.outdated: frozenset[int] = frozenset()
@@ -78,7 +76,7 @@ class Files:
             for key, value in self.named.items()
             if key // count not in counted and key // count not in self.excluded
         }
-        readings, summaries = self._kinds.readings(named | self.recalled), []
+        readings, summaries = self._kinds.readings(named), []
         for raw in queries:
             query = Query.decode(raw)
             merged = merge(query, [summarize(query, readings), *file.summaries.get(raw, ())])

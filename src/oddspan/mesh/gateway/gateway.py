@@ -69,7 +69,7 @@ class Gateway:
         graph = editions.current.graph(flash.around.home)
         self._around, self._row = flash.around, flash.around.home
         self.link = Link(graph.survey.gateway, flash.route, timeline)
-        self.relay = Relay(self.link, kinds, recalls=True)
+        self.relay = Relay(self.link, kinds)
         self.relay.plan = FIRST_PLAN, first_plan
         self.absence = Absence(graph)
         self._editions, self._post = editions, PostOffice(editions.current, self.relay)
@@ -343,7 +343,6 @@ class Gateway:
         link, files, own = self.link, self.files, self.absence.own
         file = files.best(queries)
         queries, heard = queries[: file.answered(queries)], files.heard(file) - files.outdated
-        files.recalled = self.relay.recalled(queries)
         summaries, blank = files.answer(file, queries)
         # A battery's charge holds under any revision, for as long as its sensor is in the roster.
         expected = self._post.edition.expected(files.outdated)

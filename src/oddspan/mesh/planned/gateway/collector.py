@@ -6,9 +6,8 @@ from contextlib import suppress
 from typing import Final
 
 from oddspan.errors import DecodeError
-from oddspan.mesh.collect.earlier import recalled
 from oddspan.mesh.collect.messages import NOBODY, Contributors
-from oddspan.mesh.collect.values import Kinds, Values
+from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.planned.collect import cargo as cargoes
 from oddspan.mesh.planned.collect import trunk
@@ -49,9 +48,6 @@ class Collector:
         """How many rounds in a row have left no time for it."""
         self._sweeps, self._breaks = USUAL_SWEEPS, set[int]()
         self._earlier_breaks = deque[set[int]](maxlen=4)
-        self._earlier: Values = {}
-        """The named values of the round before."""
-        self._collected: int | None = None
         self._open()
 
     def _open(self) -> None:
@@ -85,8 +81,6 @@ class Collector:
     def standing_pass(self, route: Route, notice: Notice | None) -> Steps[None]:
         link, timetable = self._link, self._link.timetable
         self._sweeps = route.sweeps
-        self._earlier = self.files.named if self._collected == link.round - 1 else {}
-        self._collected = link.round
         self._open()
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
@@ -164,9 +158,6 @@ class Collector:
             if self.questions[name] == queries and lacking:
                 return Question(name, queries), frozenset(lacking if name in self._filed else ())
         return Question((self._row, self._link.round, self.calls), queries), frozenset()
-
-    def recalled(self, queries: list[bytes]) -> Values:
-        return recalled(self._earlier, queries, self._kinds)
 
     def forks(self, unheard: bool) -> tuple[Fork, ...]:
         return self.aggregators.forks(self.reports, unheard)
