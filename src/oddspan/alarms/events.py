@@ -1,0 +1,153 @@
+"""What is recorded of alarms. Each event holds its whole alarm, as that was just after it.
+
+Everything is in sensor numbers and steps. These classes are stored: add fields at the end, with defaults.
+"""
+
+from typing import Final, Literal, NamedTuple
+
+from msgspec import Struct
+
+from oddspan.alarms.leaps import Leap, Shift
+from oddspan.api.models import ActionKind, AlarmKind, AlarmState, ChangeKind, UnsavedKind, WorksKind
+from oddspan.log.decision import Ranges
+
+GROUP: Final = -1
+
+
+class AlarmId(NamedTuple):
+    kind: AlarmKind
+    sensor: int
+    """GROUP for an alarm that sensors share."""
+    raised: int
+    serial: int = 0
+    """Tells a shared alarm that late verdicts raise from another of the same round."""
+
+    def __str__(self) -> str:
+        return self.tag if self.sensor == GROUP else f"{self.tag}-{self.raised}"
+
+    @property
+    def tag(self) -> str:
+        """What a shelf holds: a sensor's own alarms of one kind, or one shared alarm."""
+        tag = f"{self.kind}-{self.raised if self.sensor == GROUP else self.sensor}"
+        return f"{tag}.{self.serial}" if self.serial else tag
+
+
+class Reading(NamedTuple):
+    """What raised an outlier's alarm. One of an earlier release may lack its distance."""
+
+    sensor: int
+    value: int
+    distance: int | None
+    certain: bool
+
+
+class Sample(NamedTuple):
+    """A sensor's value in one round, in the steps of that round's revision."""
+
+    value: int
+    round: int
+    revision: int
+    time_ms: int | None = None
+    """That of a late verdict, which has no round of its own."""
+
+
+class Rise(NamedTuple):
+    """An alarm is raised or, if it is `escalated`, raised again."""
+
+    alarm: AlarmId
+    sensors: Ranges
+    reading: Reading | None
+    severity: int
+    escalated: bool = False
+    revision: int = 0
+    """The one whose channel and steps its `reading` has."""
+    late: bool = False
+    """It comes from verdicts that were too late for a round's number."""
+    time_ms: int | None = None
+    """That of the late verdict."""
+
+
+class Shelf(NamedTuple):
+    """It ends with the first round from `until_ms` on. An earlier version's goes by its round."""
+
+    act: int
+    until_round: int
+    until_ms: int | None
+    shift: Shift = Shift()
+
+    def after(self, leap: Leap) -> "Shelf":
+        if self.until_ms is None:
+            return self
+        shift = self.shift.after(leap)
+        return self._replace(until_ms=self.until_ms + self.shift.back_ms - shift.back_ms, shift=shift)
+
+
+class Deed(NamedTuple):
+    """An act, and the last round before it in the log. Without `time_ms`, it has that round's time."""
+
+    round: int
+    time_ms: int | None
+    operator: str
+    comment: str
+    change: Literal[ActionKind, WorksKind] | None
+    """None for a pin."""
+    shelf: Shelf | None = None
+
+
+class Alarm(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """One episode, at one moment. An act is named by the number of its note."""
+
+    origin: Rise
+    severity: int
+    latest: Sample | None = None
+    """An outlier's last known value."""
+    before: Sample | None = None
+    """Its last saved value from before it was listed."""
+    uncertain: bool = False
+    acknowledged: int | None = None
+    """The first act to acknowledge it since it was last raised."""
+    cleared: int | None = None
+    """The round in or after which it ended."""
+    resettable: bool = False
+    reason: str | None = None
+    shelf: Shelf | None = None
+    escalation: tuple[int, Rise] | None = None
+    """The round in which it was last raised again, and how."""
+    ended_by: int | None = None
+    """The revision that ended it."""
+    hiders: tuple[int, ...] = ()
+    """The sensors that it read like. Only earlier releases named them."""
+    replaced: bool = False
+    """The first release let the sensor's next alarm take its place, so it awaits no acknowledgement."""
+
+    @property
+    def id(self) -> str:
+        return str(self.origin.alarm)
+
+    @property
+    def tag(self) -> str:
+        return self.origin.alarm.tag
+
+    @property
+    def state(self) -> AlarmState:
+        if self.shelf:
+            return "shelved"
+        if self.cleared is None:
+            return "new" if self.acknowledged is None else "standing"
+        return "returned" if self.acknowledged is None and not self.replaced else "closed"
+
+
+class Event(Struct, frozen=True, array_like=True, omit_defaults=True):
+    change: Literal[ChangeKind, UnsavedKind]
+    round: int
+    """The one that made it, or the last before the act or the late verdict that did."""
+    revision: int
+    """That round's."""
+    alarm: Alarm
+    act: int | None = None
+
+    @property
+    def rise(self) -> Rise:
+        """The alarm's first, unless this event raised it again."""
+        again = self.alarm.escalation
+        return again[1] if again and self.change in ("raised", "unsaved_raised") else self.alarm.origin
