@@ -3,12 +3,13 @@
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Final, Literal, get_args
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.detect.exact import Outlier
 from oddspan.detect.exact import Verdict as ChannelVerdict
 from oddspan.errors import DecodeError
+from oddspan.net.names import FIRST_CLOCK, Names, RoundName
 
 __all__ = [
     "LACKS_REVISION",
@@ -31,7 +32,8 @@ __all__ = [
     "withholds",
 ]
 
-_VERSION: Final = 5
+_VERSION: Final = 6
+_FIRST_NAMED_VERSION: Final = 6
 _TIME_BYTES: Final = 8
 _REVISION_BYTES: Final = 4
 _DATED: Final = 1
@@ -87,6 +89,7 @@ class Withheld(Struct, frozen=True):
 
 class Decision(Struct, frozen=True):
     round: int
+    """Its number in the log. Until the pair has given it one, this is its tick."""
     status: Status
     reason: str | None
     decided_slot: int
@@ -111,6 +114,27 @@ class Decision(Struct, frozen=True):
     """By rising sensor, what some of its new outliers read in the round before. Only 0.3.0 saved any."""
     withheld: Withheld | None = None
     """Only in a refusal that is not saved yet."""
+    clock: int = FIRST_CLOCK
+    tick_offset: int = 0
+    """How far its tick is ahead of its number. Only `numbered` sets it."""
+    after: Names = ()
+    """The names that its gateways knew before they took its readings."""
+    placing: int = 0
+    """The placing of a readings file under which it was played, counted from 1. It is 0 if there is none."""
+    bookmark: bytes = b""
+    """Where its record lies in that file. The log does not look inside."""
+
+    @property
+    def tick(self) -> int:
+        return self.round + self.tick_offset
+
+    @property
+    def name(self) -> RoundName:
+        return RoundName(self.clock, self.tick)
+
+    def numbered(self, number: int) -> "Decision":
+        """The same verdict with the same name, as round `number` of the log."""
+        return structs.replace(self, round=number, tick_offset=self.tick - number)
 
     def opened(self) -> "Decision":
         """The verdict that it withholds."""
@@ -147,6 +171,8 @@ class Decision(Struct, frozen=True):
         if self.withheld:
             out.blob(self.withheld.seal)
             out.blob(self.withheld.body)
+        if self.version >= _FIRST_NAMED_VERSION:
+            _write_origin(out, self)
         out.number(len(self.explanation.histograms))
         for bands in self.explanation.histograms:
             _write_bands(out, bands)
@@ -181,13 +207,13 @@ class Decision(Struct, frozen=True):
             list(zip(recalled, map(unzigzag, source.numbers(len(recalled))), strict=True)) if recalled else []
         )
         withheld = Withheld(source.blob(), source.blob()) if flags & _WITHHOLDS else None
-        return Decision(
+        decision = Decision(
             number,
             status,
             reason,
             *head,
             channels,
-            _read_explanation(source) if explained else Explanation(),
+            Explanation(),
             version,
             time_of(data),
             charges,
@@ -196,6 +222,9 @@ class Decision(Struct, frozen=True):
             earlier,
             withheld,
         )
+        if version >= _FIRST_NAMED_VERSION:
+            decision = _read_origin(source, decision)
+        return structs.replace(decision, explanation=_read_explanation(source)) if explained else decision
 
 
 def dated(body: bytes, time_ms: int | None) -> bytes:
@@ -246,6 +275,28 @@ def ranges(sensors: Iterable[int], others: Iterable[tuple[int, int]] = ()) -> Ra
 def members(spans: Ranges) -> Iterator[int]:
     for start, stop in spans:
         yield from range(start, stop)
+
+
+def _write_origin(out: Writer, decision: Decision) -> None:
+    out.number(decision.clock)
+    out.signed(decision.tick_offset)
+    out.number(len(decision.after))
+    for clock, tick in decision.after:
+        out.number(clock)
+        out.number(tick, 16)
+    out.number(decision.placing)
+    out.blob(decision.bookmark)
+
+
+def _read_origin(source: Reader, decision: Decision) -> Decision:
+    return structs.replace(
+        decision,
+        clock=source.number(),
+        tick_offset=source.signed(),
+        after=tuple(RoundName(source.number(), source.number(16)) for _ in range(source.number())),
+        placing=source.number(),
+        bookmark=source.blob(),
+    )
 
 
 def _write_ranges(out: Writer, spans: Sequence[tuple[int, int]]) -> None:
