@@ -368,7 +368,7 @@ def _time_format(pattern: str) -> None:
     if pattern not in TIME_UNITS_US and pattern not in CALENDARS:
         sample = datetime(2027, 3, 16, 20, tzinfo=time_zone("UTC"))
         read = datetime.strptime(sample.strftime(pattern), pattern)
-        if read.date() != sample.date() or read.hour not in (0, sample.hour) or "%Z" in pattern:
+        if read.date() != sample.date() or read.hour not in (0, sample.hour):
             raise ValueError(pattern)
 
 

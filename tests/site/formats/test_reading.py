@@ -285,3 +285,9 @@ def test_utf_8_is_never_taken_for_another_encoding(tmp_path, text):
     (tmp_path / "file").write_bytes(text.encode())
     with table.open_text(tmp_path / "file", None) as file:
         assert file.read() == text
+
+
+def test_parquet_of_32_bits_gives_the_steps_of_its_own_csv(site_with):
+    frame = pl.DataFrame({"round": range(2000), "H1": (600 + np.arange(2000) / 100).astype(np.float32)})
+    printed = site_with(readings_csv=frame.write_csv())
+    assert_array_equal(steps(site_with(readings_csv=None, readings_parquet=frame)), steps(printed))

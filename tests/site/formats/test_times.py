@@ -3,6 +3,7 @@
 import re
 from datetime import UTC, datetime, timedelta
 from itertools import product
+from pathlib import Path
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -289,3 +290,66 @@ def test_a_record_of_the_repeated_hour_may_begin_a_file_whose_others_bear_out_it
     stamps = ["2027-10-31 02:30:00", *(f"2027-11-0{day} 01:30:00" for day in (1, 2, 3))]
     site = load(counting(stamps), time_zone="Europe/Berlin")
     assert (site.start, column(site)) == (datetime(2027, 10, 31, 0, 30, tzinfo=UTC), [0, 1, 2, 3])
+
+
+@pytest.mark.parametrize("step", [timedelta(minutes=10), timedelta(hours=1), timedelta(days=1)])
+@pytest.mark.parametrize("clock", ["%H%M", "%H%M%S"])
+def test_a_time_of_day_as_a_number_gets_its_leading_zeros_back(load, clock, step):
+    times = [START.replace(hour=2) + n * step for n in range(150)]
+    text = counting((f"{time:%Y;%-j};{int(time.strftime(clock))}" for time in times), "Year;Day;Clock")
+    site = load(text, time_column=[1, 2, 3], time_format=f"%Y %j {clock}")
+    assert [*map(site.time_of, range(site.rounds))] == times and column(site) == list(range(150))
+
+
+@pytest.mark.parametrize(("stamp", "form"), [("2027112", "%Y%m%d"), ("20270317200", "%Y%m%d%H%M")])
+def test_a_date_in_digits_that_lacks_one_is_refused(load, stamp, form):
+    with pytest.raises(UserError, match="lacks a digit"):
+        load(counting([stamp]), time_format=form)
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "Europe/London", "America/Chicago", "Asia/Shanghai"])
+@pytest.mark.parametrize("day", ["03-13", "03-27", "10-30", "11-06"])
+@pytest.mark.parametrize(
+    ("form", "stated"),
+    [("%Y-%m-%d %H:%M:%S %Z", False), ("%d %b %Y %I:%M %p (%Z)", False), ("%a %b %d %H:%M:%S %Z %Y", True)],
+)
+def test_a_zones_letters_mean_what_they_do_in_the_sites_zone_in_any_order_of_rows(
+    load, zone, day, form, stated
+):
+    first, hours = datetime.fromisoformat(f"2027-{day}T18:00Z"), np.random.default_rng(0).permutation(20)
+    text = counting(
+        (first + timedelta(hours=int(n))).astimezone(ZoneInfo(zone)).strftime(form) for n in hours
+    )
+    settings = {"time_format": form} if stated else {}
+    site = load(text, time_zone=zone, **settings)
+    assert (site.start, column(site)) == (first, np.argsort(hours).tolist())
+
+
+@pytest.mark.parametrize("settings", [{}, {"time_zone": "Europe/Athens"}])
+def test_letters_that_the_sites_zone_lacks_are_refused(load, settings):
+    with pytest.raises(UserError, match=r"row 2: .* is in CET, which .*; set time_zone"):
+        load(counting(["2027-03-02 08:00:00 CET"]), **settings)
+
+
+@pytest.mark.parametrize(
+    ("stamps", "settings", "zones"),
+    [
+        (["2027-03-28T01:59:30+01:00", "2027-03-28T03:00+02:00"], {}, [(0, "+01:00"), (1, "+02:00")]),
+        (["2027-03-02 08:00 CET"], {"time_zone": "Europe/Berlin"}, [(0, "+01:00")]),
+        (["2027-03-02 08:00"], {"time_zone": "Europe/Berlin"}, [(0, "Europe/Berlin")]),
+        (["2027-03-02 08:00"], {}, [(0, "")]),
+        ([1803974400], {}, [(0, "+00:00")]),
+        ([0, 30], {"start_time": START}, []),
+    ],
+)
+def test_a_recording_says_what_gave_each_record_its_zone(load, stamps, settings, zones):
+    site = load(counting(stamps), **settings)
+    assert site.recording.contents(site.reads_by).zones == zones
+
+
+def test_parquet_times_may_have_an_offset_of_half_an_hour(site_with):
+    file = Path(__file__).with_name(
+        "half-hour-offset.parquet"
+    )  # from 13:30 at +05:30, which Polars cannot write
+    site = site_with(readings_csv=None, readings_parquet=file.read_bytes())
+    assert (site.start, column(site)) == (START.replace(day=17), [1, 2, 3])

@@ -67,8 +67,7 @@ def read_stamps(
         require(places == np.arange(len(places)), cause)
         return _elapsed(places * step_us, label, settings)
     if "%" in form or not (form or is_number(first)):
-        times, zoned = read_dates(cells, settings)
-        stamps = in_zone(times, UTC if zoned else zone_of(label, settings))
+        stamps = read_dates(cells, label, settings)
     else:
         counts = _counts(cells, numerals)
         unit, origin = CALENDARS.get(form) or (form or _unit_of(counts, label, step_us), 0)

@@ -3,24 +3,15 @@
 import re
 from array import array
 from collections.abc import Iterable
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
+from functools import cache
 from typing import Final
 
 import numpy as np
 
 from oddspan.site.formats.table import MONTHS
-from oddspan.site.formats.times import (
-    EPOCH,
-    BadStamp,
-    Times,
-    as_us,
-)
-from oddspan.site.settings import (
-    DATE_ORDERS,
-    ReadingsSettings,
-    how_to_set,
-    time_zone,
-)
+from oddspan.site.formats.times import EPOCH, BadStamp, Stamps, as_us, in_zone, lettered, zone_name, zone_of
+from oddspan.site.settings import DATE_ORDERS, ReadingsSettings, how_to_set, time_zone
 
 _CLOCK: Final = re.compile(
     r"(?P<date>.*?)(?:[\s,t_]+(?:at )?(?P<hour>\d\d?):(?P<minute>\d\d)(?::(?P<second>\d\d(?:[.,]\d+)?))?"
@@ -28,39 +19,87 @@ _CLOCK: Final = re.compile(
 )
 _ISO: Final = re.compile(r"(\d{4}-\d\d-\d\d[T ]\d\d:?\d\d|\d{8}T|\d{4}-W[-\d]+T?)[\d:., ]*(Z|[+-][\d:]+)?")
 """Whole, as `fromisoformat` passes over words, such as PM, after six decimals."""
+_ZONE_LETTERS: Final = re.compile(
+    r"(:[\d:.,]++(?: ?[AaPp][Mm])?+) ?\(?([A-Z]{1,4}T|UTC|MES?Z|MSK)\b\)?+(?! ?[+-]| [AP]M)"
+)
+"""As in `08:50:30 CEST`."""
+_DIGITS: Final = {"Y": 4, "j": 3} | dict.fromkeys("ymdHIMS", 2)
+"""Of each `strptime` directive that is a number."""
 NOT_A_TIME: Final = "is not a date and time such as 2027-03-31T08:50:30Z"
 
 
-def read_dates(cells: Iterable[str], settings: ReadingsSettings) -> tuple[Times, bool]:
-    """And whether they name their zones. Any but ISO 8601 must all be in one order, so are read together."""
+def read_dates(cells: Iterable[str], label: list[str], settings: ReadingsSettings) -> Stamps:
+    """Any but ISO 8601 must all be in one order, so they are read together."""
     times, firsts, first_cells = array("q"), array("q"), dict[str, int]()
+    zone_numbers, zones = array("H"), dict[str, int]()
     form, first_cell, zoned, unlike = settings.time_format, "", False, 0
     if form and "%p" in form and "%I" not in form:
         raise BadStamp(0, f"would lose its AM or PM under time_format {form!r}; write the hour as %I")
     for index, cell in enumerate(cells):
-        for word, half in zip(settings.am_pm or [], ("AM", "PM"), strict=False):
-            if word in cell:
-                cell = cell.replace(word, half)
-                break
         try:
-            text, time = (None, datetime.strptime(cell, form)) if form else _split(cell)
+            text, time, zone = _parts(cell, settings)
         except ValueError:
-            raise BadStamp(index, f"does not fit time_format {form!r}" if form else NOT_A_TIME) from None
+            unfit = f"does not fit time_format {form!r}, or lacks a digit"
+            raise BadStamp(index, unfit if form else NOT_A_TIME) from None
         if not index:
-            first_cell, zoned = cell, bool(time.tzinfo)
+            first_cell, zoned = cell, bool(zone)
         if text is not None and re.fullmatch(r"\d+:\d\d(:[\d.,]+)?( ?[ap]m)?", text):
             even = f"or if the records are evenly spaced, {how_to_set('time_column', 'interval_seconds')}"
             cure = f"add a column of dates, or write time elapsed as seconds; {even}, the first to 'none'"
             raise BadStamp(index, f"is not a date and time, as it has no day: {cure}")
-        if bool(time.tzinfo) != zoned:
+        if bool(zone) != zoned:
             unlike = unlike or index
         times.append(as_us(time))
+        zone_numbers.append(zones.setdefault(zone, len(zones)))
         firsts.append(-1 if text is None else first_cells.setdefault(text, index))
     days = _days(first_cells, settings.date_order)
     if unlike:
         raise BadStamp(unlike, f"and {first_cell!r} must both have a time zone, or neither")
     days_us = np.array([0, *(days[text] // timedelta(microseconds=1) for text in first_cells)], np.int64)
-    return np.asarray(times) + days_us[np.searchsorted([-1, *first_cells.values()], firsts)], zoned
+    whole = np.asarray(times) + days_us[np.searchsorted([-1, *first_cells.values()], firsts)]
+    if not zoned:
+        return in_zone(whole, zone_of(label, settings))
+    return lettered(
+        in_zone(whole, UTC)._replace(zones=list(zones), zone_of=np.asarray(zone_numbers)), settings
+    )
+
+
+def _parts(cell: str, settings: ReadingsSettings) -> tuple[str | None, datetime, str]:
+    """As `_split`, and the zone that the cell names: an offset, which the time includes, or letters."""
+    form, letters = settings.time_format, ""
+    for word, half in zip(settings.am_pm or [], ("AM", "PM"), strict=False):
+        if word in cell:
+            cell = cell.replace(word, half)
+            break
+    if (not form or "%Z" in form) and (found := _ZONE_LETTERS.search(cell)):
+        cell, letters = cell.replace(found[0], found[1]), found[2]
+    text, time = (None, _by_pattern(cell, form)) if form else _split(cell)
+    return text, time, letters or zone_name(time.tzinfo)
+
+
+def _by_pattern(cell: str, form: str) -> datetime:
+    """Numbers that touch need all their digits: `strptime` alone reads `200` under `%H%M` as 20:00."""
+    form, digits, widths = _compiled(form)
+    if not (found := digits.fullmatch(cell)):
+        raise ValueError(cell)
+    return datetime.strptime("".join(map(str.zfill, found.groups(), widths)), form)
+
+
+@cache
+def _compiled(form: str) -> tuple[str, re.Pattern[str], list[int]]:
+    """The form without its zone's letters, a pattern with a group for each part, and each part's digits."""
+    form, groups, widths = re.sub(r" ?\(?%Z\)?", "", form), [], []
+    for numbers, other in re.findall(rf"((?:%[{''.join(_DIGITS)}]){{2,}})|(%.|\s+|.)", form):
+        widths.append(sum(_DIGITS[letter] for letter in numbers[1::2]))
+        if numbers.startswith(("%H", "%I")):  # As a number, a time of day can only have lost leading zeros.
+            groups.append(rf"(\d{{1,{widths[-1]}}})")
+        elif numbers:
+            groups.append(rf"(\d{{{widths[-1]}}})")
+        else:
+            groups.append(
+                "(.+?)" if "%" in other else r"(\s+)" if other.isspace() else f"({re.escape(other)})"
+            )
+    return form, re.compile("".join(groups), re.IGNORECASE), widths
 
 
 def _split(cell: str) -> tuple[str | None, datetime]:

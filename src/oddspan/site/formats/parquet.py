@@ -1,5 +1,6 @@
 """readings.parquet, a slice at a time."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -37,6 +38,8 @@ class ParquetSource(Source):
 
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
         check_size(path, limits.MAX_READINGS_BYTES)
+        # Polars knows no zone such as +05:30, and this is its only switch for reading on.
+        os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
         with _reading(path):
             file = pl.scan_parquet(path, glob=False)
             self._file = file.drop("^__index_level_.*$")
@@ -105,7 +108,8 @@ class ParquetSource(Source):
         columns, count = self.columns, len(self._values)
         names = [columns.sensor] if columns.long else []
         for first, frame in self._slices([*self._values, *self._round, *names, *columns.clock]):
-            values = frame[:, :count].cast(pl.Float64).to_numpy()
+            # A narrow float stands for the decimal that it prints as, without its binary error.
+            values = frame[:, :count].cast({pl.Float32: pl.String}).cast(pl.Float64).to_numpy()
             rounds = self._rounds(first, frame.to_series(count)) if self._round else np.empty(0, np.int64)
             clock = count + len(self._round) + len(names)
             sensors = (
@@ -129,6 +133,8 @@ class ParquetSource(Source):
 def _texts(series: pl.Series) -> list[str]:
     if series.dtype == pl.Duration:
         series = series.dt.total_microseconds() / 1e6
+    elif isinstance(series.dtype, pl.Datetime) and series.dtype.time_zone:
+        series = series.dt.convert_time_zone("UTC")
     elif series.dtype == pl.Time:
         series = series.dt.to_string("%T%.f")
     return [(text or "").strip() for text in series.cast(pl.String)]

@@ -49,6 +49,8 @@ class Contents(Struct):
     """The file's names that are no sensor's here, as in `Index`."""
     layout: bytes = b""
     """A digest of which rounds have readings. It changes if a time zone moves only some of the records."""
+    zones: list[tuple[int, str]] = []
+    """Each round from which the records are in another zone, and its `zone_name`. Empty without dates."""
 
 
 class Spool:
@@ -135,7 +137,7 @@ class SpoolWriter:
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")
         if timed := self._timed:
-            contents.timeline = timed.timeline
+            contents.timeline, contents.zones = timed.timeline, timed.zones()
             contents.interval_s = timed.timeline.interval_us / SECOND_US
             contents.start = as_datetime(timed.timeline.start_us) if timed.stamps.dated else None
         else:

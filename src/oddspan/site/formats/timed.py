@@ -116,6 +116,15 @@ class TimedReadings:
             self.notices.append("the times are taken as UTC; if they are local, set time_zone in [readings]")
         return timeline
 
+    def zones(self) -> list[tuple[int, str]]:
+        """As in `Contents`."""
+        if self.stamps.zone_of is None:
+            return []
+        rounds, firsts = np.unique(self.timeline.rounds(self.stamps.first), return_index=True)
+        numbers = self.stamps.zone_of[firsts].astype(np.int64)
+        changes = np.flatnonzero(np.diff(numbers, prepend=-1))
+        return [(int(rounds[each]), self.stamps.zones[numbers[each]]) for each in changes]
+
     def written(self, stamp: int) -> str:
         return next(islice(self._source.stamps, stamp, None))
 

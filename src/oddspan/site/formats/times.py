@@ -1,8 +1,10 @@
 """Times as microseconds, and the zones that local ones are in."""
 
 import re
+from collections.abc import Sequence
 from contextlib import suppress
-from datetime import UTC, datetime, timedelta, tzinfo
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from functools import cache
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -52,6 +54,10 @@ class Stamps(NamedTuple):
     """False for time elapsed."""
     zoned: bool
     """False for dates that were taken as UTC because nothing named their zone."""
+    zones: Sequence[str] = ()
+    """Each as `zone_name` gives it. There are none unless the cells have dates of their own."""
+    zone_of: NDArray[np.uint16] | None = None
+    """Each cell's, as an index into `zones`."""
 
 
 def require(good: NDArray[np.bool_], cause: str) -> None:
@@ -71,14 +77,38 @@ def as_us(time: datetime) -> int:
 def in_zone(times: Times, zone: tzinfo | None) -> Stamps:
     """Takes what a clock in that zone showed."""
     require((times >= -2e15) & (times <= 1e16), "has an unlikely year")
+    as_utc = Stamps(times, times, True, bool(zone), [zone_name(zone)], np.zeros(len(times), np.uint16))
     if zone is None or zone is UTC:
-        return Stamps(times, times, dated=True, zoned=bool(zone))
+        return as_utc
     minutes = np.unique(times // _MINUTE_US) * _MINUTE_US
     places = np.searchsorted(minutes, times, "right") - 1
     moves = ([as_us(as_datetime(m).replace(tzinfo=zone, fold=fold)) - m for m in minutes] for fold in (0, 1))
     first, second = (times + np.array(move, np.int64)[places] for move in moves)
     require(second >= first, f"is skipped in {zone}; {_SKIPPED}")
-    return Stamps(first, second, dated=True, zoned=True)
+    return as_utc._replace(first=first, second=second)
+
+
+@cache
+def zone_name(zone: tzinfo | None) -> str:
+    """An offset such as `+02:00`, a name such as `Europe/Athens`, or nothing for no zone."""
+    return EPOCH.replace(tzinfo=zone).isoformat()[19:] if isinstance(zone, timezone) else str(zone or "")
+
+
+def lettered(stamps: Stamps, settings: ReadingsSettings) -> Stamps:
+    """Apply the zones that are letters. Letters such as CST name several, so `time_zone` must have them."""
+    zone, names = time_zone(settings.time_zone or "UTC"), list(stamps.zones)
+    for number, letters in enumerate(stamps.zones):
+        for index in np.flatnonzero(stamps.zone_of == number).tolist() if letters.isalpha() else ():
+            on_clock = as_datetime(stamps.first[index])
+            passes = (on_clock.replace(tzinfo=zone, fold=fold) for fold in (0, 1))
+            meanings = {"UTC": on_clock, "GMT": on_clock} | {each.tzname(): each for each in passes}
+            if letters not in meanings:
+                cure = (
+                    f"{how_to_set('time_zone')}, with the name of a place that has it, as in 'Europe/Berlin'"
+                )
+                raise BadStamp(index, f"is in {letters}, which {zone} does not have at that time; {cure}")
+            stamps.first[index], names[number] = as_us(meanings[letters]), meanings[letters].isoformat()[-6:]
+    return stamps._replace(zones=names)
 
 
 def _joined(label: list[str]) -> str:
