@@ -7,7 +7,8 @@
 **Cause.** Each file was replaced as it was fetched.
 
 **Fix.** All are written in the run's own folder and then renamed, and an interruption does not stop the renaming. That needs room for both runs
-at once. Only SIGKILL or a power cut between two of the renames can still mix them.
+at once. SIGKILL between two of the renames could still mix them. So the earlier run's other files are now deleted first, then
+`rounds.jsonl` is swapped, and then the rest follow. A kill leaves some files of one run, and a reader names the one that it lacks.
 
 **Test.** `tests/launch/test_results.py`.
 

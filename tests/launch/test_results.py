@@ -51,3 +51,19 @@ def test_a_run_that_is_interrupted_as_it_replaces_them_replaces_all(runs, tmp_pa
     with pytest.raises(KeyboardInterrupt):
         play(*runs)
     assert contents(runs[1]) == contents(play(runs[0], tmp_path / "whole"))
+
+
+def test_a_kill_between_any_two_renames_leaves_the_files_of_only_one_run(runs, monkeypatch):
+    replace, out, moments = Path.replace, runs[1], []
+
+    def note(path, target):
+        moments.append(contents(out))
+        return replace(path, target)
+
+    earlier = contents(out)
+    monkeypatch.setattr(Path, "replace", note)
+    later = contents(play(*runs))
+    assert len(moments) >= len(later)
+    for files in moments:
+        assert "rounds.jsonl" in files
+        assert files.items() <= earlier.items() or files.items() <= later.items()

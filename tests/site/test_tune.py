@@ -3,7 +3,6 @@ import re
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.cli import sites
@@ -112,11 +111,39 @@ def test_damage_that_many_have_from_the_start_is_not_taken_for_the_healthy_edge(
     assert sorted(result.odd) == sorted(result.suggestion.caught) == list(range(broken))
 
 
-@known_issue("slight damage that was there from the start is taken for the healthy edge")
-def test_slight_damage_from_the_start_is_named(tmp_path):
-    readings = healthy(0, rounds=20)
-    readings[:, 7] = -340
-    assert tuned(tmp_path, readings).odd == [7]
+def test_slight_damage_from_the_start_is_named_once_the_rounds_after_its_repair_are_called_sound(
+    tmp_path, capsys
+):
+    readings = healthy(0, rounds=40)
+    readings[:20, 7] = -380
+    site = random_site(tmp_path, "star", 400, readings=readings, channels={"strain": {"k": 4, "top": 1}})
+    sites.tune(site.folder)
+    said = capsys.readouterr().out
+    assert "It raises no alarm" in said and "from the start passes for healthy" in said
+    sites.tune(site.folder, sound_from="20")
+    said = capsys.readouterr().out
+    assert "It flags S7, and no other" in said and "sound rounds 20 to 39" in said
+
+
+def test_a_gauge_that_reads_apart_in_sound_rounds_is_healthy_and_its_alarms_are_false(tmp_path):
+    readings = healthy(0, rounds=40)
+    readings[:, 7], readings[25:, 9] = -1500, 5000
+    site = random_site(tmp_path, "star", 400, readings=readings, channels={"strain": {"k": 4, "top": 1}})
+    (result,) = tune(site, list(range(40)), alarmed_sensors, range(20))
+    assert (result.suggestion.caught, result.suggestion.false_alarms) == ([9], 0)
+    assert result.trials[0].false_alarms == 1
+
+
+def test_a_sound_period_may_go_by_the_readings_dates(tmp_path, capsys):
+    site = random_site(tmp_path, "star", 20, rounds=60)
+    with pytest.raises(UserError, match="have no dates"):
+        sites.tune(site.folder, sound_to="2027-03-02")
+    with (site.folder / "site.toml").open("a") as settings:
+        settings.write("[readings]\nstart_time = 2027-03-01T12:00:00Z\ninterval_seconds = 3600\n")
+    sites.tune(site.folder, sound_from="2027-03-02", sound_to="2027-03-02")
+    assert "sound rounds 12 to 35: 24.0 hours" in capsys.readouterr().out
+    with pytest.raises(UserError, match="must hold the 3 rounds"):
+        sites.tune(site.folder, sound_from="2028-01-01")
 
 
 def test_the_twins_that_a_broken_hanger_leaves_behind_are_not_odd(tmp_path):

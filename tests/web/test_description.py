@@ -51,7 +51,7 @@ def test_every_answer_fits_its_schema(url):
     for path, methods in description["paths"].items():
         content = methods.get("get", {"responses": {"200": {"content": {}}}})["responses"]["200"]["content"]
         if "application/json" in content:
-            answer = get(url + path.replace("{number}", "3"), name="S2")
+            answer = get(url + path.replace("{number}", "3"), **({"name": "S2"} if "sensor" in path else {}))
             assert answer
             assert fits(
                 answer, content["application/json"]["schema"], description["components"]["schemas"]

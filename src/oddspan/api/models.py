@@ -37,7 +37,8 @@ class Status:
     station's clock, the last round was saved `since_saved_s` ago, and rounds come every `pace_s`.
     `stalls` gives the cause for each part of this station that is stuck or damaged. `warning` repeats those
     that `reason` does not give, and says if this station's site folder has edits that no revision holds.
-    `now` is the true time, if rounds are dated by it.
+    `now` is the true time, if rounds are dated by it. `cannot_alarm` warns of the channels on whose readings
+    the latest revision can raise no alarm.
     """
 
     name: str
@@ -57,6 +58,7 @@ class Status:
     stalls: dict[Part, str] = field(default_factory=dict)
     log: str | None = None
     now: str | None = None
+    cannot_alarm: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -155,6 +157,7 @@ class Revision:
     one, and stay so if the next revision came first. `operator` saved it. `ended_alarms` has the ids of the
     first 1,000 of the `ended_count` that it has ended so far. Both are null while the station works out its
     alarms. `ended_sensors` names the sensor of each outlier among those ids.
+    `channel_sensors` counts the sensors of each channel.
     """
 
     revision: int
@@ -168,6 +171,7 @@ class Revision:
     ended_alarms: list[str] | None = None
     ended_count: int | None = None
     ended_sensors: dict[str, str] = field(default_factory=dict)
+    channel_sensors: dict[str, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

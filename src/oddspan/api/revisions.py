@@ -35,6 +35,7 @@ class RevisionViews:
             comment=revision.comment,
             sensors=site.sensors,
             channels=site.channels,
+            channel_sensors=site.channel_sensors,
             operator=revision.operator,
             ended_alarms=None if ended is None else shown,
             ended_count=None if ended is None else len(ended),

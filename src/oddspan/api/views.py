@@ -26,6 +26,7 @@ from oddspan.net.health import (
     projected_uc,
 )
 from oddspan.net.life import years_of
+from oddspan.site import alarming
 from oddspan.site.history import History
 from oddspan.site.load import Site
 
@@ -163,6 +164,14 @@ class Views:
     def sensors(self) -> int:
         """How many the roster has."""
         return _count(self._site.roster)
+
+    @property
+    def channel_sensors(self) -> dict[str, int]:
+        return self._site.channel_sizes
+
+    @cached_property
+    def cannot_alarm(self) -> tuple[str, ...]:
+        return tuple(alarming.cannot_alarm(alarming.criteria_of(self._site)))
 
     @cached_property
     def layout(self) -> bytes:

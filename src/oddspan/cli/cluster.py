@@ -175,6 +175,7 @@ def init(
     from oddspan.log.store import initialise
     from oddspan.net.config import load_cluster
     from oddspan.net.files import exclusive
+    from oddspan.site.alarming import warning_lines
     from oddspan.site.history import History
 
     cluster = load_cluster(cluster_file, site=site)
@@ -182,6 +183,8 @@ def init(
     folder = data or cluster.folder(station.name)
     loaded = _checked_site(Path(cluster.site), need_readings=False)
     History.played(loaded).require_sound_k()
+    for warning in warning_lines([loaded]):
+        _tell(warning)
     with exclusive(folder):
         initialise(folder, Identity.new(loaded.fingerprint, cluster.station_names, datetime.now(UTC)))
     print(f"Made a new log in {folder}. Start the other stations with empty folders.")

@@ -34,6 +34,7 @@ def revise(
 ) -> None:
     """Show how a site differs from the one that a cluster runs, and save it as the next revision."""
     from oddspan.remote import Remote
+    from oddspan.site.alarming import warning_lines
     from oddspan.site.load import load_site
 
     # Asked first, as checking a large site leaves a colleague time to save a revision that this would undo.
@@ -46,7 +47,7 @@ def revise(
     if not preview.changes:
         return _say(f"{site} does not differ from {latest}. Nothing was saved.")
     _say(f"{site} differs from {latest}:", *(f"  {change}" for change in preview.changes))
-    _say(*(f"Note: {notice}" for notice in notices))
+    _say(*(f"Note: {notice}" for notice in notices), *warning_lines([edited]))
     if not yes:
         typer.confirm(f"Save this as revision {preview.base + 1}?", abort=True)
     saved = station.revise(files, base if yes else preview.base, comment, operator)

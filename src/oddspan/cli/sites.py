@@ -61,10 +61,11 @@ def check(
     from rich.console import Console
 
     from oddspan.sim.firmware import firmware_note
+    from oddspan.site.alarming import warning_lines
     from oddspan.site.formats.roster import some
     from oddspan.site.history import History
     from oddspan.site.load import load_site
-    from oddspan.site.reach import reach_of
+    from oddspan.site.reach import reach_of, require_linked_gateways
 
     with Console(stderr=True).status("Reading the site"):
         site = load_site(folder, need_readings=False)
@@ -100,6 +101,9 @@ def check(
         print(f"  {channel.name}: {', '.join(query)}")
     for notice in notices:
         print(f"Note: {notice}", flush=True)
+    for warning in warning_lines(history.sites):
+        print(warning, flush=True)
+    require_linked_gateways(history.site)
     if not quick:
         _predict(site)
 
@@ -109,7 +113,11 @@ def _predict(site: "Site") -> None:
 
     from oddspan.net.life import life_words
     from oddspan.sim.trial import trials_of
+    from oddspan.site.reach import wired_gateways
 
+    if wired := wired_gateways(site):
+        named = _listed([site.sensors + row for row in wired], site.names)
+        print(f"No trial is played for {named}: direct links that lose nothing are wires.")
     with Console(stderr=True).status("Playing a trial"):
         trials = trials_of(site)
     if not trials:
@@ -137,6 +145,15 @@ def tune(
     rounds: Annotated[
         int, typer.Option(min=1, help="The most rounds to play, spread over the site.")
     ] = 20_160,
+    sound_from: Annotated[
+        str | None,
+        typer.Option(
+            metavar="WHEN", help="The round, date or time from which the structure is known to be sound."
+        ),
+    ] = None,
+    sound_to: Annotated[
+        str | None, typer.Option(metavar="WHEN", help="The last round, date or time at which it is.")
+    ] = None,
 ) -> None:
     """Show the false alarms that each threshold would raise, and the changes that it would catch."""
     from rich.console import Console
@@ -149,19 +166,54 @@ def tune(
         site = load_site(folder)
         notices = site.check()
         sample = tuning.sample_rounds(site, rounds)
-        results = tuning.tune(site, sample, alarmed_sensors)
+        if sound := _sound_rounds(site, sound_from, sound_to, sample[-1]):
+            sample = sorted({*sample, *tuning.sample_rounds(site, rounds, sound)})
+        results = tuning.tune(site, sample, alarmed_sensors, sound)
     for notice in notices:
         print(f"Note: {notice}")
     days = len(sample) * site.interval_s / tuning.DAY_S
     print(f"Rounds played: {len(sample):,}, or {days * 24:,.1f} hours. A * marks the query in site.toml.")
+    if sound:
+        days = sum(number in sound for number in sample) * site.interval_s / tuning.DAY_S
+        print(f"Suggestions go by the sound rounds {sound[0]:,} to {sound[-1]:,}: {days * 24:,.1f} hours.")
     if days < 1:
         print("That is less than a day, so the suggestions may be too low for its warmest or busiest hours.")
+    if not sound:
+        print("Slight damage that was there from the start passes for healthy, and lifts the suggestion.")
+        print("If you know when the structure was sound, say so with --sound-from and --sound-to.")
     for channel, result in zip(site.channels, results, strict=True):
         print(f"\n{channel.name} ({channel.unit})" if channel.unit else f"\n{channel.name}")
         if result is None:
             print("  No round that was played has two readings.")
         else:
             print(*_outlier_lines(result), "", *_alarm_lines(result, site.names, days), sep="\n")
+
+
+def _sound_rounds(site: "Site", start: str | None, end: str | None, last: int) -> range | None:
+    """Both ends are included, and a date stands for its whole day. `last` is the default end."""
+    from datetime import time
+
+    from oddspan.results import moment
+
+    def place(when: str, time_of_day: time) -> float:
+        if when.isdecimal():
+            if int(when) >= site.rounds:
+                raise UserError(f"there is no round {when}; write a date as 2027-03-02")
+            return int(when)
+        wanted = moment(when, time_of_day)
+        if site.start is None:
+            raise UserError("the readings have no dates: name the sound period by its rounds")
+        return (wanted - site.start).total_seconds() / site.interval_s
+
+    if start is None and end is None:
+        return None
+    first = 0 if start is None else max(0, math.ceil(place(start, time.min)))
+    last = last if end is None else min(site.rounds - 1, math.floor(place(end, time.max)))
+    if last - first + 1 < site.alarms.on_rounds:
+        raise UserError(
+            f"the sound period must hold the {site.alarms.on_rounds} rounds that an alarm takes to rise"
+        )
+    return range(first, last + 1)
 
 
 def _mark(channel: "Channel", k: int, threshold_steps: int) -> str:
@@ -239,10 +291,14 @@ def import_toa5(
     """Turn Campbell TOA5 logger files into a site's readings."""
     from rich.console import Console
 
+    from oddspan.site.alarming import warning_lines
     from oddspan.site.formats import toa5
+    from oddspan.site.load import load_site
 
     if every is not None and math.isnan(every):
         raise UserError("--every must be a number of seconds")
     with Console(stderr=True).status("Reading the logger files"):
         report = toa5.import_toa5(folder, files, every, replace, date_order, time_zone, encoding)
     print(*report, sep="\n")
+    if warnings := warning_lines([load_site(folder, live=True, lenient=True)]):
+        print(*warnings, f"`oddspan tune {folder}` suggests k and a threshold for each channel.", sep="\n")

@@ -23,7 +23,7 @@ from oddspan.sim.outputs import TRACE_FILE, Part, merge, radio_rows, write_outpu
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
-from oddspan.web.sources import write_run
+from oddspan.web.sources import RUN_FILES, write_run
 
 START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
 """For readings without times. Fixed, so that a repeated run repeats its files byte for byte."""
@@ -85,15 +85,19 @@ def run_site(
 
 
 def _publish(results: Path, out: Path) -> None:
-    """An interruption takes effect once all files are replaced."""
+    """At no moment does `out` hold files of two runs. Ctrl-C takes effect once all are replaced.
+
+    The earlier run's files go first, but for its rounds: a program may poll those, so they are swapped.
+    """
 
     def move() -> None:
-        if stale_trace:
-            (out / TRACE_FILE).unlink(missing_ok=True)
+        if (rounds := results / RUN_FILES["rounds"]).exists():
+            for name in {TRACE_FILE, *(path.name for path in results.iterdir())} - {rounds.name}:
+                (out / name).unlink(missing_ok=True)
+            rounds.replace(out / rounds.name)
         for path in list(results.iterdir()):
             path.replace(out / path.name)
 
-    stale_trace = not (results / TRACE_FILE).exists()
     try:
         move()
     finally:

@@ -9,6 +9,7 @@ import numpy as np
 from oddspan.log.decision import Decision
 from oddspan.net.life import life_words, projected_uc
 from oddspan.sim.outputs import Part, RadioRow
+from oddspan.site.alarming import warning_lines
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
@@ -23,9 +24,11 @@ def summarize(
     statuses: Counter[str] = Counter()
     flagged: Counter[int] = Counter()
     ranked: Counter[int] = Counter()
+    played = set[int]()
     covered = unreached = readings = 0
     for decision in decisions:
         statuses[decision.status] += 1
+        played.add(decision.revision)
         readings += sum(stop - start for start, stop in history.sites[decision.revision].roster)
         covered += decision.covered
         unreached += sum(stop - start for start, stop in decision.unreached)
@@ -50,7 +53,8 @@ def summarize(
     share = f"{air_bytes / raw_bytes:.1%} of raw collection, " if raw_bytes else ""
     rows["Radio"] = f"{share}{air_bytes / len(radio):,.0f} bytes a round from round {radio[0].round} on"
     rows |= _batteries(site, meters)
-    return "\n".join([site.name, *(f"  {label:<13}{text}" for label, text in rows.items())])
+    lines = (f"  {label:<13}{text}" for label, text in rows.items())
+    return "\n".join([site.name, *lines, *warning_lines(history.sites[number] for number in sorted(played))])
 
 
 def _batteries(site: Site, meters: Part) -> dict[str, str]:

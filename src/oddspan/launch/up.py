@@ -20,6 +20,7 @@ from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
+from oddspan.site.alarming import warning_lines
 from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.model import Site
 from oddspan.station.placement import placed_at
@@ -57,6 +58,8 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             for change in revision.changes:
                 tell(f"  {change}")
         history = history or History.begin(site)
+        for warning in warning_lines([history.site]):
+            tell(warning)
         for note in history.unknown_names():
             tell(f"Note: {note}")
         first = first_round(history, folder, earlier or cluster, tell)

@@ -14,7 +14,7 @@ from oddspan.net.life import life_words, projected_uc, years_of
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
-from oddspan.site.reach import most_loaded
+from oddspan.site.reach import most_loaded, wired_gateways
 
 LEAST_YEARS: Final = 3
 MOST_SHARE: Final = 0.2
@@ -74,9 +74,11 @@ class Trial:
 
 
 def trials_of(site: Site) -> list[Trial]:
-    """The worst battery first. There is none if no sensor has a path to a gateway."""
-    trials, readings = list[Trial](), 0
+    """The worst battery first. There is none for a gateway whose sensors are wired, or that has none."""
+    trials, readings, wired = list[Trial](), 0, wired_gateways(site)
     for row in most_loaded(site):
+        if row in wired:
+            continue
         sensors = len(site.members(row))
         rounds = int(np.clip(_ROUNDS_BY_ROOT / sensors**0.5, _FEWEST_ROUNDS, _MOST_ROUNDS))
         if trials and readings + sensors * rounds > _MOST_READINGS:

@@ -288,6 +288,13 @@ class Site(ABC):
     @abstractmethod
     def channel_of(self) -> NDArray[np.int32]: ...
 
+    @cached_property
+    def channel_sizes(self) -> dict[str, int]:
+        """How many sensors of the roster each channel has."""
+        in_use = self.channel_of[self.in_use(np.arange(self.sensors))]
+        counts = np.bincount(in_use, minlength=len(self.channels)).tolist()
+        return {channel.name: count for channel, count in zip(self.channels, counts, strict=True)}
+
     @property
     def zero(self) -> NDArray[np.float64]:
         """What is subtracted from each sensor's values."""

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import depth_first_order, dijkstra
 
+from oddspan.errors import UserError
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.model import Site, hop_bytes
 
@@ -40,6 +41,31 @@ def reach_of(site: Site) -> Reach:
     graph = csr_array((np.ones(len(a)), (a, b)), (root + 1, root + 1))
     order, parent = depth_first_order(graph, root)
     return Reach(dijkstra(graph, indices=[root])[0, :sensors] - 1, _one_path(a, b, order, parent, sensors))
+
+
+def require_linked_gateways(site: Site) -> None:
+    """A gateway that hears no sensor would pass for a standby, and could take over nothing."""
+    if site.settings.bridge:
+        return
+    gateways = site.sensors + np.arange(site.gateways)
+    links = site.links(gateways)
+    linked = links.b[(links.loss < 1) & (links.a < site.sensors)]
+    for gateway in np.setdiff1d(gateways[site.in_use(gateways)], linked).tolist():
+        raise UserError(
+            f"gateway {site.names[gateway]} has no link to a sensor: "
+            "give it one in links.csv, or move it within range_m of one, or take it out of gateways.csv"
+        )
+
+
+def wired_gateways(site: Site) -> list[int]:
+    """The rows of those whose sensors are wired: links.csv joins them only to gateways, with no loss."""
+    if "links.csv" not in site.paths:
+        return []
+    links = site.links(np.arange(site.sensors))
+    by_radio = links.where((links.loss > 0) | (links.b < site.sensors))
+    ends = np.append(by_radio.a, by_radio.b)
+    with_radios = site.home[ends[ends < site.sensors]]
+    return [row for row in np.setdiff1d(site.home, with_radios).tolist() if row >= 0]
 
 
 def most_loaded(site: Site) -> list[int]:

@@ -4,6 +4,9 @@ A sensor's *height* is the highest threshold at which it raises an alarm, so lon
 The height one percent of the way down is the scale of healthy sensors at the edge of a population. Those that
 stay at several times that stand apart. So do those that began among the others and have left them for good.
 Any alarm of another is taken as false. The suggested threshold is a round figure just above their heights.
+
+Readings alone cannot tell slight damage that was there from the start from that edge. So the user may name
+rounds that are known to be sound. Then only those set the threshold, and only alarms in them are false.
 """
 
 import math
@@ -75,28 +78,34 @@ class Tuning:
     """The sensors that stand apart."""
 
 
-def sample_rounds(site: Site, wanted: int) -> list[int]:
+def sample_rounds(site: Site, wanted: int, within: range | None = None) -> list[int]:
     """All the readings, or a day of endless ones; or else stretches spread evenly up to their end."""
-    rounds = int(DAY_S / site.round_seconds) if site.endless else site.rounds
-    count = min(wanted, rounds, max(SAMPLE_READINGS // site.sensors, 1))
+    within = within or range(int(DAY_S / site.round_seconds) if site.endless else site.rounds)
+    count = min(wanted, len(within), max(SAMPLE_READINGS // site.sensors, 1))
     stretch = np.arange(count) * max(count // STRETCH_ROUNDS, 1) // count + 1
-    return list(map(int, np.arange(count) + (rounds - count) * stretch // stretch[-1]))
+    return [within[at] for at in np.arange(count) + (len(within) - count) * stretch // stretch[-1]]
 
 
-def tune(site: Site, rounds: list[int], alarmed: Alarmed) -> list[Tuning | None]:
-    """By channel. None if it has no round with two readings."""
-    return [_Tuner(site, index, rounds, alarmed).tuning() for index in range(len(site.channels))]
+def tune(site: Site, rounds: list[int], alarmed: Alarmed, sound: range | None = None) -> list[Tuning | None]:
+    """By channel. None if it has no round with two readings, or none among the `sound` ones."""
+    return [_Tuner(site, index, rounds, alarmed, sound).tuning() for index in range(len(site.channels))]
 
 
 class _Tuner:
-    def __init__(self, site: Site, channel: int, rounds: list[int], alarmed: Alarmed) -> None:
+    def __init__(
+        self, site: Site, channel: int, rounds: list[int], alarmed: Alarmed, sound: range | None
+    ) -> None:
         self._site, self._channel, self._alarmed = site, site.channels[channel], alarmed
         self._sensors = np.flatnonzero(site.channel_of == channel)
         self._read = site.readings(self._sensors)
         # A round with no distance says nothing of any alarm.
         counts = {number: int(np.count_nonzero(~np.isnan(self._read(number)))) for number in rounds}
         self._rounds = [number for number in rounds if counts[number] > 1]
-        self._most = max(counts.values())
+        self._sound = np.array([number in sound for number in self._rounds], bool) if sound else None
+        """Which of those rounds are known to be sound."""
+        self._most = max(
+            (count for number, count in counts.items() if not sound or number in sound), default=0
+        )
         glance = min(GLANCE_ROUNDS, len(self._rounds), max(GLANCE_READINGS // site.sensors, 1))
         self._glance = {
             self._rounds[place] for place in np.linspace(0, len(self._rounds) - 1, glance, dtype=int)
@@ -109,7 +118,11 @@ class _Tuner:
         channel = self._channel
         k = max(each for each in KS if each <= usual_k(self._most))
         distance = self._distances(self._rounds, k)
-        odd, middle = _suggest(distance, self._site.alarms.on_rounds, channel.resolution, self._grain())
+        terms = self._site.alarms.on_rounds, channel.resolution, self._grain()
+        if self._sound is None:
+            odd, middle = _suggest(distance, *terms)
+        else:
+            odd, middle = _suggest_above_sound(distance, self._sound, *terms)
         scales = (0.25, 0.5, 0.7, 2)
         choices = {
             middle,
@@ -149,7 +162,12 @@ class _Tuner:
         flood, apart = _mean_outliers(distance, limit) > FLOOD, self._sensors[odd]
         followed = np.sort(odd) if flood else slice(None)
         alarms = np.array(self._alarmed(self._site, self._sensors[followed], distance[:, followed], limit))
-        false_alarms = None if flood else int(np.count_nonzero(~np.isin(alarms, apart)))
+        if flood:
+            false_alarms = None
+        elif self._sound is None:
+            false_alarms = int(np.count_nonzero(~np.isin(alarms, apart)))
+        else:
+            false_alarms = len(self._alarmed(self._site, self._sensors, distance[self._sound], limit))
         return Trial(
             k, limit, false_alarms, apart[np.isin(apart, alarms)].tolist(), *self._changes(k, limit, odd)
         )
@@ -241,6 +259,16 @@ def _suggest(
         middle = max(math.sqrt(others * above.min()), others + 1)
         low, high = min(low, middle), min(high, max(above.min() / HEADROOM, middle))
     return odd, _round_figure(low, high, resolution)
+
+
+def _suggest_above_sound(
+    distance: Distances, sound: NDArray[np.bool_], on_rounds: int, resolution: float, grain: float
+) -> tuple[NDArray[np.int64], int]:
+    """The same, with a threshold that raises no alarm in the sound rounds. All that reach it stand apart."""
+    low = HEADROOM * max(heights(distance[sound], on_rounds).max(), grain)
+    threshold, height = _round_figure(low, 1.6 * low, resolution), heights(distance, on_rounds)
+    order = np.argsort(-height, kind="stable")
+    return order[height[order] >= threshold], threshold
 
 
 def _round_figure(low_steps: float, high_steps: float, resolution: float) -> int:

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from importlib.metadata import version
 from pathlib import Path
 
-from fastapi import FastAPI, Request, Response
+from fastapi import Depends, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from fastapi.middleware.cors import CORSMiddleware
 from fastapi.responses import FileResponse
@@ -28,6 +28,7 @@ from oddspan.web import (
 from oddspan.web.guard import Guard, origins
 from oddspan.web.mistakes import in_words
 from oddspan.web.pages import InPieces
+from oddspan.web.parameters import require_known_parameters
 from oddspan.web.service import Service, answer, unavailable
 from oddspan.web.stopping import Stopping
 
@@ -52,6 +53,7 @@ def create_app(backend: Backend, options: WebOptions) -> FastAPI:
         summary="Exact outliers across a sensor mesh, round by round",
         version=version("oddspan"),
         lifespan=lifespan,
+        dependencies=[Depends(require_known_parameters)],
         # FastAPI's own pages load their scripts from another site.
         docs_url=None,
         redoc_url=None,

@@ -14,6 +14,7 @@ from oddspan.api.backend import Unavailable
 from oddspan.api.models import Batteries, Part, RoundStatus, RoundView
 from oddspan.log.store import StoreError
 from oddspan.net.life import YEAR_S
+from oddspan.site.alarming import criteria_of
 from oddspan.web.service import Service
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
@@ -53,6 +54,8 @@ async def exposition(station: Service) -> bytes:
     scrape.gauge("round_seconds", "The length of a round", site.round_seconds)
     scrape.gauge("sensors", "Sensors in the roster", station.views.sensors)
     scrape.gauge("revision", "The latest saved revision of the site", site.revision)
+    able = {each.channel: each.obstacle is None for each in criteria_of(site) if each.sensors}
+    scrape.gauges("can_alarm", "1 for each channel whose readings can raise an alarm", "channel", able)
     scrape.gauge("stream_clients", "Open streams", station.rounds.clients + station.round_views.clients)
     if status.serving and status.last_saved is not None:
         with suppress(Unavailable, StoreError):

@@ -7,8 +7,11 @@ from fastapi import APIRouter, HTTPException, Query, Response
 
 from oddspan.alarms.notes import Pin
 from oddspan.api.models import RoundValues, SensorValue, Trend, Watched
+from oddspan.api.periods import NEVER_MS
+from oddspan.api.times import unix_ms
 from oddspan.api.trends import POINTS
 from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
+from oddspan.web.mistakes import Moment
 from oddspan.web.pages import Page
 from oddspan.web.routes_rounds import MAX_PAGE, After, Limit
 from oddspan.web.service import Station, answer
@@ -38,6 +41,8 @@ async def sensor_values(
     name: str,
     after: After = -1,
     limit: Annotated[int, Query(ge=0, description="At most 2,880 are given")] = MOST_VALUES,
+    since: Moment | None = None,
+    until: Annotated[Moment | None, Query(description="Not included")] = None,
 ) -> Response:
     """One sensor's saved values, in order. Only an empty page means that there are no more."""
     await station.know(name)
@@ -45,6 +50,10 @@ async def sensor_values(
 
     async def page() -> list[SensorValue]:
         stretches = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
+        if since or until:
+            span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+            period = await asyncio.to_thread(station.periods.find, station.watch.rounds, *span_ms)
+            stretches = [range(max(a.start, b.start), min(a.stop, b.stop)) for a in stretches for b in period]
         return await station.sensor_values.page(sensor, stretches, min(limit, MOST_VALUES))
 
     return answer(await station.up_to_date(page))
@@ -54,7 +63,7 @@ async def sensor_values(
 async def trend(
     station: Station,
     name: str,
-    rounds: Annotated[int, Query(ge=1, description="How far back it goes")] = POINTS,
+    rounds: Annotated[int | None, Query(ge=1, description="How far back it goes; by default 240")] = None,
     seconds: Annotated[
         int | None, Query(ge=1, description="In the site's time, in place of `rounds`")
     ] = None,
@@ -64,11 +73,15 @@ async def trend(
     ] = None,
 ) -> Response:
     """The values of a sensor and of its neighbours, in an even sample of rounds, for drawing."""
+    if rounds and seconds:
+        raise HTTPException(422, "give either rounds or seconds")
     station.require_serving()
     await station.know(name, *(beside or ()))
     sensor, *others = [await asyncio.to_thread(sensor_number, station, n) for n in (name, *(beside or ()))]
     stop = station.watch.rounds if last is None else min(last + 1, station.watch.rounds)
-    span = await in_turn(station.trends.within, range(stop), seconds) if seconds else range(stop)[-rounds:]
+    span = range(stop)[-(rounds or POINTS) :]
+    if seconds:
+        span = await in_turn(station.trends.within, range(stop), seconds)
     return answer(await in_turn(station.trends.trend, sensor, span, others))
 
 
