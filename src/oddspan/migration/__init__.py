@@ -1,0 +1,5 @@
+"""Converts the logs of releases up to 0.3.0, which saved no events but worked them out from the rounds.
+
+`convert.py` is the only way in. The rest is those releases' rules, frozen with their faults: any change to
+them would change events that users have seen. `former/` holds what 0.3.0 kept of the releases before it.
+"""
