@@ -3,18 +3,18 @@
 import sqlite3
 from collections.abc import Iterator
 from itertools import chain
-from typing import Any, Final, Literal, NamedTuple, get_args
+from typing import Any, Final, NamedTuple, get_args
 
 import msgspec
 from msgspec import Struct, field
 
-from oddspan.alarms.leaps import Leap, Shift
-from oddspan.alarms.outliers import Remarks
-from oddspan.alarms.revised import Ending
-from oddspan.alarms.rules import Range, Rise, Run, RunKind, Tracker
-from oddspan.alarms.runs import blocks_holding
+from oddspan.alarms.events import Alarm, Deed, Event
+from oddspan.alarms.panel import Panel
+from oddspan.alarms.rules import LATCHED, Tracker
+from oddspan.alarms.runs import Run, RunKind, blocks_holding
 from oddspan.alarms.works import Booking
-from oddspan.api.models import ActionKind, AlarmState, ChangeKind, UnsavedKind, WorksKind
+from oddspan.api.models import AlarmState
+from oddspan.log.decision import Ranges
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
@@ -36,29 +36,17 @@ CREATE TABLE acts (
     refusal TEXT           -- why it took none
 );
 CREATE TABLE alarms (
-    id TEXT PRIMARY KEY, tag TEXT, raised INTEGER, cleared INTEGER, severity INTEGER,
-    origin BLOB,           -- its first Rise
-    escalation INTEGER,    -- the event that last raised it again
-    acknowledged INTEGER,  -- the first act to acknowledge it since then
-    shelf INTEGER,         -- the act that holds it now
-    ending BLOB,           -- its Ending, if a revision ended it
-    ended_by INTEGER,      -- that revision
-    remarks BLOB,          -- its last Remarks, once it has cleared
-    replaced DEFAULT 0,    -- the next alarm took its place, so it awaits no acknowledgement
-    state INTEGER AS (     -- a place in STATES
-        CASE WHEN shelf NOT NULL THEN 2 WHEN cleared IS NULL THEN acknowledged NOT NULL
-        WHEN acknowledged IS NULL AND NOT replaced THEN 3 ELSE 4 END
-    )
+    id TEXT PRIMARY KEY, tag TEXT, raised INTEGER, cleared INTEGER, ended_by INTEGER,
+    state INTEGER,         -- a place in STATES
+    body BLOB              -- its Alarm
 );
 CREATE INDEX listed ON alarms (state, raised DESC, tag) WHERE state < 4;
 CREATE INDEX by_tag ON alarms (tag, raised);
-CREATE INDEX by_shelf ON alarms (shelf) WHERE shelf NOT NULL;
 CREATE INDEX by_ender ON alarms (ended_by, cleared) WHERE ended_by NOT NULL;
 CREATE TABLE events (
     number INTEGER PRIMARY KEY, sequence INTEGER, round INTEGER, change TEXT, alarm TEXT,
-    shelved INTEGER, severity INTEGER, act INTEGER,
-    escalation BLOB,       -- the Rise, if it was raised again or is not among the alarms
-    remarks BLOB,
+    act INTEGER,
+    body BLOB,             -- its Event
     works INTEGER,         -- those that it is about, in place of an alarm
     time_ms INTEGER,       -- if that is not its round's
     revision INTEGER       -- its round's
@@ -82,52 +70,9 @@ CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);
 CREATE INDEX by_parts ON charges (parts DESC);
 """
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
-_RISE: Final = msgspec.msgpack.Decoder(Rise)
+_ALARM: Final = msgspec.msgpack.Decoder(Alarm)
+_EVENT: Final = msgspec.msgpack.Decoder(Event)
 _BOOKING: Final = msgspec.msgpack.Decoder(Booking)
-_ENDING: Final = msgspec.msgpack.Decoder(Ending)
-_REMARKS: Final = msgspec.msgpack.Decoder(Remarks)
-
-
-class Shelf(NamedTuple):
-    """It ends with the first round from `until_ms` on. An earlier version's goes by its round."""
-
-    act: int
-    until_round: int
-    until_ms: int | None
-    shift: Shift = Shift()
-
-    def after(self, leap: Leap) -> "Shelf":
-        if self.until_ms is None:
-            return self
-        shift = self.shift.after(leap)
-        return self._replace(until_ms=self.until_ms + self.shift.back_ms - shift.back_ms, shift=shift)
-
-    def holds(self, tracker: Tracker, site: Site) -> bool:
-        """In the last round that the tracker has taken."""
-        if self.until_ms is None:
-            return tracker.rounds <= self.until_round
-        return tracker.schedule.time_ms(tracker.rounds - 1, site) < self.until_ms
-
-
-def follow_shelves(shelves: dict[str, Shelf], tracker: Tracker, site: Site) -> list[str]:
-    """Takes them into the tracker's last round. Returns the tags of those that have run out, in order."""
-    if leap := tracker.schedule.leap:
-        shelves.update({tag: shelf.after(leap) for tag, shelf in shelves.items()})
-    return sorted(tag for tag, shelf in shelves.items() if not shelf.holds(tracker, site))
-
-
-class Deed(NamedTuple):
-    """An act, and the last round before it in the log. Without `time_ms`, it has that round's time."""
-
-    round: int
-    time_ms: int | None
-    operator: str
-    comment: str
-    change: Literal[ActionKind, WorksKind] | None
-    """None for a pin."""
-    shelf: Shelf | None = None
-
-
 _DEED: Final = msgspec.msgpack.Decoder(Deed)
 
 
@@ -151,34 +96,19 @@ class WorksHappening(NamedTuple):
 
 
 class Happening(NamedTuple):
-    """An event. `rise` is the alarm's first, unless this event raised it again."""
-
     number: int
-    round: int
-    change: ChangeKind | UnsavedKind
-    rise: Rise
-    shelved: bool
-    severity: int
+    event: Event
     deed: Deed | None
-    ending: Ending | None = None
-    remarks: Remarks | None = None
 
 
 class Episode(NamedTuple):
-    origin: Rise
-    state: AlarmState
-    cleared: int | None
-    sensors: list[Range]
-    severity: int
-    escalation: Happening | None
+    alarm: Alarm
+    sensors: Ranges
     acknowledged: Deed | None
     shelved: Deed | None
     deeds: list[Deed]
-    ending: Ending | None
-    remarks: Remarks | None
     revision: int
     """The last round's while it is active, and then the one under which it rose."""
-    resettable: bool
 
 
 class Planned(NamedTuple):
@@ -202,12 +132,10 @@ class Progress(Struct):
     """How far the log has been taken, and what must be remembered to go on."""
 
     basis: str
-    tracker: Tracker = field(default_factory=Tracker)
+    panel: Panel = field(default_factory=Panel)
     round_digest: bytes = b""
     notes: int = 0
     note_digest: bytes = b""
-    shelves: dict[str, Shelf] = field(default_factory=dict)
-    """By tag."""
     sequence: int = -1
     """The number that a delivery of the last record would have."""
     numbered: bool = False
@@ -221,6 +149,10 @@ class Progress(Struct):
     """By sensor, the act that pinned it."""
     saved_revision: int = 0
     """The latest among the notes that have been taken. It may not be in force yet."""
+
+    @property
+    def tracker(self) -> Tracker:
+        return self.panel.tracker
 
 
 class Episodes:
@@ -251,23 +183,30 @@ class Episodes:
     def has_alarm(self, alarm: str) -> bool:
         return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
 
-    def shelved_since(self, alarm: str, notes: int) -> bool:
-        """Whether its tag has a shelf that is not among the log's first so many notes."""
-        shelf = self.progress.shelves.get(self._value("SELECT tag FROM alarms WHERE id = ?", alarm))
-        return shelf is not None and shelf.act >= notes
+    def alarm(self, name: str) -> Alarm | None:
+        body = self._value("SELECT body FROM alarms WHERE id = ?", name)
+        return _ALARM.decode(body) if body else None
 
     def counts(self) -> dict[str, int]:
         counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
         return {state: counts.get(place, 0) for place, state in enumerate(STATES[:-1])}
 
     def listed(
-        self, state: AlarmState | None, offset: int, limit: int, after: str | None = None
+        self,
+        state: AlarmState | None,
+        offset: int,
+        limit: int,
+        after: str | None = None,
+        resettable: bool | None = None,
     ) -> list[Episode]:
         """With `after` they go by id, an order in which no action moves an alarm from one page to another."""
         order = "ORDER BY state, raised DESC, tag" if after is None else "AND id > :after ORDER BY id"
         wanted = "" if state is None else f"AND state = {STATES.index(state)}"
+        if resettable is not None:
+            wanted += f" AND (id IN (SELECT value FROM json_each(:ready))) = {resettable}"
+        ready = msgspec.json.encode(self.progress.tracker.resettable()).decode()
         clauses = f"state < 4 {wanted} {order} LIMIT :limit OFFSET :offset"
-        return list(self._episodes(clauses, limit=limit, offset=offset, after=after))
+        return list(self._episodes(clauses, limit=limit, offset=offset, after=after, ready=ready))
 
     def alarms_of(self, sensor: int, limit: int) -> list[Episode]:
         """Up to `limit` of its own, and as many that it shared: the active ones, then the newest first."""
@@ -275,7 +214,9 @@ class Episodes:
         for whose in ("id = tag", "id != tag"):
             clauses = f"{whose} AND id IN {_OF_SENSOR} {order}"
             found += self._episodes(clauses, blocks=self._blocks(sensor), limit=limit)
-        return sorted(found, key=lambda episode: (episode.cleared is not None, -episode.origin.alarm.raised))
+        return sorted(
+            found, key=lambda episode: (episode.alarm.cleared is not None, -episode.alarm.origin.alarm.raised)
+        )
 
     def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[Run], bool]:
         """About `limit` runs that began before that round, the newest first, and whether more remain."""
@@ -385,46 +326,31 @@ class Episodes:
         return number
 
     def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
-        tracker, shelves = self.progress.tracker, self.progress.shelves
-        wanting, hidden = tracker.wanting(), tracker.hidden()
-        query = (
-            "SELECT id, origin, state, cleared, severity, escalation, acknowledged, shelf, ending, remarks"
-        )
-        actions = "SELECT act FROM events WHERE alarm = ? AND act NOT NULL ORDER BY number DESC LIMIT ?"
-        for row in self._db.execute(f"{query} FROM alarms WHERE {clauses}", bindings):
-            alarm, body, state, cleared, severity, escalation, acknowledged, shelf, ending, remarks = row
-            origin, active = _RISE.decode(body), cleared is None
-            again = escalation and next(self._happenings("number = :number", number=escalation))
+        panel = self.progress.panel
+        wanting = panel.tracker.wanting()
+        actions = """SELECT act FROM events WHERE alarm = ? AND act NOT NULL AND change != 'cleared'
+            ORDER BY number DESC LIMIT ?"""
+        for (body,) in self._db.execute(f"SELECT body FROM alarms WHERE {clauses}", bindings):
+            alarm = panel.now(_ALARM.decode(body))
+            name, active, shelf = alarm.origin.alarm, alarm.cleared is None, alarm.shelf
             yield Episode(
-                origin,
-                STATES[state],
-                cleared,
-                wanting.get(origin.alarm, []) if active and not origin.reading else origin.sensors,
-                severity,
-                again if isinstance(again, Happening) else None,
-                None if acknowledged is None else self._deed(acknowledged),
-                None if shelf is None else self._deed(shelf)._replace(shelf=shelves[origin.alarm.tag]),
-                [self._deed(act) for (act,) in self._db.execute(actions, (alarm, SHOWN_ACTIONS))][::-1],
-                ending and _ENDING.decode(ending),
-                tracker.remarks_on(origin.alarm) if active else remarks and _REMARKS.decode(remarks),
-                self.site.revision if active else origin.revision,
-                alarm in hidden,
+                alarm,
+                wanting.get(name, []) if active and name.kind not in LATCHED else alarm.origin.sensors,
+                None if alarm.acknowledged is None else self._deed(alarm.acknowledged),
+                None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
+                [self._deed(act) for (act,) in self._db.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],
+                self.site.revision if active else alarm.origin.revision,
             )
 
     def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening | WorksHappening]:
-        query = """SELECT number, round, change, shelved, severity, act, remarks, works, revision,
-            coalesce(escalation, (SELECT origin FROM alarms WHERE id = alarm)),
-            iif(change = 'cleared', (SELECT ending FROM alarms WHERE id = alarm), NULL) FROM events"""
-        for row in self._db.execute(f"{query} WHERE {clauses}", bindings):
-            number, round, change, shelved, severity, act, remarks, works, revision, rise, ending = row
+        query = f"SELECT number, round, act, works, revision, body FROM events WHERE {clauses}"
+        for number, round, act, works, revision, body in self._db.execute(query, bindings):
             if works:
                 bookings = "SELECT iif(planned = ?, booking, placed) FROM works WHERE id = ?"
                 booking = _BOOKING.decode(self._value(bookings, act, works))
                 yield WorksHappening(number, round, works, booking, self._deed(act), revision)
                 continue
-            deed = None if act is None else self._deed(act)
-            more = ending and _ENDING.decode(ending), remarks and _REMARKS.decode(remarks)
-            yield Happening(number, round, change, _RISE.decode(rise), bool(shelved), severity, deed, *more)
+            yield Happening(number, _EVENT.decode(body), None if act is None else self._deed(act))
 
     def _works(self, clauses: str, *bindings: Any) -> list[Planned]:
         return [

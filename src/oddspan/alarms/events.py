@@ -119,6 +119,10 @@ class Alarm(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The sensors that it read like. Only earlier releases named them."""
     replaced: bool = False
     """The first release let the sensor's next alarm take its place, so it awaits no acknowledgement."""
+    announced: bool = False
+    """It has sent `hidden` since it was last raised."""
+    same_as: str | None = None
+    """Its id was paged, but turned out to be another name of this alarm."""
 
     @property
     def id(self) -> str:
@@ -145,6 +149,7 @@ class Event(Struct, frozen=True, array_like=True, omit_defaults=True):
     """That round's."""
     alarm: Alarm
     act: int | None = None
+    """The `cleared` that follows a reset has that act too, for its time, but is not an action."""
 
     @property
     def rise(self) -> Rise:

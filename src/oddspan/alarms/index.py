@@ -20,15 +20,13 @@ from oddspan.alarms import snapshot
 from oddspan.alarms.episodes import (
     RUN_KINDS,
     SCHEMA,
+    STATES,
     UNFOUNDED,
     VALUE_BLOCK,
-    Deed,
     Episodes,
     Progress,
-    Shelf,
-    follow_shelves,
 )
-from oddspan.alarms.former import has_first_rules, has_former_actions, names_one_unshelved
+from oddspan.alarms.events import GROUP, Alarm, AlarmId, Deed, Event, Rise, Shelf
 from oddspan.alarms.notes import (
     Act,
     Action,
@@ -36,16 +34,16 @@ from oddspan.alarms.notes import (
     EndWorks,
     Numbering,
     Pin,
+    Stamp,
     Works,
     decode_note,
 )
-from oddspan.alarms.rules import GROUP, AlarmId, Rise
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.snapshot import Untrusted
 from oddspan.alarms.watched import wanted
 from oddspan.alarms.works import works_name
 from oddspan.api.backend import Unavailable, Wanted
-from oddspan.api.models import ChangeKind, WorksKind
+from oddspan.api.models import WorksKind
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Ranges
 from oddspan.log.record import Entry, Note
@@ -59,7 +57,7 @@ T = TypeVar("T")
 SPACING: Final = 1000
 """Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
 
-_VERSION: Final = 34
+_VERSION: Final = 35
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
@@ -149,28 +147,9 @@ class AlarmIndex(Episodes):
         site = self._history.sites[decision.revision]
         if revised := decision.revision != tracker.revision:
             self._drop_charges_beyond(site.roster)
-        step = tracker.take(decision, site, lambda: Decision.decode(body).explanation)
+        self._file(self.progress.panel.take_round(decision, site))
         if revised or tracker.schedule.leap:
             self._file_bookings()
-        for alarm in step.cleared:
-            ending, remarks = step.endings.get(str(alarm)), step.remarks.get(alarm)
-            self._db.execute(
-                "UPDATE alarms SET cleared = ?, ending = ?, ended_by = ?, remarks = ? WHERE id = ?",
-                (round, _encoded(ending), ending and ending.revision, _encoded(remarks), str(alarm)),
-            )
-        for tag in follow_shelves(self.progress.shelves, tracker, site):
-            held = self._move_shelf(tag, None)
-            for alarm_id in [self._latest(tag)] if names_one_unshelved(decision) else held:
-                self._record("unshelved", alarm_id, round)
-        for alarm in step.cleared:
-            self._record("cleared", str(alarm), round)
-        for rise in step.raised:
-            if rise.escalated:
-                self._escalate(rise, round)
-            else:
-                self._raise(rise, replacing=has_first_rules(decision))
-        for change, alarm in step.remarked:
-            self._record(change, str(alarm), round)
         self._file_values(decision)
         self.progress.inexact += decision.status in ("incomplete", "refused")
         for sensor, parts in decision.charges:
@@ -181,7 +160,7 @@ class AlarmIndex(Episodes):
             "INSERT OR IGNORE INTO runs VALUES (?, ?, ?, ?)",
             (
                 (block, run.first, RUN_KINDS.index(run.kind), run.last - run.first)
-                for run in step.ended
+                for run in tracker.ended
                 for block in blocks_tiling(run.start, run.stop)
             ),
         )
@@ -205,34 +184,26 @@ class AlarmIndex(Episodes):
             query = "DELETE FROM charges WHERE sensor >= ? AND sensor < ?"
             self.progress.charged -= self._db.execute(query, gap).rowcount
 
-    def _raise(self, rise: Rise, replacing: bool) -> None:
-        db, alarm, tag = self._db, str(rise.alarm), rise.alarm.tag
-        # A shelf is always listed, by its latest alarm. The one before stays only if it awaits an operator.
-        db.execute(
-            "UPDATE alarms SET replaced = ?1, shelf = iif(?1 OR acknowledged NOT NULL, NULL, shelf)"
-            " WHERE id = ?2",
-            (replacing, self._latest(tag)),
-        )
-        shelf = self.progress.shelves.get(tag)
-        db.execute(
-            "INSERT INTO alarms (id, tag, raised, severity, origin, shelf) VALUES (?, ?, ?, ?, ?, ?)",
-            (alarm, tag, rise.alarm.raised, rise.severity, msgspec.msgpack.encode(rise), shelf and shelf.act),
-        )
-        self._file_members(alarm, rise.sensors)
-        self._record("raised", alarm, rise.alarm.raised)
+    def _file(self, events: list[Event], time_ms: int | None = None) -> None:
+        for event in events:
+            alarm = event.alarm
+            self._record(event, time_ms)
+            if event.change == "raised":
+                self._file_members(alarm.id, alarm.origin.sensors)
+            self._file_alarm(alarm)
+        while self.progress.panel.quiet:
+            self._file_alarm(self.progress.panel.quiet.pop())
+
+    def _file_alarm(self, alarm: Alarm) -> None:
+        keys = alarm.id, alarm.tag, alarm.origin.alarm.raised, alarm.cleared, alarm.ended_by
+        row = *keys, STATES.index(alarm.state), _encoded(alarm)
+        self._db.execute("REPLACE INTO alarms VALUES (?, ?, ?, ?, ?, ?, ?)", row)
 
     def _file_members(self, subject: str, sensors: Ranges) -> None:
         blocks = (block for start, stop in sensors for block in blocks_tiling(start, stop))
         self._db.executemany(
             "INSERT OR IGNORE INTO members VALUES (?, ?)", ((each, subject) for each in blocks)
         )
-
-    def _escalate(self, rise: Rise, round: int) -> None:
-        self._db.execute(
-            "UPDATE alarms SET severity = ?, escalation = ?, acknowledged = NULL WHERE id = ?",
-            (rise.severity, self._first_event(self.rounds), str(rise.alarm)),
-        )
-        self._record("raised", str(rise.alarm), round, escalation=msgspec.msgpack.encode(rise))
 
     def _take_note(self, note: Note) -> None:
         if note.id == revision_id(self.progress.saved_revision + 1):
@@ -265,8 +236,10 @@ class AlarmIndex(Episodes):
         """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
         if act.stamp and (moved := self.progress.tracker.schedule.change_clock(act.stamp, self.site)):
             self._file_bookings()
-            for tag, shelf in self.progress.shelves.items():
-                self.progress.shelves[tag] = shelf._replace(until_ms=shelf.until_ms and moved(shelf.until_ms))
+            for tag, shelf in self.progress.panel.shelves.items():
+                self.progress.panel.shelves[tag] = shelf._replace(
+                    until_ms=shelf.until_ms and moved(shelf.until_ms)
+                )
         deed, refusal = self._as_deed(note, act), self._refusal(act)
         row = note.number, act.nonce, note.body, None if refusal else _encoded(deed), refusal
         self._db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?)", row)
@@ -312,12 +285,8 @@ class AlarmIndex(Episodes):
         return Deed(round, time_ms, act.operator, act.comment, change, shelf)
 
     def _refusal(self, act: Action) -> str | None:
-        if isinstance(act, Act) and act.reset:
-            hidden = self.progress.tracker.hidden()
-            if other := next((name for name in act.alarms if self._named(name) not in hidden), None):
-                return f"{other} {self._why_no_reset(other)}"
         if isinstance(act, Act):
-            return self._unseen(act)
+            return self.progress.panel.refusal(act, self._history.site, self._find)
         if isinstance(act, Pin) and act.pinned:
             site = self._site_for(act)
             pins = {s for s in (*self.progress.pins, act.sensor) if s >= site.sensors or site.in_use([s])[0]}
@@ -337,33 +306,6 @@ class AlarmIndex(Episodes):
             )
         return None
 
-    def _why_no_reset(self, name: str) -> str:
-        tracker, named = self.progress.tracker, self._named(name)
-        alarm = next((each for each in tracker.active() if str(each) == named), None)
-        remarks = alarm and tracker.remarks_on(alarm)
-        if remarks and remarks.hiding == "unwatched":
-            return "awaits its value, which a reset would declare right; end a pin, or raise watched_sensors"
-        if remarks and remarks.hiding:
-            return "is listed as an outlier again, and can be reset only while it is not"
-        return "is not hidden, and only such an alarm can be reset"
-
-    def _unseen(self, act: Act) -> str | None:
-        """What has happened to its alarms since the operator looked."""
-        seen_round = act.stamp.last_round if act.seen_round is None and act.stamp else act.seen_round
-        query = "SELECT round FROM alarms JOIN events ON number = alarms.escalation WHERE id = ?"
-        tracker = self.progress.tracker
-        hidden = tracker.hidden() if act.reset else {}
-        for alarm in act.alarms:
-            if act.seen_notes is not None and self.shelved_since(alarm, act.seen_notes):
-                return f"{alarm} was shelved after you saw it"
-            again = self._value(query, alarm) or -1
-            if seen_round is not None and act.change != "unshelved" and again > seen_round:
-                return f"{alarm} was raised again after you saw it; look at it once more"
-            sensor = hidden.get(self._named(alarm) or alarm) if hidden else None
-            if seen_round is not None and sensor is not None and tracker.has_moved_since(sensor, seen_round):
-                return f"{alarm} has another value than when you saw it; look at it once more"
-        return None
-
     def _are_over(self, act: EndWorks) -> bool:
         """In a standstill they run out by the clock."""
         booking = self.progress.tracker.schedule.bookings.get(act.id)
@@ -371,27 +313,13 @@ class AlarmIndex(Episodes):
         return booking is None or (now_ms is not None and booking.end_ms <= now_ms)
 
     def _act_on_alarms(self, note: int, act: Act, deed: Deed) -> None:
-        hidden = self.progress.tracker.hidden() if act.reset else {}
-        named, moved = list[str](), list[str]()
+        self._file(self.progress.panel.take_act(act, note, deed, self._find), deed.time_ms)
         for name in act.alarms:
-            if (alarm := self._named(name)) is None:
+            if self._named(name) is None:
                 self._record_unfounded(name, note, act, deed)
-                continue
-            tag = self._value("SELECT tag FROM alarms WHERE id = ?", alarm)
-            if act.reset:
-                self.progress.tracker.reset(hidden[alarm], self.site)
-            if act.change in ("acknowledged", "reset"):
-                query = "UPDATE alarms SET acknowledged = coalesce(acknowledged, ?) WHERE id = ?"
-                self._db.execute(query, (note, alarm))
-            else:
-                moved += self._move_shelf(tag, deed.shelf)
-            if deed.shelf:
-                moved.append(self._latest(tag))
-                self._db.execute("UPDATE alarms SET shelf = ? WHERE id IN (?, ?)", (note, alarm, moved[-1]))
-            self._record(act.change, alarm, deed.round, note, time_ms=deed.time_ms)
-            named.append(alarm)
-        for alarm in () if has_former_actions(act.stamp) else sorted({*moved} - {*named}):
-            self._record(act.change, alarm, deed.round, note, time_ms=deed.time_ms)
+
+    def _find(self, name: str) -> Alarm | None:
+        return self.alarm(self._named(name) or name)
 
     def _named(self, name: str) -> str | None:
         """An alarm rises in another round if one was given up, or a first version's log gets other delays."""
@@ -405,14 +333,11 @@ class AlarmIndex(Episodes):
         """Or it does not rise at all. An action on it was confirmed all the same."""
         if alarm := _parsed(name):
             sensors = [] if alarm.sensor == GROUP else [(alarm.sensor, alarm.sensor + 1)]
-            rise = _encoded(Rise(alarm, sensors, None, UNFOUNDED, False, self.site.revision))
-            place = self.progress.sequence, max(deed.round, 0), deed.time_ms
+            rise = Rise(alarm, sensors, None, UNFOUNDED, False, self.site.revision)
+            reason = "under the log's delays this alarm did not rise, so the action had no effect"
+            unfounded = Alarm(rise, UNFOUNDED, reason=reason)
             self._file_members(name, sensors)
-            self._db.execute(
-                "INSERT INTO events (sequence, round, time_ms, change, alarm, severity, act, escalation,"
-                " revision) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                (*place, act.change, name, UNFOUNDED, note, rise, self.site.revision),
-            )
+            self._record(Event(act.change, max(deed.round, 0), rise.revision, unfounded, note), deed.time_ms)
 
     def _take_works(self, note: int, act: Works | EndWorks, deed: Deed) -> None:
         db, schedule = self._db, self.progress.tracker.schedule
@@ -433,40 +358,19 @@ class AlarmIndex(Episodes):
                 (*place, works_name(works_id), note, works_id, self.site.revision),
             )
 
-    def _move_shelf(self, tag: str, shelf: Shelf | None) -> list[str]:
-        """Puts what the tag's shelf holds on another one, or on none. Returns their ids, the oldest first."""
-        held = []
-        if old := self.progress.shelves.pop(tag, None):
-            query = "SELECT id FROM alarms WHERE shelf = ? AND tag = ? ORDER BY raised"
-            held = [alarm for (alarm,) in self._db.execute(query, (old.act, tag))]
-            query = "UPDATE alarms SET shelf = ? WHERE shelf = ? AND tag = ?"
-            self._db.execute(query, (shelf and shelf.act, old.act, tag))
-        if shelf:
-            self.progress.shelves[tag] = shelf
-        return held
-
     def _latest(self, tag: str) -> str:
         """The id of its newest alarm, or an empty one."""
         return self._value("SELECT id FROM alarms WHERE tag = ? ORDER BY raised DESC LIMIT 1", tag) or ""
 
-    def _record(
-        self,
-        change: ChangeKind,
-        alarm: str,
-        round: int,
-        act: int | None = None,
-        escalation: bytes | None = None,
-        time_ms: int | None = None,
-    ) -> None:
-        origin = msgspec.msgpack.decode(
-            self._value("SELECT origin FROM alarms WHERE id = ?", alarm), type=Rise
-        )
-        remarks, revision = _encoded(self.progress.tracker.remarks_on(origin.alarm)), self.site.revision
-        self._db.execute(
-            "INSERT INTO events SELECT NULL, ?, ?, ?, id, shelf NOT NULL, severity, ?, ?,"
-            " iif(cleared IS NULL, ?, remarks), NULL, ?, ? FROM alarms WHERE id = ?",
-            (self.progress.sequence, round, change, act, escalation, remarks, time_ms, revision, alarm),
-        )
+    def _record(self, event: Event, time_ms: int | None) -> None:
+        row = self.progress.sequence, event.round, event.change, event.alarm.id, event.act, _encoded(event)
+        query = "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?, ?, NULL, ?, ?)"
+        self._db.execute(query, (*row, time_ms, event.revision))
+
+
+def has_former_actions(stamp: Stamp | None) -> bool:
+    """Works ended only with a round, and a pin went by the last round's roster."""
+    return stamp is None or stamp.step_ms is None
 
 
 def _parsed(name: str) -> AlarmId | None:

@@ -40,6 +40,8 @@ class Act(Struct, frozen=True, array_like=True, tag=1):
     reset: bool = False
     seen_notes: int | None = None
     """How many notes the operator knew of."""
+    partial: bool = False
+    """A reset passes over the alarms for which it would be refused."""
 
     @property
     def change(self) -> ActionKind:

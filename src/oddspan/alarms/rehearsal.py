@@ -11,7 +11,10 @@ from oddspan.site.model import Site
 def alarmed_sensors(
     site: Site, sensors: NDArray[np.int64], distances: NDArray[np.float32], threshold: int
 ) -> list[int]:
-    """The sensor of each outlier alarm. `distances` has a row a round, with NaN where there is none."""
+    """The sensor of each outlier alarm, if each is reset as soon as it can be.
+
+    `distances` has a row a round, with NaN where there is none.
+    """
     tracker, alarmed = Tracker(), list[int]()
     listed = (distances >= threshold).any(axis=0)
     sensors = sensors[listed]
@@ -27,8 +30,9 @@ def alarmed_sensors(
             for index in range(len(site.channels))
         ]
         decision = Decision(number, "complete", None, 0, 0, [], silent, channels)
-        rises = tracker.take(decision, site).raised
-        alarmed += [
-            rise.alarm.sensor for rise in rises if rise.alarm.kind == "outlier" and not rise.escalated
-        ]
+        step = tracker.take(decision, site)
+        alarmed += [rise.alarm.sensor for rise in step.raised if rise.reading and not rise.escalated]
+        for change, alarm in step.remarked:
+            if change == "hidden":
+                tracker.reset(alarm)
     return alarmed

@@ -1,71 +1,37 @@
-"""Alarms and sensor histories, as a function of the saved rounds alone.
+"""What the rounds raise and clear.
 
 Each round says one of three things about a sensor and a condition: present, absent or unknown. A timer raises
 an alarm once "present" has been said `on` times, each "absent" taking back half of one. It clears the alarm
 after `off` rounds of "absent" with no "present" among them. "Unknown" holds the timer, which is why missing
-data never clears an alarm, and why a lossy link cannot keep one from being raised. It does not end a run
-either.
+data never clears an alarm, and why a lossy link cannot keep one from being raised.
 
-An outlier alarm belongs to one sensor. Its condition is present while the sensor is listed, or is hidden, or
-hides another: see `homes.py`. Sensors that go missing and reach the delay in the same round share one alarm,
-which clears when the last of them is back. So do those that report a low battery together.
+Sensors that go missing and reach the delay in the same round share one alarm, which clears when the last of
+them is back. So do those that report a low battery together. An outlier's alarm rises by the same count, in
+`outliers.py`, but it belongs to one sensor and it latches: see `latch.py`.
 
-All state is kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs
-time in proportion to its lists of ranges, however many sensors they hold.
+Timers are kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs time
+in proportion to its lists of ranges, however many sensors they hold.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from enum import Enum
-from itertools import compress
-from typing import Final, Literal, NamedTuple, TypeVar
+from collections.abc import Iterable
+from typing import Final, Literal, NamedTuple
 
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 
-from oddspan.alarms.former import guesses_homes, has_first_homes, has_first_rules, has_former_rules
-from oddspan.alarms.former.outliers import FormerOutliers, FormerTerms
-from oddspan.alarms.judged import Judged, Return, count_by_channel, is_among
-from oddspan.alarms.outliers import Outliers, Reading, Remarks
-from oddspan.alarms.revised import LETTER_ROUNDS, SETTLING_ROUNDS, Ending, Terms
+from oddspan.alarms.events import GROUP, Alarm, AlarmId, Rise
+from oddspan.alarms.latch import Condition, Latch
+from oddspan.alarms.outliers import ABSENCES_TO_FORGET, Outliers
+from oddspan.alarms.runs import Evidence, Run, RunKind, Runs, absences
 from oddspan.alarms.severity import absence_severity
+from oddspan.alarms.stretches import common, joined, marked, overlay
 from oddspan.alarms.works import Schedule
-from oddspan.log.decision import Decision, Explanation, members, ranges
+from oddspan.api.models import AlarmKind
+from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.site.load import Site
 
-Kind = Literal["outlier", "unreached", "no_reading", "low_battery"]
-RunKind = Literal["threshold", "top", "unreached", "no_reading"]
-Range = tuple[int, int]
-A = TypeVar("A")
-B = TypeVar("B")
-
-GROUP: Final = -1
-ABSENCES_TO_FORGET: Final = 2
-"""So many rounds without a condition take back one round with it. More raises more alarms from noise."""
-_END: Final = (2**63, 2**63, None)
-
-
-class Condition(Enum):
-    PRESENT = 1
-    ABSENT = 2
-    UNKNOWN = 3
-
-
-_Evidence = list[tuple[int, int, Condition]]
-
-
-class AlarmId(NamedTuple):
-    kind: Kind
-    sensor: int
-    """GROUP for an alarm that sensors share."""
-    raised: int
-
-    def __str__(self) -> str:
-        return self.tag if self.sensor == GROUP else f"{self.tag}-{self.raised}"
-
-    @property
-    def tag(self) -> str:
-        """What a shelf holds: a sensor's own alarms of one kind, or one shared alarm."""
-        return f"{self.kind}-{self.raised if self.sensor == GROUP else self.sensor}"
+LATCHED: Final[dict[AlarmKind, str]] = {"outlier": "no longer listed as an outlier"}
+"""The kinds that only a reset ends, and what is said of each once its condition has gone."""
 
 
 class Timer(NamedTuple):
@@ -74,317 +40,184 @@ class Timer(NamedTuple):
     """The absences that would bring it back to zero or, with an alarm, the rounds towards clearing."""
 
 
-class Run(NamedTuple):
-    """The sensors from `start` up to `stop` were in one list in rounds `first` and `last`.
+class Ending(NamedTuple):
+    """The part that a revision has in the end of a shared alarm."""
 
-    No round between them showed otherwise.
-    """
-
-    kind: RunKind
-    start: int
-    stop: int
-    first: int
-    last: int
-
-
-class Rise(NamedTuple):
-    """An alarm is raised or, if it is `escalated`, raised again."""
-
-    alarm: AlarmId
-    sensors: list[Range]
-    reading: Reading | None
-    severity: int
-    escalated: bool = False
-    revision: int = 0
-    """The one whose channel and steps its `reading` has."""
+    revision: int
+    reason: str
 
 
 class Step(NamedTuple):
     raised: list[Rise]
-    cleared: list[AlarmId]
-    ended: list[Run]
-    endings: dict[str, Ending]
-    """By id, for those of the cleared alarms that have ended through a revision."""
-    remarks: dict[AlarmId, Remarks]
-    """The last on each outlier alarm that has cleared."""
+    cleared: dict[AlarmId, Ending | None]
     remarked: list[tuple[Literal["confirmed", "hidden"], AlarmId]]
 
 
 class Tracker(Struct, omit_defaults=True):
-    """Everything that must be remembered between rounds. Its encoding is the snapshot."""
+    """Everything that must be remembered between rounds."""
 
     rounds: int = 0
     """The round after the last one that it has taken."""
-    timers: dict[Kind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
-    runs: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
-    """The stretches whose runs have not ended, with the first and last round of each so far."""
-    outliers: Outliers | FormerOutliers = field(default_factory=FormerOutliers)
+    timers: dict[AlarmKind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
+    runs: Runs = field(default_factory=Runs)
+    ended: list[Run] = field(default_factory=list)
+    """The runs that the last round ended."""
+    outliers: Outliers = field(default_factory=Outliers)
+    latches: dict[str, Latch] = field(default_factory=dict)
+    """By id, for each active alarm of a latched kind."""
     revision: int = 0
     endings: dict[str, Ending] = field(default_factory=dict)
-    """By id, for the active alarms that a revision has put in doubt."""
+    """By id, for the active alarms whose end would be a revision's doing."""
     schedule: Schedule = field(default_factory=Schedule)
-    waiting: list[Range] = field(default_factory=list)
-    """The sensors that a revision has changed, and that have not been heard since."""
-    waited: int = 0
-    """The rounds since one of them was."""
 
-    def take(self, decision: Decision, site: Site, explain: Callable[[], Explanation] | None = None) -> Step:
-        """`site` is under the decision's revision. Rounds that are skipped count as unknown.
-
-        `explain` is for a decision that was decoded without its explanation, which few rounds need.
-        """
+    def take(self, decision: Decision, site: Site) -> Step:
+        """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
         assert decision.round >= self.rounds
-        unseen = _unseen(site, self.revision)
-        if not guesses_homes(decision):
-            self._upgrade(unseen[0].previous or site if unseen else site)
-        self.rounds = decision.round + 1
-        step, explain = Step([], [], [], {}, {}, []), explain or (lambda: decision.explanation)
-        judged = Judged(decision, site, explain, lambda: self._returns(decision))
+        self.rounds, step = decision.round + 1, Step([], {}, [])
         # Rounds may skip a revision, but what it changed is still put down to it.
-        self._clear([alarm for each in unseen for alarm in self._revise(each, decision.round)], step)
-        delays, evidence = site.alarms, self._evidence(decision, site)
+        for revised in _unseen(site, self.revision):
+            self._revise(revised, step)
+        if decision.status != "refused":
+            self._follow_latched(decision, site, step)
+        delays, evidence = site.alarms, absences(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
-        outlying = self._with_values(evidence["threshold"], unlisted, judged)
         excused = self.schedule.take(decision, site)
         unreached, no_reading = (_excusing(evidence[kind], excused) for kind in ("unreached", "no_reading"))
-        rules: list[tuple[Kind, _Evidence, Condition, int, int]] = [
-            ("outlier", outlying, unlisted, delays.on_rounds, delays.off_rounds),
+        rules: list[tuple[AlarmKind, Evidence, Condition, int, int]] = [
             ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds),
             ("no_reading", no_reading, unlisted, delays.unreached_rounds, delays.off_rounds),
             ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1),
         ]
         for kind, listed, otherwise, on, off in rules:
-            before = self.timers.get(kind, [])
-            after = self.timers[kind] = _joined(
-                (start, stop, _advance(timer, said or otherwise, decision, kind, start, on, off))
+            before, new = self.timers.get(kind, []), AlarmId(kind, GROUP, decision.round)
+            self.timers[kind] = joined(
+                (start, stop, _advance(timer, said or otherwise, new, on, off))
                 for start, stop, timer, said in overlay(before, listed)
             )
-            active = _members(after)
+            active = _members(self.timers[kind])
             self._clear([alarm for alarm in _members(before) if alarm not in active], step)
-            for alarm, sensors in active.items():
-                if kind == "outlier":
-                    self._follow_outlier(alarm, judged, step)
-                elif alarm.raised == decision.round:
-                    severity = absence_severity(sum(stop - start for start, stop in sensors))
-                    step.raised.append(Rise(alarm, sensors, None, severity, False, site.revision))
+            if sensors := active.get(new):
+                severity = absence_severity(sum(stop - start for start, stop in sensors))
+                step.raised.append(Rise(new, sensors, None, severity, False, site.revision))
         self._confirm_low_batteries(decision)
-        for run_kind, said in evidence.items():
-            # Any round that does not list a sensor as absent has heard it.
-            otherwise = unlisted if run_kind in ("threshold", "top") else Condition.ABSENT
-            step.ended.extend(self._follow_runs(run_kind, said, otherwise, decision.round))
+        self.ended = self.runs.take(decision, site)
         return step
 
-    def active(self) -> dict[AlarmId, list[Range]]:
-        """Each active alarm, and the sensors that keep it so."""
-        return _members(stretch for timers in self.timers.values() for stretch in timers)
+    def now(self, alarm: Alarm) -> Alarm:
+        """The alarm with what changes without an event: its values, and whether it can be reset."""
+        if (latch := self.latches.get(alarm.id)) is None:
+            return alarm
+        cause = latch.release or LATCHED[alarm.origin.alarm.kind]
+        reason = f"{cause}; check it, and reset the alarm if it is sound" if latch.resettable else None
+        alarm = structs.replace(alarm, resettable=latch.resettable, announced=latch.announced, reason=reason)
+        if case := self.outliers.cases.get(alarm.origin.alarm.sensor):
+            doubt = not case.course.certain
+            return structs.replace(alarm, latest=case.latest, before=case.before, uncertain=doubt, hiders=())
+        return alarm
 
-    def wanting(self) -> dict[AlarmId, list[Range]]:
-        """The same, without the sensors that are back and only await the delay."""
+    def resettable(self) -> list[str]:
+        return [name for name, latch in self.latches.items() if latch.resettable]
+
+    def reset(self, alarm: AlarmId) -> None:
+        del self.latches[str(alarm)]
+        self.outliers.drop(alarm)
+
+    def adopt(self, alarm: Alarm, site: Site) -> None:
+        """Follows an active alarm that it has not raised itself. Sensors that have another keep that."""
+        name = alarm.origin.alarm
+        if name.kind in LATCHED:
+            self.latches[alarm.id] = Latch(name.raised, alarm.resettable, alarm.announced or alarm.resettable)
+            self.outliers.adopt(alarm, site)
+            return
+        cut = overlay(
+            self.timers.get(name.kind, []), marked(self.unalarmed(alarm.origin, site), Timer(name, 0))
+        )
+        self.timers[name.kind] = joined((start, stop, new or old) for start, stop, old, new in cut)
+
+    def unalarmed(self, rise: Rise, site: Site) -> Ranges:
+        """Those of its sensors that have no active alarm of its kind. A shared one loses the retired."""
+        if rise.alarm.kind == "outlier":
+            return [] if rise.alarm.sensor in self.outliers.cases else rise.sensors
+        alarmed = [each for each in self.timers.get(rise.alarm.kind, []) if each[2].alarm]
+        cut = overlay(marked(common(rise.sensors, site.roster), True), alarmed)
+        return ranges((), [(start, stop) for start, stop, _, timer in cut if not timer])
+
+    def active(self) -> dict[AlarmId, Ranges]:
+        """Each active alarm, and the sensors that keep it so."""
+        own = {case.alarm: [(sensor, sensor + 1)] for sensor, case in self.outliers.cases.items()}
+        return own | self._shared()
+
+    def wanting(self) -> dict[AlarmId, Ranges]:
+        """The shared ones, without the sensors that are back and only await the delay."""
         return _members(each for timers in self.timers.values() for each in timers if not each[2].rounds)
 
-    def remarks_on(self, alarm: AlarmId) -> Remarks | None:
-        """For an active alarm."""
-        return self.outliers.remarks.get(alarm.sensor)
-
     def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
-        """The stretches that were in a list in the last round, and since which round."""
-        return [(a, b, first) for a, b, (first, last) in self.runs.get(kind, []) if last == self.rounds - 1]
+        return self.runs.listed(kind)
 
     def excused(self, site: Site) -> int:
         """How many of the last round's unreached sensors were out of service."""
-        out = [(start, stop, True) for start, stop in self.schedule.out_of_service(self.rounds - 1, site)]
+        out = marked(self.schedule.out_of_service(self.rounds - 1, site), True)
         cut = overlay(self.listed("unreached"), out)
         return sum(stop - start for start, stop, since, excuse in cut if excuse and since is not None)
 
     def open_runs(self, sensor: int) -> list[Run]:
-        return [
-            Run(kind, start, stop, *rounds)
-            for kind, stretches in self.runs.items()
-            for start, stop, rounds in stretches
-            if start <= sensor < stop
-        ]
+        return self.runs.open_runs(sensor)
 
-    def hidden(self) -> dict[str, int]:
-        """By id, the sensor of each alarm that stands though it is no outlier, and gives its value as why."""
-        unlisted, alarms = set(self.outliers.awaiting()), _members(self.timers.get("outlier", ()))
-        return {
-            str(alarm): alarm.sensor
-            for alarm in alarms
-            if alarm.sensor in unlisted
-            and self.outliers.remarks[alarm.sensor].hiding not in (None, "unwatched")
-        }
+    def _shared(self) -> dict[AlarmId, Ranges]:
+        return _members(stretch for timers in self.timers.values() for stretch in timers)
 
-    def reset(self, sensor: int, site: Site) -> None:
-        """An operator vouches for its last known value. `site` is under the last round's revision."""
-        threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
-        self._upgrade(site).reset(sensor, self.rounds - 1, threshold)
+    def _follow_latched(self, decision: Decision, site: Site, step: Step) -> None:
+        rises, confirmed = self.outliers.take(decision, site)
+        findings = self.outliers.findings(decision, site, self.revision)
+        step.raised.extend(rises)
+        step.remarked.extend(("confirmed", alarm) for alarm in confirmed)
+        self.latches.update((str(rise.alarm), Latch(decision.round)) for rise in rises)
+        for alarm, finding in findings.items():
+            if self.latches[str(alarm)].take(finding, decision.round, site.alarms.off_rounds):
+                step.remarked.append(("hidden", alarm))
 
-    def has_moved_since(self, sensor: int, round: int) -> bool:
-        """For a sensor whose alarm is hidden."""
-        return isinstance(self.outliers, Outliers) and self.outliers.has_moved_since(sensor, round)
-
-    def _upgrade(self, site: Site) -> Outliers:
-        """There is no way back, so any later round comes under the present rules."""
-        if isinstance(self.outliers, FormerOutliers):
-            ended = ((alarm, self.endings.get(str(alarm))) for alarm in self.active())
-            causes = {alarm.sensor: ending.cause for alarm, ending in ended if ending}
-            self.outliers = self.outliers.upgraded(site, self.rounds, causes)
-        return self.outliers
-
-    def _revise(self, site: Site, round: int) -> list[AlarmId]:
-        """Carries the alarms over to the site's revision, and returns those that have no sensor left."""
+    def _revise(self, site: Site, step: Step) -> None:
+        """Retired sensors leave the alarms that they share, and one that has none left clears."""
         assert site.previous
-        before = self.active()
-        terms = (Terms if isinstance(self.outliers, Outliers) else FormerTerms)(site.previous, site)
-        self.revision = site.revision
+        before, number = self._shared(), site.revision
+        self.revision = number
         self.schedule.revise(site)
-        self.outliers.carry_over(terms)
-        if isinstance(self.outliers, Outliers):
-            self.waiting, self.waited = ranges((), [*self.waiting, *terms.moved.ranges]), 0
-        roster = [(start, stop, True) for start, stop in site.roster]
+        self.outliers.revise(site.previous, site)
         for kind, timers in self.timers.items():
-            self.timers[kind] = _joined(
-                (a, b, timer) for a, b, timer, kept in overlay(timers, roster) if kept
-            )
-        after = self.active()
+            cut = overlay(timers, marked(site.roster, True))
+            self.timers[kind] = joined((start, stop, timer) for start, stop, timer, kept in cut if kept)
+        after, has_larger_batteries = (
+            self._shared(),
+            site.battery.capacity_mah > site.previous.battery.capacity_mah,
+        )
         for alarm, sensors in before.items():
-            if after.get(alarm) != sensors:
-                retired = Ending(site.revision, "some_retired" if alarm in after else "retired", round)
-                self.endings[str(alarm)] = retired
-            elif alarm.kind == "outlier" and (cause := self.outliers.revise(alarm.sensor, terms)):
-                self.endings[str(alarm)] = Ending(site.revision, cause, round)
-            elif alarm.kind == "low_battery" and terms.larger_batteries:
-                self.endings[str(alarm)] = Ending(site.revision, "capacity", round)
-        return [alarm for alarm in before if alarm not in after]
+            if alarm not in after:
+                reason = f"retired by revision {number}"
+            elif after[alarm] != sensors:
+                reason = f"revision {number} retired some of its sensors, and the rest have recovered"
+            elif alarm.kind == "low_battery" and has_larger_batteries:
+                reason = _larger_batteries(number)
+            else:
+                continue
+            self.endings[str(alarm)] = Ending(number, reason)
+        self._clear([alarm for alarm in before if alarm not in after], step)
 
     def _clear(self, alarms: list[AlarmId], step: Step) -> None:
-        step.cleared.extend(alarms)
-        for alarm in alarms:
-            ending = self.endings.pop(str(alarm), None)
-            if alarm.kind == "outlier":
-                ending = ending if self.outliers.is_in_doubt(alarm.sensor) else None
-                step.remarks[alarm] = self.outliers.drop(alarm.sensor)
-            if ending:
-                step.endings[str(alarm)] = ending
+        step.cleared.update((alarm, self.endings.pop(str(alarm), None)) for alarm in alarms)
 
     def _confirm_low_batteries(self, decision: Decision) -> None:
+        """One that is low under the larger capacity too will not owe its end to that revision."""
         if not self.endings:
             return
         for _, _, timer, said in overlay(self.timers["low_battery"], _batteries(decision)):
-            doubt = self.endings.get(str(timer.alarm)) if timer else None
-            if timer and doubt and doubt.cause == "capacity" and said is Condition.PRESENT:
-                del self.endings[str(timer.alarm)]
+            if timer and said is Condition.PRESENT:
+                ending = self.endings.get(str(timer.alarm))
+                if ending and ending.reason == _larger_batteries(ending.revision):
+                    del self.endings[str(timer.alarm)]
 
-    def _evidence(self, decision: Decision, site: Site) -> dict[RunKind, _Evidence]:
-        """For each list, the sensors that are in it, and those of which the round cannot tell."""
-        channels = decision.channels
-        unreached = site.roster if decision.status == "refused" else decision.unreached
-        unjudged: list[int] = []
-        if too_few := {index for index, channel in enumerate(channels) if channel.too_few}:
-            followed: list[tuple[int, int, object]] = [
-                *self.timers.get("outlier", ()),
-                *self.runs.get("top", ()),
-            ]
-            followed += self.runs.get("threshold", ())
-            unjudged = [s for a, b, _ in followed for s in range(a, min(b, site.sensors))]
-            unjudged = [s for s in unjudged if site.channel_of[s] in too_few]
-            unjudged = list(compress(unjudged, site.in_use(unjudged)))
-        if site.revision < self.revision and not has_first_homes(decision):
-            timed = members([(a, b) for a, b, _ in self.timers.get("outlier", ())])
-            unjudged += (sensor for sensor in timed if not is_among(sensor, site.roster))
-        unknown = ranges(unjudged, [*unreached, *decision.no_reading])
-        # Outliers are never joined into ranges, as each has an alarm of its own.
-        return {
-            "threshold": _said([(o.sensor, o.sensor + 1) for c in channels for o in c.threshold], unknown),
-            "top": _said([(o.sensor, o.sensor + 1) for c in channels for o in c.top], unknown),
-            "unreached": _said(unreached, []),
-            "no_reading": _said(decision.no_reading, unreached),
-        }
 
-    def _returns(self, decision: Decision) -> Iterator[Return]:
-        """Before the runs have taken this round."""
-        missing = [(a, b, True) for a, b in ranges((), [*decision.unreached, *decision.no_reading])]
-        for kind in "unreached", "no_reading":
-            for start, stop, rounds, still in overlay(self.runs.get(kind, []), missing):
-                if rounds and not still:
-                    yield Return(start, stop, rounds[0])
-
-    def _with_values(self, listed: _Evidence, unlisted: Condition, round: Judged) -> _Evidence:
-        """Adds what the values say of the sensors that the round has judged, and not listed."""
-        timers = self.timers.get("outlier", [])
-        counts = {sensor: timer.rounds for start, stop, timer in timers for sensor in range(start, stop)}
-        silent = ((a, b) for a, b, timer, said in overlay(timers, listed) if timer and not said)
-        judged = set(members(list(silent))) if unlisted is Condition.ABSENT else set()
-        further: _Evidence = []
-        for sensor, wrong in sorted(self.outliers.look(round, counts, judged).items()):
-            if wrong:
-                further.append((sensor, sensor + 1, Condition.PRESENT))
-            elif wrong is None and (
-                sensor not in self.outliers.courses or counts[sensor] + 1 >= round.site.alarms.off_rounds
-            ):
-                further.append((sensor, sensor + 1, Condition.UNKNOWN))
-        last_step = (round.site.alarms.on_rounds - 1) * ABSENCES_TO_FORGET
-        held = {sensor for sensor in self._sparse(round) if counts.get(sensor, 0) >= last_step}
-        if held:
-            listed = [(a, b, Condition.UNKNOWN if a in held else said) for a, b, said in listed]
-        return (
-            [(a, b, said or more or unlisted) for a, b, said, more in overlay(listed, further)]
-            if further
-            else listed
-        )
-
-    def _sparse(self, round: Judged) -> list[int]:
-        """Those without an alarm that may be listed only because others still await a revision's letters."""
-        outliers, decision = self.outliers, round.decision
-        if not self.waiting or decision.status == "refused" or not isinstance(outliers, Outliers):
-            return []
-        cut = overlay(_said(self.waiting, []), _said(decision.unreached, []))
-        still = ranges((), [(a, b) for a, b, waiting, unreached in cut if waiting and unreached])
-        self.waited = self.waited + 1 if still == self.waiting else 0
-        self.waiting = still if self.waited < LETTER_ROUNDS else []
-        waiting, channels = count_by_channel(round.site, self.waiting), round.site.channels
-        return [
-            sensor
-            for sensor, outlier in round.listed.items()
-            if not (round.proves(outlier) or sensor in outliers.courses or outliers.has_leapt(outlier, round))
-            and 0
-            < waiting[channel := round.channel(sensor)]
-            >= channels[channel].k - len(round.near(outlier))
-        ]
-
-    def _follow_outlier(self, alarm: AlarmId, round: Judged, step: Step) -> None:
-        sensor, number, site = alarm.sensor, round.decision.round, round.site
-        before, doubt = self.remarks_on(alarm), self.endings.get(str(alarm))
-        if raised := self.outliers.follow(sensor, round):
-            step.raised.append(
-                Rise(alarm, [(sensor, sensor + 1)], *raised, before is not None, site.revision)
-            )
-        outlier, hidden = round.listed.get(sensor), self.outliers.newly_hidden(sensor, site.alarms.off_rounds)
-        if hidden:
-            step.remarked.append(("hidden", alarm))
-        elif (
-            before
-            and before.uncertain
-            and outlier
-            and outlier.certain
-            and not has_former_rules(round.decision)
-        ):
-            step.remarked.append(("confirmed", alarm))
-        if doubt and (hidden or (outlier and (outlier.certain or number >= doubt.round + SETTLING_ROUNDS))):
-            del self.endings[str(alarm)]
-            self.outliers.confirm(sensor)
-
-    def _follow_runs(self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int) -> list[Run]:
-        ended, going = [], []
-        for start, stop, rounds, said in overlay(self.runs.get(kind, []), evidence):
-            if said is Condition.PRESENT:
-                going.append((start, stop, (rounds[0] if rounds else round, round)))
-            elif rounds and (said or unlisted) is Condition.UNKNOWN:
-                going.append((start, stop, rounds))
-            elif rounds:
-                ended.append(Run(kind, start, stop, *rounds))
-        self.runs[kind] = _joined(going)
-        return ended
+def _larger_batteries(revision: int) -> str:
+    return f"no longer low since revision {revision} raised the batteries' capacity"
 
 
 def _unseen(site: Site, revision: int) -> list[Site]:
@@ -396,66 +229,27 @@ def _unseen(site: Site, revision: int) -> list[Site]:
     return sites[::-1]
 
 
-def _advance(
-    timer: Timer | None, condition: Condition, decision: Decision, kind: Kind, sensor: int, on: int, off: int
-) -> Timer | None:
+def _advance(timer: Timer | None, condition: Condition, new: AlarmId, on: int, off: int) -> Timer | None:
     if condition is Condition.UNKNOWN:
         return timer
     alarm, count = timer or (None, 0)
     if condition is Condition.ABSENT:
         if alarm:
             return Timer(alarm, count + 1) if count + 1 < off else None
-        return Timer(None, count - 1) if count > 1 and not has_first_rules(decision) else None
+        return Timer(None, count - 1) if count > 1 else None
     if alarm is None and count + ABSENCES_TO_FORGET < on * ABSENCES_TO_FORGET:
         return Timer(None, count + ABSENCES_TO_FORGET)
-    return Timer(alarm or AlarmId(kind, sensor if kind == "outlier" else GROUP, decision.round), 0)
+    return Timer(alarm or new, 0)
 
 
-def overlay(
-    left: Iterable[tuple[int, int, A]], right: Iterable[tuple[int, int, B]]
-) -> Iterator[tuple[int, int, A | None, B | None]]:
-    """Cuts two rising lists of disjoint stretches against each other, skipping what neither holds."""
-    lefts, rights = iter(left), iter(right)
-    a_start, a_stop, a = next(lefts, _END)
-    b_start, b_stop, b = next(rights, _END)
-    while a is not None or b is not None:
-        if a_start < b_start:
-            stop = min(a_stop, b_start)
-            yield a_start, stop, a, None
-            a_start = stop
-        elif b_start < a_start:
-            stop = min(b_stop, a_start)
-            yield b_start, stop, None, b
-            b_start = stop
-        else:
-            stop = min(a_stop, b_stop)
-            yield a_start, stop, a, b
-            a_start = b_start = stop
-        if a is not None and a_start == a_stop:
-            a_start, a_stop, a = next(lefts, _END)
-        if b is not None and b_start == b_stop:
-            b_start, b_stop, b = next(rights, _END)
-
-
-def _joined(stretches: Iterable[tuple[int, int, A | None]]) -> list[tuple[int, int, A]]:
-    joined: list[tuple[int, int, A]] = []
-    for start, stop, value in stretches:
-        if value is None:
-            continue
-        if joined and joined[-1][1:] == (start, value):
-            start = joined.pop()[0]
-        joined.append((start, stop, value))
-    return joined
-
-
-def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, list[Range]]:
-    members: dict[AlarmId, list[Range]] = {}
-    for start, stop, alarm in _joined((start, stop, timer.alarm) for start, stop, timer in timers):
+def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, Ranges]:
+    members: dict[AlarmId, Ranges] = {}
+    for start, stop, alarm in joined((start, stop, timer.alarm) for start, stop, timer in timers):
         members.setdefault(alarm, []).append((start, stop))
     return members
 
 
-def _batteries(decision: Decision) -> _Evidence:
+def _batteries(decision: Decision) -> Evidence:
     """Reports are rare and free of noise, so one of them raises an alarm, and one clears it."""
     return [
         (sensor, sensor + 1, Condition.PRESENT if parts >= LOW_PARTS else Condition.ABSENT)
@@ -463,15 +257,9 @@ def _batteries(decision: Decision) -> _Evidence:
     ]
 
 
-def _excusing(absences: _Evidence, excused: Sequence[Range]) -> _Evidence:
+def _excusing(absences: Evidence, excused: Ranges) -> Evidence:
     """The absence of a sensor that is out of service says nothing about it."""
     if not excused:
         return absences
-    cut = overlay(absences, [(start, stop, Condition.UNKNOWN) for start, stop in excused])
+    cut = overlay(absences, marked(excused, Condition.UNKNOWN))
     return [(start, stop, excuse or said) for start, stop, said, excuse in cut if said]
-
-
-def _said(present: Sequence[Range], unknown: Sequence[Range]) -> _Evidence:
-    evidence = [(start, stop, Condition.PRESENT) for start, stop in present]
-    evidence += [(start, stop, Condition.UNKNOWN) for start, stop in unknown]
-    return sorted(evidence, key=lambda stretch: stretch[0])

@@ -1,74 +1,110 @@
 """How bad an alarm is, and when an outlier has become so much worse that its alarm is raised again.
 
 1. An outlier's *size* is the distance that raised it. Its severity is 1 at d, and one more for each doubling.
-2. It has grown to its present distance or, if that is more, by its value's move that is not temperature's.
-   A distance that missing sensors may have lengthened counts only as far as its own move explains it.
-3. Once it has grown to twice its size for `on_rounds` running, that is its size, and it is raised again.
-4. What a revision adds to its distance is added to its size, so that is no growth, and hides none.
+2. It has grown to its present distance or, if that is more, by its value's move that is too fast for heat.
+   A distance that is not certain counts only as far as the sensor's own move explains it.
+3. Once it has doubled, and grown by 4 d, in `on_rounds` listings running, it is raised again at that size.
+4. What a revision adds to its value or its distance is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
 
 The value counts because a failing member can pass other members' readings, and its distance then shrinks.
-Temperature is what moves its neighbours or, while those are not watched, whatever is slow.
 """
 
-from typing import Final, Literal, NamedTuple, Self
+from typing import Final, NamedTuple, Self
+
+from msgspec import Struct
 
 from oddspan.log.decision import Outlier
+from oddspan.site.model import Site
 
 CREEP_ROUNDS: Final = 4
-"""Without neighbours, the baseline follows the value by a threshold in so many rounds: faster than heat."""
+"""The baseline follows the value by a threshold in so many rounds, which is faster than heat moves it."""
+LEAST_GROWTH: Final = 4
+"""In thresholds. With less, noise at the threshold raises alarms again and again."""
 
 
-class Course(NamedTuple):
-    """An active outlier since it was last raised, in steps."""
+class Terms(NamedTuple):
+    """What a sensor's steps mean under one revision."""
 
-    size: int
-    baseline: float
-    """Where its value would be if only temperature had moved it."""
-    seen: int
-    """The last round in which it was an outlier, with this `value` and `distance`."""
-    value: float = 0
-    distance: float = 0
-    worse_rounds: int = 0
-    revised: Literal["distance", "value"] | None = None
-    """What a revision may have moved since it was last seen. A moved value moves the distance too."""
+    revision: int
+    unit: str
+    resolution: float
+    zero: float
+    threshold: int
 
     @classmethod
-    def starting(cls, size: int, outlier: Outlier, round: int) -> Self:
-        return cls(size, outlier.value, round, outlier.value, outlier.distance)
-
-    def scaled(self, scale: float) -> "Course":
-        steps = self.baseline * scale, self.seen, self.value * scale, self.distance * scale
-        return Course(round(self.size * scale), *steps, self.worse_rounds, self.revised)
-
-    def after(
-        self,
-        outlier: Outlier,
-        round: int,
-        threshold: int,
-        delay: int,
-        drift: float | None,
-        stir: float = 0,
-        least: float = 0,
-    ) -> tuple["Course", bool]:
-        """Rules 2 and 3, and whether it is raised again. Growth below `least` does not count.
-
-        `drift` is how far its neighbours have moved since it was last seen, if that is known. If it is not
-        because they have leapt by `stir`, the sensor may have leapt with them.
-        """
-        creep = threshold * (round - self.seen) / CREEP_ROUNDS + stir
-        baseline = self.baseline + (
-            min(max(outlier.value - self.baseline, -creep), creep) if drift is None else drift
-        )
-        growth = max(outlier.distance - self.size, int(abs(outlier.value - baseline)))
-        worse_rounds = self.worse_rounds + 1 if growth >= max(self.size, least) else 0
-        if worse_rounds >= delay:
-            return Course.starting(self.size + growth, outlier, round), True
-        return Course(self.size, baseline, round, outlier.value, outlier.distance, worse_rounds), False
+    def of(cls, sensor: int, site: Site) -> Self:
+        channel = site.channels[site.channels_of([sensor])[0]]
+        zero = site.zeros([sensor]).item()
+        return cls(site.revision, channel.unit, channel.resolution, zero, channel.threshold_steps or 1)
 
 
-def outlier_severity(size: int, threshold: int) -> int:
-    return max(1, (size // threshold).bit_length())
+class Course(Struct, array_like=True):
+    """An outlier since it was last raised, in the steps of its `terms`."""
+
+    terms: Terms
+    size: int
+    baseline: float
+    """Where its value would be if only heat had moved it."""
+    seen: int
+    """The last round that listed it."""
+    value: float
+    distance: float
+    """These two are of its last certain listing or, unless it is `certain`, of the one that raised it."""
+    certain: bool
+    worse_rounds: int = 0
+    revised: bool = False
+    """A revision has come since that listing."""
+
+    @classmethod
+    def starting(cls, outlier: Outlier, round: int, terms: Terms) -> Self:
+        _, value, distance, certain = outlier
+        return cls(terms, distance, value, round, value, distance, certain)
+
+    @property
+    def severity(self) -> int:
+        return max(1, (self.size // self.terms.threshold).bit_length())
+
+    def take(self, outlier: Outlier, round: int, site: Site) -> bool:
+        """Takes a listing, and returns whether that raises the alarm again."""
+        if site.revision != self.terms.revision:
+            self._convert(Terms.of(outlier.sensor, site), outlier.value)
+        distance = self._trusted_distance(outlier)
+        creep = self.terms.threshold * (round - self.seen) / CREEP_ROUNDS
+        self.baseline += min(max(outlier.value - self.baseline, -creep), creep)
+        self.seen = round
+        growth = int(max(distance - self.size, abs(outlier.value - self.baseline)))
+        is_worse = growth >= max(self.size, LEAST_GROWTH * self.terms.threshold)
+        self.worse_rounds = self.worse_rounds + 1 if is_worse else 0
+        if self.worse_rounds < site.alarms.on_rounds:
+            return False
+        self.size, self.baseline, self.worse_rounds = self.size + growth, outlier.value, 0
+        return True
+
+    def _trusted_distance(self, outlier: Outlier) -> float:
+        """A certain listing also corrects the size, for missing sensors and for revisions."""
+        moved = abs(outlier.value - self.value)
+        explained = self.distance + moved
+        if not outlier.certain:
+            return min(outlier.distance, explained)
+        if not self.certain:
+            self.size = min(self.size, int(outlier.distance + moved))
+        if self.revised:
+            self.size += max(0, int(outlier.distance - explained))
+        self.value, self.distance, self.certain, self.revised = outlier.value, outlier.distance, True, False
+        return outlier.distance
+
+    def _convert(self, new: Terms, value: int) -> None:
+        """Between two units the thresholds stand for each other, and moves count from the present `value`."""
+        old = self.terms
+        if new.unit == old.unit:
+            scale, jump = old.resolution / new.resolution, (old.zero - new.zero) / new.resolution
+            self.baseline, self.value = self.baseline * scale + jump, self.value * scale + jump
+        else:
+            scale = new.threshold / old.threshold
+            self.baseline = self.value = value
+        self.size, self.distance = round(self.size * scale), self.distance * scale
+        self.terms, self.revised = new, True
 
 
 def absence_severity(sensors: int) -> int:

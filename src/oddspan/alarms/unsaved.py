@@ -12,10 +12,11 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from oddspan.alarms.episodes import Happening, Shelf, follow_shelves
+from oddspan.alarms.episodes import Happening
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer
 from oddspan.alarms.notes import Delivered, decode_note
+from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Backend, Unavailable
@@ -35,7 +36,7 @@ class _Loan(NamedTuple):
 
     history: History
     revision: int
-    before: Tracker
+    before: Panel
 
     def holds_in(self, history: History, revision: int) -> bool:
         return revision >= self.revision and history.has(self.revision, self.history.digests[self.revision])
@@ -54,8 +55,7 @@ class UnsavedAlarms:
         self._lock = asyncio.Lock()
         self._saved: tuple[int, int, int] | None = None
         """The rounds, notes and recounts on which the rest is built."""
-        self._tracker = Tracker()
-        self._shelves: dict[str, Shelf] = {}
+        self._panel = Panel()
         self._raised: list[Change] = []
         self._loan: _Loan | None = None
         self._unlent: set[bytes] = set()
@@ -79,9 +79,9 @@ class UnsavedAlarms:
 
     async def _go_on(self, afresh: bool) -> None:
         if afresh:
-            (self._tracker, self._shelves), self._raised = await self._indexer.ask(_state), []
+            self._panel, self._raised = await self._indexer.ask(_state), []
             self._loan, self._unlent = None, set()
-        while decisions := await self._backend.pending(_BATCH, self._tracker.rounds):
+        while decisions := await self._backend.pending(_BATCH, self._panel.tracker.rounds):
             self._raised += await asyncio.to_thread(self._take, decisions)
 
     def _take(self, decisions: Sequence[Decision]) -> list[Change]:
@@ -102,17 +102,15 @@ class UnsavedAlarms:
                 decision = structs.replace(bare, revision=loan.revision, time_ms=decision.time_ms)
             elif decision.reason != LACKS_REVISION:
                 self._follow_loan(history, decision.revision, history is not logged)
-            changes += _rises(history, first, views, self._tracker, self._shelves, [decision])
+            changes += _rises(history, first, views, self._panel, [decision])
         return changes
 
     def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:
         """A tracker cannot go back, but borrowed revisions can be taken back."""
         if self._loan and not self._loan.holds_in(history, revision):
-            self._tracker, self._loan = self._loan.before, None
+            self._panel, self._loan = self._loan.before, None
         if borrowed:
-            self._loan = _Loan(
-                history, revision, self._loan.before if self._loan else deepcopy(self._tracker)
-            )
+            self._loan = _Loan(history, revision, self._loan.before if self._loan else deepcopy(self._panel))
 
 
 class RecentAlarms:
@@ -121,7 +119,7 @@ class RecentAlarms:
     def __init__(self, backend: Backend, views: AlarmViews) -> None:
         self._backend = backend
         self._views = views
-        self._tracker: Tracker | None = None
+        self._panel: Panel | None = None
         self._recounts = 0
         self._first = 0
         """The rounds before it are taken to be delivered."""
@@ -130,24 +128,25 @@ class RecentAlarms:
     async def raised(self, rounds: int, notes: int, pending: bool) -> list[Change]:
         """By a log of so many rounds and notes and, if `pending`, by the rounds that wait."""
         # Until the work is whole, an error or a cancellation must make the next call begin again.
-        tracker, self._tracker = self._tracker, None
+        panel, self._panel = self._panel, None
         before, self._recounts = self._recounts, self._backend.recounts()
-        if tracker is None or before != self._recounts:
+        if panel is None or before != self._recounts:
             self._first = max(await asyncio.to_thread(self._delivered, notes), rounds - RECENT_ROUNDS)
-            tracker, self._raised = Tracker(rounds=max(self._first - RECENT_ROUNDS, 0)), []
+            panel, self._raised = Panel(Tracker(rounds=max(self._first - RECENT_ROUNDS, 0))), []
+        tracker = panel.tracker
         while tracker.rounds < rounds or pending:
             if tracker.rounds < rounds:
                 decisions = await asyncio.to_thread(self._saved, tracker.rounds, rounds)
             elif not (decisions := await self._backend.pending(_BATCH, tracker.rounds)):
                 break
             history, first = await asyncio.to_thread(self._backend.history), self._backend.first_unsaved()
-            rises = await asyncio.to_thread(_rises, history, first, self._views, tracker, {}, decisions)
+            rises = await asyncio.to_thread(_rises, history, first, self._views, panel, decisions)
             self._raised += (each for each in rises if each.round >= self._first)
-        self._tracker = tracker
+        self._panel = panel
         return list(self._raised)
 
     def forget(self) -> None:
-        self._tracker, self._raised = None, []
+        self._panel, self._raised = None, []
 
     def _delivered(self, notes: int) -> int:
         """How many rounds were saved when the webhook last noted its progress."""
@@ -168,8 +167,7 @@ def _rises(
     history: History,
     first_unsaved: int,
     views: AlarmViews,
-    tracker: Tracker,
-    shelves: dict[str, Shelf],
+    panel: Panel,
     decisions: Sequence[Decision],
 ) -> list[Change]:
     changes, sites = [], history.sites
@@ -177,19 +175,14 @@ def _rises(
         # Other stations have most likely judged these. A verdict is true even on an old disk, so it counts.
         missed = decision.status == "refused" and decision.round < first_unsaved
         if missed or decision.reason == LACKS_REVISION:
-            tracker.rounds = decision.round + 1
+            panel.tracker.rounds = decision.round + 1
             continue
-        step = tracker.take(decision, site := sites[decision.revision])
-        for tag in follow_shelves(shelves, tracker, site):
-            del shelves[tag]
-        for rise in step.raised:
-            shelved, remarks = rise.alarm.tag in shelves, tracker.remarks_on(rise.alarm)
-            event = Happening(
-                0, decision.round, "unsaved_raised", rise, shelved, rise.severity, None, None, remarks
-            )
-            changes.append(replace(views.change(event), time=views.pending_time(decision)))
+        for event in panel.take_round(decision, sites[decision.revision]):
+            if event.change == "raised":
+                change = views.change(Happening(0, event, None))
+                changes.append(replace(change, change="unsaved_raised", time=views.pending_time(decision)))
     return changes
 
 
-def _state(index: AlarmIndex) -> tuple[Tracker, dict[str, Shelf]]:
-    return deepcopy(index.progress.tracker), dict(index.progress.shelves)
+def _state(index: AlarmIndex) -> Panel:
+    return deepcopy(index.progress.panel)

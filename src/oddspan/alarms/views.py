@@ -7,20 +7,17 @@ from itertools import islice
 from typing import Final, Literal, TypedDict
 
 from oddspan.alarms.episodes import (
-    UNFOUNDED,
     Charge,
-    Deed,
     Episode,
     Episodes,
     Happening,
     Planned,
     WorksHappening,
 )
-from oddspan.alarms.homes import WORDS
+from oddspan.alarms.events import Alarm, Deed, Rise, Sample
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.outliers import Remarks
-from oddspan.alarms.revised import Ending
-from oddspan.alarms.rules import Rise, Run, Tracker
+from oddspan.alarms.rules import Tracker
+from oddspan.alarms.runs import Run
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.works import works_name
 from oddspan.api import models
@@ -34,8 +31,6 @@ from oddspan.site.nearest import nearest
 ALARM_RANGES: Final = 1_000
 LOWEST_BATTERIES: Final = 10
 ALL_BACK: Final = "all of its sensors are back, and it clears if they stay"
-_NOT_RAISED: Final = "under the log's delays this alarm did not rise, so the action had no effect"
-_NAMED_HIDERS: Final = 3
 
 
 class _Outcome(TypedDict):
@@ -47,61 +42,64 @@ class _Outcome(TypedDict):
     value_settings: models.ChannelInfo | None
     uncertain: bool
     hidden_by: list[str]
+    late: bool
 
 
 class AlarmViews(Views):
     def alarm(self, episode: Episode) -> models.Alarm:
-        alarm, ending, views = episode.origin.alarm, episode.ending, self.under(episode.revision)
-        settings, reading = self._reading(episode.origin)
-        outcome = self._outcome(episode.origin, ending, episode.remarks)
+        alarm, origin = episode.alarm, episode.alarm.origin
+        views = self.under(max(episode.revision, origin.revision))
+        settings, reading = self._reading(origin)
+        outcome = self._outcome(alarm)
         if not episode.sensors:
             outcome["reason"] = ALL_BACK
         return models.Alarm(
-            id=str(alarm),
-            kind=alarm.kind,
-            state=episode.state,
-            raised_round=alarm.raised,
-            raised=self.time(alarm.raised),
-            cleared_round=episode.cleared,
-            cleared=None if episode.cleared is None else self.time(episode.cleared),
+            id=alarm.id,
+            kind=origin.alarm.kind,
+            state=alarm.state,
+            raised_round=origin.alarm.raised,
+            raised=self._when(origin.alarm.raised, origin.time_ms),
+            cleared_round=alarm.cleared,
+            cleared=None if alarm.cleared is None else self._when(alarm.cleared, _reset_ms(episode)),
             sensors=views._set(episode.sensors, ALARM_RANGES),
-            place=views.places([alarm.sensor])[0] if reading else None,
+            place=views.places([origin.alarm.sensor])[0] if reading else None,
             channel=settings.name if settings else None,
             reading=reading,
-            severity=episode.severity,
-            escalated=self._escalation(episode.escalation),
+            severity=alarm.severity,
+            escalated=self._escalation(*alarm.escalation) if alarm.escalation else None,
             acknowledged=self._action(episode.acknowledged) if episode.acknowledged else None,
             shelved=self._action(episode.shelved) if episode.shelved else None,
             actions=[self._action(deed) for deed in episode.deeds],
             settings=settings,
-            raised_for=sum(stop - start for start, stop in episode.origin.sensors),
-            resettable=episode.resettable,
+            raised_for=sum(stop - start for start, stop in origin.sensors),
+            resettable=alarm.resettable,
+            values=self._alarm_values(alarm),
             **outcome,
         )
 
     def change(self, happening: Happening | WorksHappening) -> models.Change:
         if isinstance(happening, WorksHappening):
             return self._change_of_works(happening)
-        origin, action = happening.rise, self._action(happening.deed) if happening.deed else None
-        settings, reading = self._reading(origin)
-        places = self.under(origin.revision)._named_places(origin.sensors)
+        event, rise, deed = happening.event, happening.event.rise, happening.deed
+        settings, reading = self._reading(rise)
+        places = self.under(rise.revision)._named_places(rise.sensors)
         return models.Change(
-            change=happening.change,
-            alarm=str(origin.alarm),
-            kind=origin.alarm.kind,
-            round=happening.round,
-            time=action.time if action else self.time(happening.round),
-            shelved=happening.shelved,
-            severity=happening.severity,
-            escalated=origin.escalated,
-            sensors=self.under(origin.revision)._set(origin.sensors, ALARM_RANGES),
+            change=event.change,
+            alarm=event.alarm.id,
+            kind=rise.alarm.kind,
+            round=event.round,
+            time=self._when(event.round, deed.time_ms if deed else None),
+            shelved=event.alarm.shelf is not None,
+            severity=event.alarm.severity,
+            escalated=rise.escalated,
+            sensors=self.under(rise.revision)._set(rise.sensors, ALARM_RANGES),
             channel=settings.name if settings else None,
             reading=reading,
-            action=action,
+            action=self._action(deed) if deed and event.change != "cleared" else None,
             settings=settings,
             place=places[0] if reading else None,
             places=places,
-            **self._outcome(origin, happening.ending, happening.remarks),
+            **self._outcome(event.alarm),
         )
 
     def _change_of_works(self, happening: WorksHappening) -> models.Change:
@@ -132,37 +130,45 @@ class AlarmViews(Views):
     def _named_places(self, sensors: Ranges) -> list[models.Place]:
         return self.places(list(islice(members(sensors), NAMED)))
 
-    def _outcome(self, rise: Rise, ending: Ending | None, remarks: Remarks | None) -> _Outcome:
-        value, settings, reason, names = None, None, str(ending) if ending else None, []
-        if rise.severity == UNFOUNDED:
-            reason = _NOT_RAISED
-        if remarks:
-            then = self.under(remarks.revision)
-            index = int(then._site.channel_of[rise.alarm.sensor])
-            value, settings = then._units(index, remarks.value), then.channels[index]
-            names = [self.under()._site.names[sensor] for sensor in remarks.hiders]
-            if remarks.hiding:
-                some = ", ".join(names[:_NAMED_HIDERS]) + " and others" * (len(names) > _NAMED_HIDERS)
-                reason = WORDS[remarks.hiding].format(some or "other sensors")
+    def _outcome(self, alarm: Alarm) -> _Outcome:
+        latest = self._sample(alarm.origin.alarm.sensor, alarm.latest) if alarm.latest else None
         return _Outcome(
-            ended_by_revision=ending.revision if ending else None,
-            reason=reason,
-            value=value,
-            value_settings=settings,
-            uncertain=remarks is not None and remarks.uncertain,
-            hidden_by=names,
+            ended_by_revision=alarm.ended_by,
+            reason=alarm.reason,
+            value=latest.value if latest else None,
+            value_settings=latest.settings if latest else None,
+            uncertain=alarm.uncertain,
+            hidden_by=[self.under()._site.names[sensor] for sensor in alarm.hiders],
+            late=alarm.origin.late,
         )
 
+    def _alarm_values(self, alarm: Alarm) -> models.AlarmValues | None:
+        origin, sensor = alarm.origin, alarm.origin.alarm.sensor
+        if origin.reading is None:
+            return None
+        raised = Sample(origin.reading.value, origin.alarm.raised, origin.revision, origin.time_ms)
+        before = self._sample(sensor, alarm.before) if alarm.before else None
+        latest = self._sample(sensor, alarm.latest or raised)
+        return models.AlarmValues(before, self._sample(sensor, raised), latest)
+
+    def _sample(self, sensor: int, sample: Sample) -> models.Sample:
+        then, time = self.under(sample.revision), self._when(sample.round, sample.time_ms)
+        index, zero = int(then._site.channel_of[sensor]), then._site.zeros([sensor]).item()
+        return models.Sample(sample.round, time, then._units(index, sample.value), zero, then.channels[index])
+
+    def _when(self, round: int, time_ms: int | None) -> str:
+        return self.time(max(round, 0)) if time_ms is None else self.moment(time_ms)
+
     def event(self, happening: Happening | WorksHappening) -> models.Event:
-        deed, around = happening.deed, []
-        if isinstance(happening, Happening) and happening.rise.reading and happening.change == "raised":
-            site = self.under(happening.rise.revision)._site
-            around = [site.names[sensor] for sensor in nearest(site, happening.rise.reading.sensor)]
+        change, around = self.change(happening), []
+        if isinstance(happening, Happening) and change.place and change.change == "raised":
+            site = self.under(happening.event.rise.revision)._site
+            around = [site.names[sensor] for sensor in nearest(site, change.place.number)]
         return models.Event(
-            **vars(self.change(happening)),
+            **vars(change),
             number=happening.number,
-            operator=deed.operator if deed else None,
-            comment=deed.comment if deed else None,
+            operator=change.action.operator if change.action else None,
+            comment=change.action.comment if change.action else None,
             neighbours=around,
         )
 
@@ -198,7 +204,7 @@ class AlarmViews(Views):
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
 
     def watched(self, index: AlarmIndex) -> list[models.Watched]:
-        pins, alarmed = index.pins(), index.progress.tracker.outliers.courses
+        pins, alarmed = index.pins(), index.progress.tracker.outliers.cases
         views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
 
         def lists(site: Site, sensor: int) -> bool:
@@ -242,8 +248,7 @@ class AlarmViews(Views):
         ]
 
     def _signature(self, deed: Deed) -> models.Signature:
-        time = self.time(max(deed.round, 0)) if deed.time_ms is None else self.moment(deed.time_ms)
-        return models.Signature(time, deed.operator, deed.comment)
+        return models.Signature(self._when(deed.round, deed.time_ms), deed.operator, deed.comment)
 
     def moment(self, time_ms: int) -> str:
         return self._times.of_record(0, time_ms)
@@ -272,11 +277,9 @@ class AlarmViews(Views):
         units = then._units(index, value), None if distance is None else then._units(index, distance)
         return then.channels[index], models.Reading(then._site.names[sensor], *units, certain)
 
-    def _escalation(self, event: Happening | None) -> models.Escalation | None:
-        if event is None:
-            return None
-        settings, reading = self._reading(event.rise)
-        return models.Escalation(event.round, self.time(event.round), reading, settings) if reading else None
+    def _escalation(self, round: int, rise: Rise) -> models.Escalation | None:
+        settings, reading = self._reading(rise)
+        return models.Escalation(round, self.time(round), reading, settings) if reading else None
 
     def _action(self, deed: Deed) -> models.Action:
         assert deed.change
@@ -288,3 +291,7 @@ class AlarmViews(Views):
             )
         signed = self._signature(deed).time, deed.operator, deed.comment
         return models.Action(deed.change, max(deed.round, 0), *signed, until_round, until)
+
+
+def _reset_ms(episode: Episode) -> int | None:
+    return next((deed.time_ms for deed in episode.deeds if deed.change == "reset"), None)

@@ -5,24 +5,35 @@ from itertools import chain
 from typing import Final
 
 from oddspan.alarms.rules import Tracker
+from oddspan.alarms.runs import RunKind
+from oddspan.alarms.stretches import is_among
 from oddspan.api.backend import Wanted
+from oddspan.log.decision import ranges
 from oddspan.site.model import Site
 from oddspan.site.nearest import nearest
 
 WORST_ALARMS: Final = 5
 """The neighbours of so many alarms are pressing. More would send the list anew for alarms that flicker."""
+_ABSENCES: Final[tuple[RunKind, ...]] = "unreached", "no_reading"
 
 
 def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
-    """Pins, alarms that lack only a value, the worst alarms, the neighbours, the other alarms, and theirs.
+    """Pins, alarms that lack a value to be reset by, the worst and their neighbours, and then the rest.
 
-    An alarm that is no longer listed cannot clear without a value, while a pin's neighbours are only drawn.
+    A listed sensor has its value anyway. If the unlisted are too many, they take turns.
     """
-    outliers, courses = tracker.outliers, tracker.outliers.courses
+    cases = tracker.outliers.cases
+    latches = {sensor: tracker.latches[str(case.alarm)] for sensor, case in cases.items()}
+    missing = ranges((), [(a, b) for kind in _ABSENCES for a, b, _ in tracker.listed(kind)])
+    heard = (sensor for sensor in cases if not is_among(sensor, missing))
+    stalest = sorted(heard, key=lambda sensor: (cases[sensor].latest.round, sensor))
+    unlisted = [sensor for sensor in stalest if latches[sensor].absent_rounds or latches[sensor].resettable]
+
+    def lacks_a_value(sensor: int) -> bool:
+        return latches[sensor].resettable and cases[sensor].latest.round <= latches[sensor].last_present
 
     def size(sensor: int) -> float:
-        threshold = site.channels[site.channel_of[sensor]].threshold_steps
-        return courses[sensor].size / (threshold or 1)
+        return cases[sensor].course.size / cases[sensor].course.terms.threshold
 
     def around(sensors: Iterable[int]) -> Iterator[int]:
         return chain.from_iterable(nearest(site, sensor) for sensor in sensors)
@@ -36,9 +47,9 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
                 chosen[sensor] = None
         return tuple(chosen)
 
-    pinned, alarmed = first(pins), first(sorted(courses, key=size, reverse=True))
-    worst, overdue = alarmed[:WORST_ALARMS], outliers.overdue(site.alarms.off_rounds)
-    needed = first(pinned, overdue, worst, around(worst), outliers.awaiting())
+    pinned, alarmed = first(pins), first(sorted(cases, key=size, reverse=True))
+    worst, overdue = alarmed[:WORST_ALARMS], [*filter(lacks_a_value, unlisted)]
+    needed = first(pinned, overdue, worst, around(worst), unlisted)
     sensors = first(needed, around(pinned), alarmed, around(alarmed))
     pressing = {*first(pinned, overdue, worst, around(worst), around(pinned))}.intersection(sensors)
     return Wanted(sensors, frozenset(pressing), frozenset(pinned))

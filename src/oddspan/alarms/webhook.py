@@ -212,7 +212,9 @@ class Webhook:
         rises, sequence = list[Change](), self._accepted(index)
         while found := index.next_changes(sequence):
             sequence, happenings = found
-            raised = (each for each in happenings if isinstance(each, Happening) and each.change == "raised")
+            raised = (
+                each for each in happenings if isinstance(each, Happening) and each.event.change == "raised"
+            )
             rises += (replace(self._views.change(each), change="unsaved_raised") for each in raised)
         return rises
 

@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
-from oddspan.alarms.former import keeps_stated_ends
 from oddspan.alarms.leaps import Leap
 from oddspan.alarms.notes import Stamp, Works
 from oddspan.api.models import Region
@@ -171,6 +170,11 @@ class Schedule(Struct, omit_defaults=True):
     def step(self, site: Site) -> float:
         """In milliseconds."""
         return self.step_ms or 1000 * site.interval_s
+
+
+def keeps_stated_ends(decision: Decision) -> bool:
+    """Before 0.3.0, shelves and works awaited their ends, however far the time had gone back."""
+    return decision.version < 4
 
 
 def works_name(works_id: int) -> str:

@@ -17,6 +17,9 @@ ChangeKind = Literal["raised", "confirmed", "hidden", "cleared", ActionKind, Wor
 UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again"]
 Position = tuple[float, float, float]
 
+MOST_RESET = 10_000
+"""The alarms that one request can reset. Their ids must fit in one note."""
+
 
 @dataclass(frozen=True)
 class Problem:
@@ -298,7 +301,7 @@ class Action:
 
 @dataclass(frozen=True)
 class Reading:
-    """What raised an alarm. That of a hidden one has a `distance` only if its round proved it."""
+    """What raised an alarm. One that an earlier release raised may lack its `distance`."""
 
     sensor: str
     value: float
@@ -314,6 +317,26 @@ class Escalation:
     time: str
     reading: Reading
     settings: ChannelInfo | None = None
+
+
+@dataclass(frozen=True)
+class Sample:
+    """A sensor's value at one time. Its `zero` of that time is already subtracted."""
+
+    round: int
+    time: str
+    value: float
+    zero: float
+    settings: ChannelInfo
+
+
+@dataclass(frozen=True)
+class AlarmValues:
+    """An outlier's last saved value `before` it was listed, the one that `raised` it, and the `latest`."""
+
+    before: Sample | None
+    raised: Sample
+    latest: Sample
 
 
 @dataclass(frozen=True)
@@ -335,9 +358,9 @@ class Alarm:
     `reason` in words.
 
     `value` is an outlier's latest, and was read under `value_settings`. The alarm is `uncertain` until a
-    round has proved that no unreached sensor could make it ordinary. One that stands though it is no longer
-    an outlier says why in `reason`, and names the sensors that it is `hidden_by`. It is `resettable`
-    unless it only awaits its value.
+    round has proved that no unreached sensor could make it ordinary. It stays active until it is reset.
+    While it is `resettable`, `reason` says why, and `values` has what to judge it by. Only earlier releases
+    named the sensors that it was `hidden_by`. Verdicts that came too late for a number raised a `late` one.
     """
 
     id: str
@@ -365,19 +388,23 @@ class Alarm:
     raised_for: int = 1
     value_settings: ChannelInfo | None = None
     resettable: bool = False
+    values: AlarmValues | None = None
+    late: bool = False
 
 
 @dataclass(frozen=True)
 class AlarmList:
     """The alarms after `round` and `notes` notes: new, standing, shelved, returned; the newest first.
 
-    `counts` gives the number in each of these states, however many are listed.
+    `counts` gives the number in each of these states, however many are listed. `resettable` counts
+    those that can be reset.
     """
 
     round: int | None
     notes: int
     counts: dict[str, int]
     alarms: list[Alarm]
+    resettable: int = 0
 
 
 @dataclass(frozen=True)
@@ -401,7 +428,7 @@ class Change:
     names it in `ended_by_revision`, and has the `reason` in words.
 
     `value`, `uncertain` and `hidden_by` are the alarm's, just after the change. `confirmed` ends its being
-    uncertain, and `hidden` says in `reason` why it stands though it is no longer an outlier.
+    uncertain, and `hidden` says that it can be reset, with the `reason`. Late verdicts raised a `late` one.
 
     `place` is an outlier's, and `places` are those of the named `sensors`.
 
@@ -427,6 +454,7 @@ class Change:
     value_settings: ChannelInfo | None = field(default=None, kw_only=True)
     uncertain: bool = field(default=False, kw_only=True)
     hidden_by: list[str] = field(default_factory=list, kw_only=True)
+    late: bool = field(default=False, kw_only=True)
     place: Place | None = field(default=None, kw_only=True)
     places: list[Place] = field(default_factory=list, kw_only=True)
     works: Period | None = field(default=None, kw_only=True)

@@ -18,7 +18,7 @@ from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
 from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
-from oddspan.log.decision import Decision, Explanation, Ranges
+from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
 
 PATIENCE_ROUNDS: Final = 24
@@ -78,12 +78,8 @@ class Watcher:
     def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
         if self.told is None and decision.round >= self.tracker.rounds:
-            lanes, bands = self._site.lanes, decision.explanation.histograms
-            channels = [decision.channels[lane] for lane in lanes]
-            explanation = Explanation([bands[lane] for lane in lanes if bands])
-            self.tracker.take(
-                structs.replace(decision, channels=channels, explanation=explanation), self._site
-            )
+            channels = [decision.channels[lane] for lane in self._site.lanes]
+            self.tracker.take(structs.replace(decision, channels=channels), self._site)
         wanted = self.told or watched.wanted(self._site, self.tracker, self._inherited)
         before = self._held() | self._due
         if wanted.outdated:

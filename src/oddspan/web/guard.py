@@ -20,7 +20,12 @@ from oddspan.net.outbound import is_loopback
 
 READING = ("GET", "HEAD")
 MAX_BODY_BYTES = 64 * 1024
-LARGER_BODIES = {"/api/works": 2**20, "/api/revisions": 32 * 2**20, "/api/revisions/preview": 32 * 2**20}
+LARGER_BODIES = {
+    "/api/alarms/reset": 2**19,
+    "/api/works": 2**20,
+    "/api/revisions": 32 * 2**20,
+    "/api/revisions/preview": 32 * 2**20,
+}
 HELD_BYTES = 2 * max(LARGER_BODIES.values())
 """Of all the larger bodies that are being answered. Small ones, such as an acknowledgement, never wait."""
 MAX_BODY_VALUES = 20_000

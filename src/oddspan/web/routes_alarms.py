@@ -10,7 +10,7 @@ from pydantic import Field
 from oddspan.alarms.episodes import Window
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act
-from oddspan.api.models import AlarmList, AlarmState, Change, Event, SensorHistory
+from oddspan.api.models import MOST_RESET, AlarmList, AlarmState, Change, Event, SensorHistory
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
@@ -37,6 +37,11 @@ class Acknowledgement(Signed):
     )
 
 
+class Reset(Acknowledgement):
+    alarms: list[Annotated[str, Field(max_length=60)]] = Field(min_length=1, max_length=MOST_RESET)
+    partial: bool = Field(False, description="Resets those that can be reset, and leaves the others")
+
+
 class Shelving(Acknowledgement):
     seconds: float = Field(ge=0, le=MAX_SHELVE_S, description="In the site's time; 0 ends a shelving")
     notes: int | None = Field(
@@ -53,9 +58,10 @@ async def alarms(
     after: Annotated[
         str | None, Query(description="Lists by id, from after this one, or from the first if it is empty")
     ] = None,
+    resettable: Annotated[bool | None, Query(description="Only those that can be reset, or cannot")] = None,
 ) -> Response:
     """The alarms that are active, or that nobody has acknowledged."""
-    return await _list(station, state, offset, limit, after)
+    return await _list(station, state, offset, limit, after, resettable)
 
 
 @router.post("/alarms/acknowledge", response_model=AlarmList, responses=OUTDATED)
@@ -71,9 +77,9 @@ async def shelve(station: Station, request: Shelving, idempotency_key: Key = Non
 
 
 @router.post("/alarms/reset", response_model=AlarmList, responses=OUTDATED)
-async def reset(station: Station, request: Acknowledgement, idempotency_key: Key = None) -> Response:
-    """Vouches for the values of hidden alarms, which then clear. Answers once that is saved."""
-    return await _act(station, request, None, idempotency_key, reset=True)
+async def reset(station: Station, request: Reset, idempotency_key: Key = None) -> Response:
+    """Ends alarms that are `resettable`, and answers once that is saved."""
+    return await _act(station, request, None, idempotency_key)
 
 
 @router.get("/events", response_model=list[Event], responses=UNKNOWN)
@@ -137,18 +143,24 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
 
 
 async def _list(
-    station: Service, state: AlarmState | None, offset: int, limit: int, after: str | None = None
+    station: Service,
+    state: AlarmState | None,
+    offset: int,
+    limit: int,
+    after: str | None = None,
+    resettable: bool | None = None,
 ) -> Response:
     def listing(index: AlarmIndex) -> Response:
-        listed = [station.views.alarm(episode) for episode in index.listed(state, offset, limit, after)]
-        return answer(AlarmList(_last_round(index), index.progress.notes, index.counts(), listed))
+        listed = [
+            station.views.alarm(episode) for episode in index.listed(state, offset, limit, after, resettable)
+        ]
+        ready = len(index.progress.tracker.resettable())
+        return answer(AlarmList(_last_round(index), index.progress.notes, index.counts(), listed, ready))
 
     return await station.ask(listing)
 
 
-async def _act(
-    station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None, reset: bool = False
-) -> Response:
+async def _act(station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None) -> Response:
     alarms, signed = tuple(dict.fromkeys(request.alarms)), (request.operator, request.comment)
     act = Act(
         nonce_for(key),
@@ -156,7 +168,8 @@ async def _act(
         *signed,
         lasts_ms=lasts_ms,
         seen_round=request.round,
-        reset=reset,
+        reset=isinstance(request, Reset),
+        partial=isinstance(request, Reset) and request.partial,
         seen_notes=request.notes if isinstance(request, Shelving) else None,
     )
     await save_once(station, act, lambda: _require_alarms(station, act.alarms))

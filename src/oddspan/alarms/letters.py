@@ -1,0 +1,38 @@
+"""The sensors that are unreached because a revision has changed them, and its letter has yet to come.
+
+After a large revision the first few to have theirs are alone in their channel, and so look like outliers.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec import Struct, field
+
+from oddspan.alarms.stretches import common
+from oddspan.log.decision import Decision, Ranges, ranges
+from oddspan.site.model import Site, ranges_of
+
+LETTER_ROUNDS: Final = 3
+"""Sensors are taken to await their letters until none has had one for so many rounds."""
+
+
+class Letters(Struct, omit_defaults=True):
+    waiting: Ranges = field(default_factory=list)
+    """The sensors that a revision has changed, and that have not been heard since."""
+    waited: int = 0
+    """The rounds since one of them was."""
+
+    def revise(self, old: Site, new: Site) -> None:
+        sensors, changed = np.arange(old.sensors), np.ones(new.sensors, bool)
+        places = {channel.name: place for place, channel in enumerate(new.channels)}
+        heirs = np.array([places.get(channel.name, -1) for channel in old.channels])
+        moved = heirs[old.channels_of(sensors)] != new.channels_of(sensors)
+        changed[sensors] = moved | (old.zeros(sensors) != new.zeros(sensors)) | ~old.in_use(sensors)
+        self.waiting, self.waited = ranges((), [*self.waiting, *ranges_of(changed)]), 0
+
+    def take(self, decision: Decision, site: Site) -> set[int]:
+        """Returns the channels in which a sensor still waits."""
+        still = common(self.waiting, decision.unreached) if self.waiting else []
+        self.waited = self.waited + 1 if still and still == self.waiting else 0
+        self.waiting = still if self.waited < LETTER_ROUNDS else []
+        return {channel for a, b in self.waiting for channel in np.unique(site.channel_of[a:b]).tolist()}

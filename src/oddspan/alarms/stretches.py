@@ -1,0 +1,62 @@
+"""Rising, disjoint ranges of sensor numbers that each carry a value. As in `range`, stop is not included."""
+
+from bisect import bisect
+from collections.abc import Iterable, Iterator
+from typing import Final, TypeVar
+
+from oddspan.log.decision import Ranges, ranges
+
+A = TypeVar("A")
+B = TypeVar("B")
+_END: Final = (2**63, 2**63, None)
+
+
+def overlay(
+    left: Iterable[tuple[int, int, A]], right: Iterable[tuple[int, int, B]]
+) -> Iterator[tuple[int, int, A | None, B | None]]:
+    """Cuts two rising lists of disjoint stretches against each other, skipping what neither holds."""
+    lefts, rights = iter(left), iter(right)
+    a_start, a_stop, a = next(lefts, _END)
+    b_start, b_stop, b = next(rights, _END)
+    while a is not None or b is not None:
+        if a_start < b_start:
+            stop = min(a_stop, b_start)
+            yield a_start, stop, a, None
+            a_start = stop
+        elif b_start < a_start:
+            stop = min(b_stop, a_start)
+            yield b_start, stop, None, b
+            b_start = stop
+        else:
+            stop = min(a_stop, b_stop)
+            yield a_start, stop, a, b
+            a_start = b_start = stop
+        if a is not None and a_start == a_stop:
+            a_start, a_stop, a = next(lefts, _END)
+        if b is not None and b_start == b_stop:
+            b_start, b_stop, b = next(rights, _END)
+
+
+def joined(stretches: Iterable[tuple[int, int, A | None]]) -> list[tuple[int, int, A]]:
+    whole: list[tuple[int, int, A]] = []
+    for start, stop, value in stretches:
+        if value is None:
+            continue
+        if whole and whole[-1][1:] == (start, value):
+            start = whole.pop()[0]
+        whole.append((start, stop, value))
+    return whole
+
+
+def marked(sensors: Ranges, value: A) -> list[tuple[int, int, A]]:
+    return [(start, stop, value) for start, stop in sensors]
+
+
+def common(these: Ranges, those: Ranges) -> Ranges:
+    cut = overlay(marked(these, True), marked(those, True))
+    return ranges((), [(start, stop) for start, stop, here, there in cut if here and there])
+
+
+def is_among(sensor: int, sensors: Ranges) -> bool:
+    after = bisect(sensors, sensor, key=lambda each: each[0])
+    return after > 0 and sensor < sensors[after - 1][1]
