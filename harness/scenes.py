@@ -70,18 +70,25 @@ def check(site, decision):
     assert all(site.readings(sensors)(decision.round - 1)[s] == value for s, value in decision.earlier)
     for index, (channel, said) in enumerate(zip(site.channels, decision.channels, strict=True)):
         chosen = sensors[covered & (site.channel_of == index)]
-        query = ChannelQuery(channel.k, channel.threshold_steps, channel.top)
+        query = ChannelQuery(channel.k, channel.threshold_steps, channel.top, channel.limits)
         chosen = chosen if site.order is None else chosen[np.argsort(site.order[chosen])]
         truth = verdict(steps[chosen].astype(np.int64), query)
         gaps = {} if truth.too_few else dict(zip(chosen, distances(steps[chosen], channel.k), strict=True))
         assert all(gap in (None, gaps.get(s)) for s, _, gap in saved if site.channel_of[s] == index)
-        got = [[entry[:3] for entry in part] for part in said[1:]]
-        wanted = [[(chosen[row], value, gap) for row, value, gap, _ in part] for part in truth[1:]]
+        got = [[entry[:3] for entry in part] for part in said[1:3]]
+        wanted = [[(chosen[row], value, gap) for row, value, gap, _ in part] for part in truth[1:3]]
+        beyond = verdict(steps[chosen], query, chosen).beyond if channel.limits else ()
         if decision.status == "incomplete":
+            assert _breached(said.beyond) <= _breached(beyond)
             assert set(got[0]) <= set(wanted[0])
             assert got[1] == wanted[1][: len(got[1])]
         else:
             assert got == wanted, f"round {decision.round}, {channel.name}"
+            assert said.beyond == beyond, f"round {decision.round}, {channel.name}"
+
+
+def _breached(beyond):
+    return {(breach.limit, sensor) for breach in beyond for sensor in members(breach.sensors)}
 
 
 def played(site, *events, protocol="detector", **options):

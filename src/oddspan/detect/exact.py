@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from oddspan.detect.limits import Breach, breach_of, excess_of
 from oddspan.detect.query import ChannelQuery
 
 Ints = NDArray[np.int64]
@@ -29,6 +30,8 @@ class Verdict(NamedTuple):
     too_few: bool
     threshold: list[Outlier]
     top: list[Outlier]
+    beyond: tuple[Breach, ...] = ()
+    """One for each limit that has a reading beyond it."""
 
 
 def kth_gap(places: Ints, total: int, k: int, gap: Callable[[Ints], Gaps], far: float = FAR) -> Gaps:
@@ -73,14 +76,20 @@ def verdict(steps: ArrayLike, query: ChannelQuery, sensors: ArrayLike | None = N
     present = np.isfinite(readings)
     numbers = (np.arange(len(readings)) if sensors is None else np.asarray(sensors))[present]
     values = readings[present].astype(np.int64)
+    beyond: tuple[Breach, ...] = ()
+    for limit in query.limits:
+        excess = excess_of(limit, zip(numbers.tolist(), values.tolist(), strict=True))
+        if excess.sensors:
+            beyond += (breach_of(limit, excess, excess.sensors),)
     if len(values) <= query.k:
-        return Verdict(True, [], [])
+        return Verdict(True, [], [], beyond)
     distance = distances(values, query.k)
 
     def listed(rows: NDArray[np.intp]) -> list[Outlier]:
         return [Outlier(int(numbers[row]), int(values[row]), int(distance[row])) for row in rows]
 
-    return Verdict(False, *map(listed, ranked(distance, numbers, query.threshold, query.top)))
+    threshold, top = map(listed, ranked(distance, numbers, query.threshold, query.top))
+    return Verdict(False, threshold, top, beyond)
 
 
 def ranked(distance: Gaps, numbers: Ints, threshold: float | None, top: int | None) -> tuple[Ints, Ints]:

@@ -8,10 +8,13 @@ channel beyond a limit floods no relay: its count equals the coverage, which nam
 Any other large group takes a query with a full roll, which costs a few bits a sensor and no values.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from heapq import nsmallest
 from itertools import chain
 from typing import Final, Literal, NamedTuple, get_args
+
+import numpy as np
+from numpy.typing import ArrayLike
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
@@ -88,20 +91,11 @@ def _furthest(limit: Limit, readings: list[Reading]) -> list[Reading]:
     return nsmallest(FURTHEST, readings, key=lambda reading: (-sign * reading[1], reading[0]))
 
 
-def needs_full_roll(excess: Excess, covered: int) -> bool:
-    return USUAL_ROLL < excess.readings < covered
-
-
-def settled(excess: Excess | None, covered: int) -> bool:
-    """Whether it tells of each of the channel's `covered` readings if that is beyond the limit."""
-    return excess is not None and (excess.sensors is not None or excess.readings == covered)
-
-
-def proved_sensors(excess: Excess, covered: int, everyone: Callable[[], list[int]]) -> list[int]:
-    """All of its sensors if it is settled, and otherwise the furthest."""
-    if excess.sensors is not None:
-        return excess.sensors
-    return everyone() if excess.readings == covered else [sensor for sensor, _ in excess.furthest]
+def breach_of(limit: Limit, excess: Excess, sensors: ArrayLike) -> Breach:
+    ordered = np.sort(sensors)
+    ends = np.flatnonzero(np.diff(ordered) > 1)
+    starts, stops = ordered[np.append(0, ends + 1)], ordered[np.append(ends, -1)] + 1
+    return Breach(limit.name, list(zip(starts.tolist(), stops.tolist(), strict=True)), excess.furthest)
 
 
 def write_limits(out: Writer, limits: Limits, roll: int) -> None:

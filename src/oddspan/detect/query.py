@@ -7,7 +7,7 @@ A query has a lane for each channel, and a lane cuts the 32-bit range of reading
     NAMES    the exact readings, each with its sensor
 
 Readings outside every zone are ignored. A round's first query leaves no such gap. A lane may also watch some
-sensors, whose exact readings then come wherever they lie.
+sensors, whose exact readings then come wherever they lie, and ask for the readings beyond fixed limits.
 
 No query can flood a relay, however stale it is. A link carries at most `names` names for a lane, and beyond
 that only the values. It carries at most `cells` distinct values, and beyond that buckets of 2, 4, 8... steps.
@@ -24,13 +24,14 @@ from math import gcd, log2
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.limits import USUAL_ROLL, Limits, read_limits, write_limits
 from oddspan.detect.watch import Watch, read_watch, write_watch
 from oddspan.errors import DecodeError
 
 LOWEST: Final = -(2**31)
 HIGHEST: Final = 2**31 - 1
 MAX_CELLS: Final = 2**22
-"""The most buckets in a lane's COUNT zones, and the greatest of its limits."""
+"""The most buckets in a lane's COUNT zones, and the greatest of its caps."""
 MAX_SHIFT: Final = 32
 
 COUNT: Final = 0
@@ -49,11 +50,12 @@ class ChannelQuery(NamedTuple):
     k: int
     threshold: int | None = None
     top: int | None = None
+    limits: Limits = ()
 
     def within(self, sensors: int) -> "ChannelQuery":
         """The same question for a roster of this length, in numbers that cannot overflow."""
         threshold = None if self.threshold is None else min(max(self.threshold, 0), 2**32)
-        return ChannelQuery(min(self.k, sensors), threshold, self.top and min(self.top, sensors))
+        return ChannelQuery(min(self.k, sensors), threshold, self.top and min(self.top, sensors), self.limits)
 
 
 class Zone(NamedTuple):
@@ -94,6 +96,8 @@ class Lane:
     """Also name this many sensors, the first in the roster that read within `among`. It settles ties."""
     among: tuple[Span, ...] = ()
     watch: Watch = ()
+    limits: Limits = ()
+    roll: int = USUAL_ROLL
     _scales: dict[tuple[int, int], Scale] = field(default_factory=dict, init=False, compare=False, repr=False)
 
     def scale(self, kind: int, shift: int = 0) -> Scale:
@@ -117,7 +121,14 @@ class Lane:
     @cached_property
     def asked(self) -> list[Span]:
         """Only readings in these spans can show in a summary."""
-        return [*((zone.low, zone.high) for zone in self.zones), *self.among]
+        return [*((zone.low, zone.high) for zone in self.zones), *self.among, *self.beyond]
+
+    @property
+    def beyond(self) -> list[Span]:
+        """What lies beyond its limits."""
+        return [
+            (each.steps + 1, HIGHEST) if each.sign > 0 else (LOWEST, each.steps - 1) for each in self.limits
+        ]
 
     @cached_property
     def lookup(self) -> tuple[list[int], list[tuple[int, int, int, int, int]]]:
@@ -140,15 +151,18 @@ class Query:
             if lane.first:
                 _write_zones(out, [Zone(*span, NAMES) for span in lane.among])
             if lane.zones:
-                limits = lane.cap, lane.cells, lane.names
-                out.flag(limits != before)
-                if limits != before:
-                    for limit in limits:
-                        out.number(limit, 4)
-                before = limits
-        out.flag(watching := any(lane.watch for lane in self.lanes))
-        for lane in self.lanes if watching else ():
+                caps = lane.cap, lane.cells, lane.names
+                out.flag(caps != before)
+                if caps != before:
+                    for cap in caps:
+                        out.number(cap, 4)
+                before = caps
+        out.flag(extras := any(lane.watch or lane.limits for lane in self.lanes))
+        for lane in self.lanes if extras else ():
             write_watch(out, lane.watch)
+            out.flag(bool(lane.limits))
+            if lane.limits:
+                write_limits(out, lane.limits, lane.roll)
         return out.to_bytes()
 
     @staticmethod
@@ -160,7 +174,7 @@ class Query:
 def _decode(data: bytes) -> Query:
     source = Reader(data)
     lanes = []
-    limits = [0, 0, 0]
+    caps = [0, 0, 0]
     for _ in range(source.number()):
         zones = _read_zones(source)
         first = source.number()
@@ -169,15 +183,21 @@ def _decode(data: bytes) -> Query:
             lanes.append(Lane(first=first, among=among))
             continue
         if source.flag():
-            limits = [source.number(4) for _ in limits]
-        cap, cells, names = limits
+            caps = [source.number(4) for _ in caps]
+        cap, cells, names = caps
         lane = Lane(zones, cap, cells, names, first, among)
-        if not (cap and cells) or max(*limits, lane.scale(COUNT).size) > MAX_CELLS:
-            raise DecodeError("a query's limits are out of range")
+        if not (cap and cells) or max(*caps, lane.scale(COUNT).size) > MAX_CELLS:
+            raise DecodeError("a query's caps are out of range")
         lanes.append(lane)
     if source.flag():
-        lanes = [replace(lane, watch=read_watch(source)) for lane in lanes]
+        lanes = [_with_extras(source, lane) for lane in lanes]
     return Query(tuple(lanes))
+
+
+def _with_extras(source: Reader, lane: Lane) -> Lane:
+    watch = read_watch(source)
+    limits, roll = read_limits(source) if source.flag() else ((), USUAL_ROLL)
+    return replace(lane, watch=watch, limits=limits, roll=roll)
 
 
 def _write_zones(out: Writer, zones: Sequence[Zone]) -> None:

@@ -1,6 +1,6 @@
 """A subtree's answer to a query: how it is made, merged and put on the air.
 
-Merging loses nothing. Encoding applies the query's limits, so they hold for each radio link: a count may be
+Merging loses nothing. Encoding applies the query's caps, so they hold for each radio link: a count may be
 cut to its cap, names may be dropped and buckets may be widened. What is left is still true, and a count at
 or above its cap means "at least".
 """
@@ -13,12 +13,13 @@ from operator import itemgetter, sub
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.limits import Excess, excess_of, merge_excesses, read_excesses, write_excesses
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_SHIFT, NAMES, Lane, Query
 from oddspan.detect.watch import read_watched, write_watched
 from oddspan.errors import DecodeError
 
 WIRED_FACTOR: Final = 8
-"""A gateway's wire carries this many times a link's limits, which bounds the station's work."""
+"""A gateway's wire carries this many times a link's caps, which bounds the station's work."""
 _MAX_NUMBER: Final = 2**31
 """No count or sensor number reaches this."""
 _RUNS_ABOVE: Final = 2.5
@@ -43,6 +44,8 @@ class LaneSummary(NamedTuple):
     """Sensor and reading, in roster order."""
     watched: dict[int, int]
     """The readings of the lane's watched sensors."""
+    excesses: tuple[Excess, ...] = ()
+    """One for each of the lane's limits."""
 
 
 Summary = list[LaneSummary]
@@ -88,13 +91,16 @@ def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
     tallies = {kind: Tally(counts[kind], 0, names if kind == NAMES else None) for kind in lane.kinds}
     wanted = lane.watched
     watched = {sensor: value for sensor, value in readings if sensor in wanted} if wanted else {}
-    return LaneSummary(tallies, sorted(first)[: lane.first], watched)
+    excesses = tuple(excess_of(limit, readings) for limit in lane.limits)
+    return LaneSummary(tallies, sorted(first)[: lane.first], watched, excesses)
 
 
 def sensors_in(summary: Summary) -> set[int]:
     """Every sensor that it gives by number."""
     sensors: set[int] = set()
-    for tallies, first, watched in summary:
+    for tallies, first, watched, excesses in summary:
+        for excess in excesses:
+            sensors.update(excess.sensors or (), dict(excess.furthest))
         sensors.update(watched, (sensor for sensor, _ in first))
         sensors.update(sensor for tally in tallies.values() for _, sensor in tally.names or ())
     return sensors
@@ -110,6 +116,10 @@ def merge(query: Query, summaries: Iterable[Summary]) -> Summary:
             {kind: _add(lane, kind, [part[row].tallies[kind] for part in parts]) for kind in lane.kinds},
             sorted(chain.from_iterable(part[row].first for part in parts))[: lane.first],
             dict(chain.from_iterable(part[row].watched.items() for part in parts)),
+            tuple(
+                merge_excesses(limit, [part[row].excesses[place] for part in parts])
+                for place, limit in enumerate(lane.limits)
+            ),
         )
         for row, lane in enumerate(query.lanes)
     ]
@@ -152,7 +162,7 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
     out = Writer()
     factor = WIRED_FACTOR if wired else 1
     named: list[list[int]] = []
-    for lane, (tallies, first, _) in zip(query.lanes, summary, strict=True):
+    for lane, (tallies, first, *_) in zip(query.lanes, summary, strict=True):
         named.append([])
         for kind, (counts, shift, names) in tallies.items():
             if kind == NAMES:
@@ -191,6 +201,8 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
     for lane, own, by_name in zip(query.lanes, summary, named, strict=True):
         if lane.watch:
             write_watched(out, lane.watch, own.watched, set(by_name))
+        if lane.limits:
+            write_excesses(out, lane.limits, own.excesses, lane.roll * factor)
     return out.to_bytes()
 
 
@@ -224,9 +236,11 @@ def decode_summary(query: Query, data: bytes) -> Summary:
             raise DecodeError("a summary names a sensor beyond any roster")
         for cells, names in unnamed:
             names += [(cell, base + source.fixed(width)) for cell in cells]
-    for lane, own in zip(query.lanes, summary, strict=True):
+    for row, (lane, own) in enumerate(zip(query.lanes, summary, strict=True)):
         if lane.watch:
             own.watched.update(read_watched(source, lane.watch, _watched_by_name(lane, own)))
+        if lane.limits:
+            summary[row] = own._replace(excesses=read_excesses(source, lane.limits))
     return summary
 
 

@@ -50,4 +50,6 @@ def values_of(decision: Decision) -> dict[int, Value]:
 
 def _listed(decision: Decision) -> dict[int, Value]:
     entries = (entry for channel in decision.channels for entry in (*channel.threshold, *channel.top))
-    return {sensor: Value(sensor, value, distance) for sensor, value, distance, _ in entries}
+    beyond = (each for channel in decision.channels for breach in channel.beyond for each in breach.furthest)
+    values = {sensor: Value(sensor, value, None) for sensor, value in beyond}
+    return values | {sensor: Value(sensor, value, distance) for sensor, value, distance, _ in entries}

@@ -28,6 +28,7 @@ from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.station.audience import Audience
+from oddspan.station.beyond import with_limits
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluation, Evaluator, ParsedAnswer
 from oddspan.station.watcher import Watcher
@@ -108,6 +109,8 @@ class Conductor:
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
         self._planner = self._strategy.planner(self._channels)
         self.watcher = watcher
+        self._full_rolls: set[int] = set()
+        """The lanes in which the last round had a large group beyond a limit."""
         self._inherit = True
         self._standing = b""
         """The plan of the last Finish. A late gateway gets it too, even if a review has made another."""
@@ -319,6 +322,7 @@ class Conductor:
             decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc)
             if self._strategy is CLASSIC:  # It watches nobody, so no alarm may wait for a value.
                 decision = structs.replace(decision, values=b"")
+            self._full_rolls = evaluation.beyond.large_groups
             if not self._inherit or self._adopt_plan(evaluation.queries):
                 self._planner.observe(evaluation.scenes, self._slow(evaluation))
                 if self.watcher:
@@ -407,7 +411,8 @@ class Conductor:
             evaluation = this.evaluator.evaluate(this.queries, others)
         if not evaluation or evaluation.decided or not evaluation.consistent:
             return owing
-        query = self._strategy.next_query(evaluation.scenes, audience.passes_left).encode()
+        refinement = self._strategy.next_query(evaluation.scenes, audience.passes_left)
+        query = evaluation.beyond.settled_by(refinement).encode()
         this.queries = [*this.queries, query]
         return owing | able & ({g for g in {*evaluation.answers, *owing} if reports[g].owes(query)} or able)
 
@@ -444,11 +449,13 @@ class Conductor:
         return max((queries for queries in held if queries[:1] == [first]), key=len)
 
     def _plan(self) -> bytes:
-        return (self.watcher.attach(self._planner.plan) if self.watcher else self._planner.plan).encode()
+        plan = self.watcher.attach(self._planner.plan) if self.watcher else self._planner.plan
+        limits = {lane: channel.limits for lane, channel in enumerate(self._channels)}
+        return with_limits(plan, limits, self._full_rolls).encode()
 
     def _adopt_plan(self, queries: list[bytes]) -> bool:
         """A new leader keeps the plan that the mesh already holds."""
-        plan = Query.decode(queries[0])
+        plan = with_limits(Query.decode(queries[0]), {})
         if all(lane.whole for lane in plan.lanes):
             self._planner.plan, self._inherit = self.watcher.adopt(plan) if self.watcher else plan, False
         return not self._inherit

@@ -1,5 +1,6 @@
 """What a station works out from its site and its cluster file before the first round."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -20,7 +21,7 @@ def queries_of(site: Site) -> list[ChannelQuery]:
     """By lane. A vacant one asks nothing."""
     queries = [ChannelQuery(1)] * site.lane_count
     for lane, each in zip(site.lanes, site.channels, strict=True):
-        queries[lane] = ChannelQuery(each.k, each.threshold_steps, each.top)
+        queries[lane] = ChannelQuery(each.k, each.threshold_steps, each.top, each.limits)
     return queries
 
 
@@ -30,7 +31,8 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
     round_slots = site.round_slots
     if protocol == "raw":
         round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
-    first_plan = Query(tuple(blind(query.within(site.sensors)) for query in queries_of(site))).encode()
+    lanes = (replace(blind(query.within(site.sensors)), limits=query.limits) for query in queries_of(site))
+    first_plan = Query(tuple(lanes)).encode()
     burst_slots, capacity_uc = site.burst_slots or 0, site.battery.capacity_uc
     return Settings(
         protocol, round_slots, len(site.channels), site.sensors, burst_slots, first_plan, capacity_uc
