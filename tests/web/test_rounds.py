@@ -38,8 +38,13 @@ def test_a_round_has_the_published_shape(cluster):
             "unreached": ["S8", "S9"],
             "no_reading": ["S2"],
             "channels": {
-                "strain": {"too_few": False, "threshold": [{**flag, "certain": True}], "top": [flag]},
-                "vibration": {"too_few": False, "threshold": [], "top": []},
+                "strain": {
+                    "too_few": False,
+                    "threshold": [{**flag, "certain": True}],
+                    "top": [flag],
+                    "beyond": [],
+                },
+                "vibration": {"too_few": False, "threshold": [], "top": [], "beyond": []},
             },
             "revision": 0,
             "previous": cluster.entries[40].digest.hex(),

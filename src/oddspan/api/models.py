@@ -9,6 +9,7 @@ from typing import Literal
 
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
 AlarmKind = Literal["outlier", "unreached", "no_reading", "low_battery"]
+LimitName = Literal["low_low", "low", "high", "high_high"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
 ActionKind = Literal["acknowledged", "shelved", "unshelved", "reset"]
@@ -81,12 +82,30 @@ class Outlier(Ranked):
 
 
 @dataclass(frozen=True)
+class NamedReading:
+    """A sensor's reading in one round."""
+
+    sensor: str
+    value: float
+
+
+@dataclass(frozen=True)
+class Breach:
+    """The covered `sensors` that read beyond one `limit`, and the `furthest` eight of their readings."""
+
+    limit: LimitName
+    sensors: list[str]
+    furthest: list[NamedReading]
+
+
+@dataclass(frozen=True)
 class Verdict:
-    """One channel's lists, from the greatest distance down."""
+    """One channel's lists, from the greatest distance down, and the limits that a reading is `beyond`."""
 
     too_few: bool
     threshold: list[Outlier]
     top: list[Ranked]
+    beyond: list[Breach] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -124,7 +143,7 @@ class Place:
 
 @dataclass(frozen=True)
 class ChannelInfo:
-    """`threshold` is d, rounded up to whole steps."""
+    """`threshold` is d, rounded up to whole steps. The `limits` are rounded inwards."""
 
     name: str
     unit: str
@@ -132,6 +151,7 @@ class ChannelInfo:
     k: int
     threshold: float | None
     top: int | None
+    limits: dict[LimitName, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -243,6 +263,15 @@ class Bucket:
 
 
 @dataclass(frozen=True)
+class BreachView:
+    """A `Breach` of bounded size."""
+
+    limit: LimitName
+    sensors: SensorSet
+    furthest: list[NamedReading]
+
+
+@dataclass(frozen=True)
 class ChannelView:
     """The first 2,000 `flags` of `flagged`, from the greatest distance down, and the histogram."""
 
@@ -252,6 +281,7 @@ class ChannelView:
     flags: list[Flag]
     buckets: list[Bucket]
     settings: ChannelInfo
+    beyond: list[BreachView] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -155,8 +155,9 @@ class Views:
         channels = []
         for index, each in enumerate(self._site.channels):
             threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
+            limits = {name: self._units(index, steps) for name, steps in each.limits}
             channels.append(
-                models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top)
+                models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top, limits)
             )
         return channels
 
@@ -257,6 +258,10 @@ class Views:
                     {"sensor": name(n), "value": value * times / over, "distance": gap * times / over}
                     for n, value, gap, _ in verdict.top
                 ],
+                "beyond": [
+                    {"limit": limit, "sensors": self._names(sensors), "furthest": self._named(index, far)}
+                    for limit, sensors, far in verdict.beyond
+                ],
             }
         missing = {"unreached": self._unreached(decision), "no_reading": decision.no_reading}
         return (
@@ -315,7 +320,16 @@ class Views:
             for b in (histograms[index] if index < len(histograms) else [])
         ]
         counts = len(verdict.threshold), len(flagged)
-        return models.ChannelView(verdict.too_few, *counts, flags, buckets, self.channels[index])
+        beyond = [
+            models.BreachView(limit, self._set(sensors, VIEW_RANGES), self._named(index, furthest))
+            for limit, sensors, furthest in verdict.beyond
+        ]
+        return models.ChannelView(verdict.too_few, *counts, flags, buckets, self.channels[index], beyond)
+
+    def _named(self, channel: int, readings: Iterable[tuple[int, int]]) -> list[models.NamedReading]:
+        return [
+            models.NamedReading(self._flagged_name(n), self._units(channel, value)) for n, value in readings
+        ]
 
     def _load(self, load: SensorLoad, lasting_uc: float) -> models.Load:
         place, total_uc = self.places([load.sensor])[0], load.radio_uc + load.rest_uc

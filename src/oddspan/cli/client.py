@@ -190,6 +190,8 @@ def _line(round: "Round", before: set[str]) -> str:
             part += f" (new: {', '.join(new[:_NAMED])}{more})" if new else ""
             part += "".join(f", first {top.sensor} at {top.distance:g}" for top in channel.top[:1])
             parts.append(part)
+    for name, channel in round.channels.items():
+        parts += [f"{name}: {len(breach.sensors):,} beyond {breach.limit}" for breach in channel.beyond]
     if unsaid and round.status != "refused":
         parts.append(f"{len(unsaid)} more with none beyond d")
     return "  ".join(parts + ([round.reason] if round.reason else []))

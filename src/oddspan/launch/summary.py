@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, members
 from oddspan.net.life import life_words, projected_uc
 from oddspan.sim.outputs import Part, RadioRow
 from oddspan.site.alarming import warning_lines
@@ -25,6 +25,7 @@ def summarize(
     flagged: Counter[int] = Counter()
     ranked: Counter[int] = Counter()
     played = set[int]()
+    beyond: Counter[int] = Counter()
     covered = unreached = readings = 0
     for decision in decisions:
         statuses[decision.status] += 1
@@ -35,6 +36,7 @@ def summarize(
         for channel in decision.channels:
             flagged.update(outlier.sensor for outlier in channel.threshold)
             ranked.update(outlier.sensor for outlier in channel.top[:1])
+            beyond.update({sensor for breach in channel.beyond for sensor in members(breach.sensors)})
 
     def most_often(counts: Counter[int]) -> str:
         return ", ".join(f"{site.names[sensor]} ({count:,})" for sensor, count in counts.most_common(NAMED))
@@ -47,6 +49,10 @@ def summarize(
         rows["Outliers"] = f"{flagged.total():,} beyond the threshold"
         if flagged:
             rows["Outliers"] += f", from {len(flagged):,} of the sensors; most often {most_often(flagged)}"
+    if any(channel.limits for channel in site.channels):
+        rows["Limits"] = f"{beyond.total():,} readings beyond one"
+        if beyond:
+            rows["Limits"] += f", from {len(beyond):,} of the sensors; most often {most_often(beyond)}"
     if ranked:
         rows["Ranked first"] = most_often(ranked)
     air_bytes, raw_bytes = sum(row.air_bytes for row in radio), sum(row.raw_bytes for row in radio)

@@ -5,12 +5,12 @@ import os
 import re
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import astuple
-from itertools import chain, islice
+from itertools import chain, filterfalse, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
 from oddspan.api.models import Alarm, Change, Event, Revision, Round, RoundValues
+from oddspan.detect.limits import LIMIT_NAMES
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
@@ -41,7 +41,8 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     | _LATEST,
     "revisions": {"revision": int, "round": int, "time": str, "changes": str, "comment": str, "channel": str}
     | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int}
-    | {"operator": str, "ended_alarms": str},
+    | {"operator": str, "ended_alarms": str}
+    | dict.fromkeys(LIMIT_NAMES, float),
 }
 _MONTH: Final = (
     "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?"
@@ -71,6 +72,12 @@ def rows(rounds: Iterable[Round], table: Table) -> Iterator[Row]:
                     yield (*head, name, "threshold", rank, odd.sensor, odd.value, odd.distance, odd.certain)
                 for rank, top in enumerate(channel.top, 1):
                     yield (*head, name, "top", rank, top.sensor, top.value, top.distance, None)
+                for breach in channel.beyond:
+                    for rank, far in enumerate(breach.furthest, 1):
+                        yield (*head, name, breach.limit, rank, far.sensor, far.value, None, None)
+                    valued = {far.sensor for far in breach.furthest}
+                    for sensor in filterfalse(valued.__contains__, breach.sensors):
+                        yield (*head, name, breach.limit, None, sensor, None, None, None)
 
 
 def value_rows(rounds: Iterable[RoundValues]) -> Iterator[Row]:
@@ -95,7 +102,9 @@ def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
     for each in revisions:
         head = each.revision, each.round, each.time, "; ".join(each.changes), each.comment
         ended = None if each.ended_alarms is None else " ".join(each.ended_alarms)
-        yield from ((*head, *astuple(channel), each.operator, ended) for channel in each.channels)
+        for channel in each.channels:
+            query = channel.name, channel.unit, channel.resolution, channel.k, channel.threshold, channel.top
+            yield *head, *query, each.operator, ended, *map(channel.limits.get, LIMIT_NAMES)
 
 
 def _latest(of: Alarm | Change) -> Row:

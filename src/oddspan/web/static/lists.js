@@ -27,17 +27,20 @@ function terms(channel) {
 
 function flaggedIn(channel, { scene, selected, changed }) {
   const verdict = scene.view.channels[channel.name];
+  const asks = channel.threshold !== null || channel.top !== null;
   const query = [
-    `k = ${channel.k}`,
+    asks && `k = ${channel.k}`,
     channel.threshold !== null && `d = ${measure(channel.threshold, channel)}`,
+    ...Object.entries(channel.limits).map(([name, value]) => `${name} = ${measure(value, channel)}`),
   ];
   const title = [channel.name, query.filter(Boolean).join(", ")];
   if (!verdict || scene.view.status === "refused") return section(...title, note("No verdict."));
-  if (verdict.too_few) return section(...title, note("Too few readings to have a distance."));
+  if (asks && verdict.too_few) return section(...title, note("Too few readings to have a distance."));
   const doubt =
     scene.view.status === "incomplete" &&
     note("The round is incomplete: this channel may have outliers that it did not prove.");
-  if (verdict.flagged === 0) return section(...title, doubt || note("Nothing is flagged."));
+  const quiet = verdict.beyond.length ? "Nothing else is flagged." : "Nothing is flagged.";
+  if (verdict.flagged === 0) return section(...title, doubt || note(quiet));
   const line = ({ sensor }) => {
     const flag = scene.flags.get(sensor);
     const kind = flag.fresh ? "fresh" : "flagged";
@@ -69,6 +72,27 @@ function flaggedIn(channel, { scene, selected, changed }) {
     table(headings, shown.map(line)),
     unlisted(verdict.flagged, verdict.flags.length, scene.view),
   );
+}
+
+function beyondLimits(channel, { scene, selected }) {
+  return (scene.view.channels[channel.name]?.beyond ?? []).map(({ limit, sensors, furthest }) => {
+    const line = ({ sensor, value }) =>
+      row([sensorLink(sensor), reading(value, channel)], sensor === selected);
+    return section(
+      `${channel.name}: ${plural(sensors.count, "reading")} beyond a limit`,
+      `${limit} = ${measure(channel.limits[limit], channel)}`,
+      table([["Sensor"], ["Value", "right"]], furthest.map(line)),
+      unlisted(sensors.count, furthest.length, scene.view),
+    );
+  });
+}
+
+const flagsOf = ({ flagged, beyond }) => beyond.reduce((sum, { sensors }) => sum + sensors.count, flagged);
+
+function flaggedList(context) {
+  const { channels } = context.site;
+  const beyond = channels.flatMap((channel) => beyondLimits(channel, context));
+  return [...beyond, ...channels.map((channel) => flaggedIn(channel, context))];
 }
 
 function pendingList({ pending, status }) {
@@ -122,8 +146,8 @@ const TABS = [
   {
     title: "Flagged",
     size: ({ scene }) =>
-      scene && Object.values(scene.view.channels).reduce((sum, each) => sum + each.flagged, 0),
-    content: ofRound((context) => context.site.channels.map((channel) => flaggedIn(channel, context))),
+      scene && Object.values(scene.view.channels).reduce((sum, each) => sum + flagsOf(each), 0),
+    content: ofRound(flaggedList),
   },
   {
     title: "Absent",
