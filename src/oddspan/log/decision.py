@@ -8,6 +8,7 @@ from msgspec import Struct, structs
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.detect.exact import Outlier
 from oddspan.detect.exact import Verdict as ChannelVerdict
+from oddspan.detect.limits import LIMIT_NAMES, Breach
 from oddspan.errors import DecodeError
 from oddspan.net.names import FIRST_CLOCK, Names, RoundName
 
@@ -43,6 +44,8 @@ _RECALLS: Final = 4
 """A third bit. Earlier readings follow the values."""
 _WITHHOLDS: Final = 8
 """A fourth, which no saved round has."""
+_BREACHES: Final = 16
+"""A fifth. Each channel's readings beyond its limits follow the channels."""
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
@@ -144,9 +147,10 @@ class Decision(Struct, frozen=True):
     def encode(self) -> bytes:
         out = Writer()
         out.fixed(self.version, 8)
+        breached = any(channel.beyond for channel in self.channels)
         if self.version > 1:
             extras = _RECALLS * bool(self.earlier) | _WITHHOLDS * bool(self.withheld)
-            out.fixed(_REVISED * (self.revision > 0) | extras, 8)
+            out.fixed(_REVISED * (self.revision > 0) | _BREACHES * breached | extras, 8)
             for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
                 out.fixed(byte, 8)
         out.number(self.round, 16)
@@ -161,6 +165,8 @@ class Decision(Struct, frozen=True):
         out.number(len(self.channels))
         for channel in self.channels:
             _write_channel(out, channel)
+        for channel in self.channels if breached else ():
+            _write_breaches(out, channel.beyond)
         if self.version > 1:
             out.rising(sensor for sensor, _ in self.charges)
             out.rice([parts for _, parts in self.charges])
@@ -199,6 +205,8 @@ class Decision(Struct, frozen=True):
             raise DecodeError("a decision's reason is not text") from error
         head = source.number(10), source.number(12), _read_ranges(source), _read_ranges(source)
         channels = [_read_channel(source) for _ in range(source.number())]
+        if flags & _BREACHES:
+            channels = [channel._replace(beyond=_read_breaches(source)) for channel in channels]
         reporting = source.rising() if version > 1 else []
         charges = list(zip(reporting, source.rice(len(reporting)), strict=True))
         values = source.blob() if version > 1 else b""
@@ -351,6 +359,26 @@ def _read_explanation(source: Reader) -> Explanation:
         [_read_bands(source) for _ in range(source.number())],
         [Pass(source.number(6), source.number(8)) for _ in range(source.number())],
     )
+
+
+def _write_breaches(out: Writer, breaches: Sequence[Breach]) -> None:
+    out.number(len(breaches))
+    for limit, sensors, furthest in breaches:
+        out.fixed(LIMIT_NAMES.index(limit), 2)
+        _write_ranges(out, sensors)
+        out.number(len(furthest))
+        out.numbers([sensor for sensor, _ in furthest])
+        out.numbers([zigzag(value) for _, value in furthest])
+
+
+def _read_breaches(source: Reader) -> tuple[Breach, ...]:
+    breaches = []
+    for _ in range(source.number()):
+        limit, sensors = LIMIT_NAMES[source.fixed(2)], _read_ranges(source)
+        valued = source.numbers(source.number())
+        values = map(unzigzag, source.numbers(len(valued)))
+        breaches.append(Breach(limit, sensors, list(zip(valued, values, strict=True))))
+    return tuple(breaches)
 
 
 def _write_bands(out: Writer, bands: list[Band]) -> None:
