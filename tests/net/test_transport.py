@@ -124,6 +124,21 @@ def test_two_programs_under_one_name_are_a_trouble_until_one_ends(cluster):
     play(scenario)
 
 
+def test_the_first_of_two_programs_under_one_name_keeps_its_connection(cluster):
+    async def scenario(start):
+        station = await start(cluster, "a")
+        first = await start(cluster, "host-0", dial="a")
+        await until(lambda: station.events and first.events)
+        second = await start(cluster, "host-0", dial="a")
+        await until(station.endpoint.troubles)
+        second.endpoint.send("a", Note(b"second"))
+        first.endpoint.send("a", Note(b"first"))
+        await until(lambda: len(station.events) > 1)
+        assert [event for _, event in station.events] == ["up", b"first"]
+
+    play(scenario)
+
+
 def test_messages_arrive_whole_and_in_order_even_if_the_dialler_starts_first(cluster):
     bodies = [random.Random(size).randbytes(size) for size in (0, 1, 70_000, 3_000_000, *range(200))]
 
@@ -195,6 +210,7 @@ def test_a_restarted_peer_replaces_its_half_open_connection(cluster):
         new.endpoint.send("a", Note(b"new"))
         await until(lambda: len(station.events) == 4)
         assert [event for _, event in station.events] == ["up", "down", "up", b"new"]
+        assert not station.endpoint.troubles()
 
     play(scenario)
 
@@ -222,7 +238,7 @@ def test_a_peer_with_another_clusters_key_is_refused(cluster, tmp_path, trusts_u
 
     async def scenario(start):
         station = await start(cluster, "a")
-        greeting = transport._framed(station.endpoint._greeting)
+        greeting = transport._framed(station.endpoint._greeting + station.endpoint._start)
         stranger = tls_context(tmp_path / "other", "host-0", server=False)
         assert await hung_up_after(greeting, cluster.addresses["a"], ssl=stranger) == b""
         assert station.events == []
@@ -276,7 +292,7 @@ def test_damaged_messages_from_a_peer_with_the_key_end_only_that_connection(clus
         station = await start(cluster, "a")
         other = await start(cluster, "b", dial="a")
         await until(lambda: other.events)
-        greeting = transport._framed(station.endpoint._greeting)
+        greeting = transport._framed(station.endpoint._greeting + station.endpoint._start)
         tls = tls_context(Path(cluster.keys), "host-0", server=False)
         for data in damaged:
             await hung_up_after(greeting + data, cluster.addresses["a"], ssl=tls)
