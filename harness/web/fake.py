@@ -93,7 +93,8 @@ def decide_exactly(site, number, steps, unreached=()):
     steps[gone], silent[gone] = np.nan, False
     channels = [
         exact.verdict(
-            np.where(site.channel_of == i, steps, np.nan), ChannelQuery(c.k, c.threshold_steps, c.top)
+            np.where(site.channel_of == i, steps, np.nan),
+            ChannelQuery(c.k, c.threshold_steps, c.top, c.limits),
         )
         for i, c in enumerate(site.channels)
     ]

@@ -335,7 +335,7 @@ class Episodes:
             name, active, shelf = alarm.origin.alarm, alarm.cleared is None, alarm.shelf
             yield Episode(
                 alarm,
-                wanting.get(name, []) if active and name.kind not in LATCHED else alarm.origin.sensors,
+                wanting.get(name, []) if active and name.kind not in LATCHED else alarm.last_rise.sensors,
                 None if alarm.acknowledged is None else self._deed(alarm.acknowledged),
                 None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
                 [self._deed(act) for (act,) in self._db.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],

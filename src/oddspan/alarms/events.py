@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from oddspan.alarms.leaps import Leap, Shift
 from oddspan.api.models import ActionKind, AlarmKind, AlarmState, ChangeKind, UnsavedKind, WorksKind
+from oddspan.detect.limits import LimitName
 from oddspan.log.decision import Ranges
 
 GROUP: Final = -1
@@ -51,6 +52,16 @@ class Sample(NamedTuple):
     """That of a late verdict, which has no round of its own."""
 
 
+class Excursion(NamedTuple):
+    """What raised a limit's alarm."""
+
+    channel: str
+    sensors: dict[LimitName, Ranges]
+    shown: int | None
+    """The furthest of its newest sensors, unless the furthest values were all those of other alarms."""
+    sample: Sample | None
+
+
 class Rise(NamedTuple):
     """An alarm is raised or, if it is `escalated`, raised again."""
 
@@ -65,6 +76,7 @@ class Rise(NamedTuple):
     """It comes from verdicts that were too late for a round's number."""
     time_ms: int | None = None
     """That of the late verdict."""
+    excursion: Excursion | None = None
 
 
 class Shelf(NamedTuple):
@@ -131,6 +143,11 @@ class Alarm(Struct, frozen=True, array_like=True, omit_defaults=True):
     @property
     def tag(self) -> str:
         return self.origin.alarm.tag
+
+    @property
+    def last_rise(self) -> Rise:
+        """It has all of the alarm's sensors."""
+        return self.escalation[1] if self.escalation else self.origin
 
     @property
     def state(self) -> AlarmState:

@@ -189,7 +189,7 @@ class AlarmIndex(Episodes):
             alarm = event.alarm
             self._record(event, time_ms)
             if event.change == "raised":
-                self._file_members(alarm.id, alarm.origin.sensors)
+                self._file_members(alarm.id, alarm.last_rise.sensors)
             self._file_alarm(alarm)
         while self.progress.panel.quiet:
             self._file_alarm(self.progress.panel.quiet.pop())

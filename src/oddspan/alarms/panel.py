@@ -82,7 +82,7 @@ class Panel(Struct, omit_defaults=True):
 
     def take_round(self, decision: Decision, site: Site) -> list[Event]:
         """`site` is under the decision's revision."""
-        step = self.tracker.take(decision, site)
+        step = self.tracker.take(decision, site, self.shelves)
         freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
         for name, ending in step.cleared.items():

@@ -7,19 +7,20 @@ data never clears an alarm, and why a lossy link cannot keep one from being rais
 
 Sensors that go missing and reach the delay in the same round share one alarm, which clears when the last of
 them is back. So do those that report a low battery together. An outlier's alarm rises by the same count, in
-`outliers.py`, but it belongs to one sensor and it latches: see `latch.py`.
+`outliers.py`, but it belongs to one sensor and it latches: see `latch.py`. So does that of `limits.py`.
 
 Timers are kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs time
 in proportion to its lists of ranges, however many sensors they hold.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct, field, structs
 
 from oddspan.alarms.events import GROUP, Alarm, AlarmId, Rise
 from oddspan.alarms.latch import Condition, Latch
+from oddspan.alarms.limits import LimitAlarms
 from oddspan.alarms.outliers import ABSENCES_TO_FORGET, Outliers
 from oddspan.alarms.runs import Evidence, Run, RunKind, Runs, absences
 from oddspan.alarms.severity import absence_severity
@@ -30,7 +31,10 @@ from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.site.load import Site
 
-LATCHED: Final[dict[AlarmKind, str]] = {"outlier": "no longer listed as an outlier"}
+LATCHED: Final[dict[AlarmKind, str]] = {
+    "outlier": "no longer listed as an outlier",
+    "limit": "no longer beyond a limit",
+}
 """The kinds that only a reset ends, and what is said of each once its condition has gone."""
 
 
@@ -63,6 +67,7 @@ class Tracker(Struct, omit_defaults=True):
     ended: list[Run] = field(default_factory=list)
     """The runs that the last round ended."""
     outliers: Outliers = field(default_factory=Outliers)
+    limits: LimitAlarms = field(default_factory=LimitAlarms)
     latches: dict[str, Latch] = field(default_factory=dict)
     """By id, for each active alarm of a latched kind."""
     revision: int = 0
@@ -70,7 +75,7 @@ class Tracker(Struct, omit_defaults=True):
     """By id, for the active alarms whose end would be a revision's doing."""
     schedule: Schedule = field(default_factory=Schedule)
 
-    def take(self, decision: Decision, site: Site) -> Step:
+    def take(self, decision: Decision, site: Site, shelved: Container[str] = ()) -> Step:
         """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
         assert decision.round >= self.rounds
         self.rounds, step = decision.round + 1, Step([], {}, [])
@@ -78,7 +83,7 @@ class Tracker(Struct, omit_defaults=True):
         for revised in _unseen(site, self.revision):
             self._revise(revised, step)
         if decision.status != "refused":
-            self._follow_latched(decision, site, step)
+            self._follow_latched(decision, site, shelved, step)
         delays, evidence = site.alarms, absences(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         excused = self.schedule.take(decision, site)
@@ -113,6 +118,8 @@ class Tracker(Struct, omit_defaults=True):
         if case := self.outliers.cases.get(alarm.origin.alarm.sensor):
             doubt = not case.course.certain
             return structs.replace(alarm, latest=case.latest, before=case.before, uncertain=doubt, hiders=())
+        if incident := self.limits.incidents.get(alarm.id):
+            return structs.replace(alarm, latest=incident.latest)
         return alarm
 
     def resettable(self) -> list[str]:
@@ -120,14 +127,20 @@ class Tracker(Struct, omit_defaults=True):
 
     def reset(self, alarm: AlarmId) -> None:
         del self.latches[str(alarm)]
-        self.outliers.drop(alarm)
+        if alarm.kind == "limit":
+            del self.limits.incidents[str(alarm)]
+        else:
+            self.outliers.drop(alarm)
 
     def adopt(self, alarm: Alarm, site: Site) -> None:
         """Follows an active alarm that it has not raised itself. Sensors that have another keep that."""
         name = alarm.origin.alarm
         if name.kind in LATCHED:
             self.latches[alarm.id] = Latch(name.raised, alarm.resettable, alarm.announced or alarm.resettable)
-            self.outliers.adopt(alarm, site)
+            if name.kind == "limit":
+                self.limits.adopt(alarm)
+            else:
+                self.outliers.adopt(alarm, site)
             return
         cut = overlay(
             self.timers.get(name.kind, []), marked(self.unalarmed(alarm.origin, site), Timer(name, 0))
@@ -138,6 +151,8 @@ class Tracker(Struct, omit_defaults=True):
         """Those of its sensors that have no active alarm of its kind. A shared one loses the retired."""
         if rise.alarm.kind == "outlier":
             return [] if rise.alarm.sensor in self.outliers.cases else rise.sensors
+        if rise.alarm.kind == "limit":
+            return self.limits.unalarmed(rise)
         alarmed = [each for each in self.timers.get(rise.alarm.kind, []) if each[2].alarm]
         cut = overlay(marked(common(rise.sensors, site.roster), True), alarmed)
         return ranges((), [(start, stop) for start, stop, _, timer in cut if not timer])
@@ -145,7 +160,8 @@ class Tracker(Struct, omit_defaults=True):
     def active(self) -> dict[AlarmId, Ranges]:
         """Each active alarm, and the sensors that keep it so."""
         own = {case.alarm: [(sensor, sensor + 1)] for sensor, case in self.outliers.cases.items()}
-        return own | self._shared()
+        beyond = {incident.alarm: incident.sensors for incident in self.limits.incidents.values()}
+        return own | beyond | self._shared()
 
     def wanting(self) -> dict[AlarmId, Ranges]:
         """The shared ones, without the sensors that are back and only await the delay."""
@@ -166,9 +182,11 @@ class Tracker(Struct, omit_defaults=True):
     def _shared(self) -> dict[AlarmId, Ranges]:
         return _members(stretch for timers in self.timers.values() for stretch in timers)
 
-    def _follow_latched(self, decision: Decision, site: Site, step: Step) -> None:
+    def _follow_latched(self, decision: Decision, site: Site, shelved: Container[str], step: Step) -> None:
         rises, confirmed = self.outliers.take(decision, site)
         findings = self.outliers.findings(decision, site, self.revision)
+        rises += self.limits.take(decision, site, shelved)
+        findings |= self.limits.findings(decision, site)
         step.raised.extend(rises)
         step.remarked.extend(("confirmed", alarm) for alarm in confirmed)
         self.latches.update((str(rise.alarm), Latch(decision.round)) for rise in rises)

@@ -57,6 +57,11 @@ def common(these: Ranges, those: Ranges) -> Ranges:
     return ranges((), [(start, stop) for start, stop, here, there in cut if here and there])
 
 
+def without(these: Ranges, those: Ranges) -> Ranges:
+    cut = overlay(marked(these, True), marked(those, True))
+    return ranges((), [(start, stop) for start, stop, here, there in cut if here and not there])
+
+
 def is_among(sensor: int, sensors: Ranges) -> bool:
     after = bisect(sensors, sensor, key=lambda each: each[0])
     return after > 0 and sensor < sensors[after - 1][1]

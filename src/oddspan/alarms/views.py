@@ -43,13 +43,14 @@ class _Outcome(TypedDict):
     uncertain: bool
     hidden_by: list[str]
     late: bool
+    beyond: models.Excursion | None
 
 
 class AlarmViews(Views):
     def alarm(self, episode: Episode) -> models.Alarm:
         alarm, origin = episode.alarm, episode.alarm.origin
         views = self.under(max(episode.revision, origin.revision))
-        settings, reading = self._reading(origin)
+        settings, reading = self._reading(alarm.last_rise if origin.excursion else origin)
         outcome = self._outcome(alarm)
         if not episode.sensors:
             outcome["reason"] = ALL_BACK
@@ -63,7 +64,7 @@ class AlarmViews(Views):
             cleared=None if alarm.cleared is None else self._when(alarm.cleared, _reset_ms(episode)),
             sensors=views._set(episode.sensors, ALARM_RANGES),
             place=views.places([origin.alarm.sensor])[0] if reading else None,
-            channel=settings.name if settings else None,
+            channel=_channel(origin, settings),
             reading=reading,
             severity=alarm.severity,
             escalated=self._escalation(*alarm.escalation) if alarm.escalation else None,
@@ -71,7 +72,7 @@ class AlarmViews(Views):
             shelved=self._action(episode.shelved) if episode.shelved else None,
             actions=[self._action(deed) for deed in episode.deeds],
             settings=settings,
-            raised_for=sum(stop - start for start, stop in origin.sensors),
+            raised_for=sum(stop - start for start, stop in alarm.last_rise.sensors),
             resettable=alarm.resettable,
             values=self._alarm_values(alarm),
             **outcome,
@@ -93,7 +94,7 @@ class AlarmViews(Views):
             severity=event.alarm.severity,
             escalated=rise.escalated,
             sensors=self.under(rise.revision)._set(rise.sensors, ALARM_RANGES),
-            channel=settings.name if settings else None,
+            channel=_channel(rise, settings),
             reading=reading,
             action=self._action(deed) if deed and event.change != "cleared" else None,
             settings=settings,
@@ -131,7 +132,7 @@ class AlarmViews(Views):
         return self.places(list(islice(members(sensors), NAMED)))
 
     def _outcome(self, alarm: Alarm) -> _Outcome:
-        latest = self._sample(alarm.origin.alarm.sensor, alarm.latest) if alarm.latest else None
+        latest = self._sample(_shown(alarm), alarm.latest) if alarm.latest else None
         return _Outcome(
             ended_by_revision=alarm.ended_by,
             reason=alarm.reason,
@@ -140,13 +141,28 @@ class AlarmViews(Views):
             uncertain=alarm.uncertain,
             hidden_by=[self.under()._site.names[sensor] for sensor in alarm.hiders],
             late=alarm.origin.late,
+            beyond=self._excursion(alarm),
         )
 
-    def _alarm_values(self, alarm: Alarm) -> models.AlarmValues | None:
-        origin, sensor = alarm.origin, alarm.origin.alarm.sensor
-        if origin.reading is None:
+    def _excursion(self, alarm: Alarm) -> models.Excursion | None:
+        round, rise = alarm.escalation or (alarm.origin.alarm.raised, alarm.origin)
+        if rise.excursion is None:
             return None
-        raised = Sample(origin.reading.value, origin.alarm.raised, origin.revision, origin.time_ms)
+        _, sensors, shown, sample = rise.excursion
+        counts = {limit: sum(stop - start for start, stop in own) for limit, own in sensors.items()}
+        furthest = None
+        if shown is not None and sample:
+            furthest = models.NamedReading(self.under()._site.names[shown], self._sample(shown, sample).value)
+        return models.Excursion(round, self._when(round, rise.time_ms), counts, furthest)
+
+    def _alarm_values(self, alarm: Alarm) -> models.AlarmValues | None:
+        origin, sensor, excursion = alarm.origin, _shown(alarm), alarm.last_rise.excursion
+        if origin.reading:
+            raised = Sample(origin.reading.value, origin.alarm.raised, origin.revision, origin.time_ms)
+        elif excursion and excursion.sample:
+            raised = excursion.sample
+        else:
+            return None
         before = self._sample(sensor, alarm.before) if alarm.before else None
         latest = self._sample(sensor, alarm.latest or raised)
         return models.AlarmValues(before, self._sample(sensor, raised), latest)
@@ -204,7 +220,8 @@ class AlarmViews(Views):
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
 
     def watched(self, index: AlarmIndex) -> list[models.Watched]:
-        pins, alarmed = index.pins(), index.progress.tracker.outliers.cases
+        pins, tracker = index.pins(), index.progress.tracker
+        alarmed = {*tracker.outliers.cases, *(each.shown for each in tracker.limits.incidents.values())}
         views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
 
         def lists(site: Site, sensor: int) -> bool:
@@ -268,7 +285,10 @@ class AlarmViews(Views):
         place = self.places([charge.sensor])[0]
         return models.Battery(place, share, left_mah, charge.round, self.time(charge.round))
 
-    def _reading(self, origin: Rise) -> tuple[models.ChannelInfo, models.Reading] | tuple[None, None]:
+    def _reading(self, origin: Rise) -> tuple[models.ChannelInfo | None, models.Reading | None]:
+        if origin.excursion:
+            channels = self.under(origin.revision).channels
+            return next((each for each in channels if each.name == origin.excursion.channel), None), None
         if origin.reading is None:
             return None, None
         sensor, value, distance, certain = origin.reading
@@ -291,6 +311,18 @@ class AlarmViews(Views):
             )
         signed = self._signature(deed).time, deed.operator, deed.comment
         return models.Action(deed.change, max(deed.round, 0), *signed, until_round, until)
+
+
+def _channel(rise: Rise, settings: models.ChannelInfo | None) -> str | None:
+    if rise.excursion:
+        return rise.excursion.channel
+    return settings.name if settings else None
+
+
+def _shown(alarm: Alarm) -> int:
+    """The sensor whose values it has."""
+    excursion = alarm.last_rise.excursion
+    return excursion.shown if excursion and excursion.shown is not None else alarm.origin.alarm.sensor
 
 
 def _reset_ms(episode: Episode) -> int | None:

@@ -49,6 +49,7 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
 
     pinned, alarmed = first(pins), first(sorted(cases, key=size, reverse=True))
     worst, overdue = alarmed[:WORST_ALARMS], [*filter(lacks_a_value, unlisted)]
+    overdue += [each.shown for each in tracker.limits.incidents.values() if each.shown is not None]
     needed = first(pinned, overdue, worst, around(worst), unlisted)
     sensors = first(needed, around(pinned), alarmed, around(alarmed))
     pressing = {*first(pinned, overdue, worst, around(worst), around(pinned))}.intersection(sensors)

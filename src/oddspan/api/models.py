@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
-AlarmKind = Literal["outlier", "unreached", "no_reading", "low_battery"]
+AlarmKind = Literal["outlier", "limit", "unreached", "no_reading", "low_battery"]
 LimitName = Literal["low_low", "low", "high", "high_high"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
@@ -340,6 +340,19 @@ class Reading:
 
 
 @dataclass(frozen=True)
+class Excursion:
+    """How many of a `limit` alarm's `sensors` have been beyond each limit, as of its raising in `round`.
+
+    `furthest` is the furthest reading of those that raised it then. The alarm's values are that sensor's.
+    """
+
+    round: int
+    time: str
+    sensors: dict[LimitName, int]
+    furthest: NamedReading | None
+
+
+@dataclass(frozen=True)
 class Escalation:
     """An alarm was raised again, because its reading had become much worse."""
 
@@ -379,6 +392,8 @@ class Alarm:
     An `outlier` alarm has a `place`, a `channel`, and the reading that raised it. The other kinds stand for
     all the sensors that went missing, or reported a low battery, together. `sensors` holds those of which
     that is still so, or, once the alarm has cleared, those that raised it. `raised_for` counts the latter.
+
+    A `limit` alarm has a `channel`, all `sensors` that have raised it, and what they were `beyond`.
 
     `severity` counts from 1, and `escalated` tells when it last rose. `acknowledged` is the first
     acknowledgement since then, and `shelved` is the shelving that holds the alarm now. `actions` has the last
@@ -420,6 +435,7 @@ class Alarm:
     resettable: bool = False
     values: AlarmValues | None = None
     late: bool = False
+    beyond: Excursion | None = None
 
 
 @dataclass(frozen=True)
@@ -485,6 +501,7 @@ class Change:
     uncertain: bool = field(default=False, kw_only=True)
     hidden_by: list[str] = field(default_factory=list, kw_only=True)
     late: bool = field(default=False, kw_only=True)
+    beyond: Excursion | None = field(default=None, kw_only=True)
     place: Place | None = field(default=None, kw_only=True)
     places: list[Place] = field(default_factory=list, kw_only=True)
     works: Period | None = field(default=None, kw_only=True)
