@@ -5,6 +5,7 @@ from itertools import islice
 from pathlib import Path
 
 from oddspan.log.disks import Disks
+from oddspan.log.late import is_late
 from oddspan.log.record import Tip, chain_of
 from oddspan.log.replica import State
 from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError, initialise
@@ -186,7 +187,13 @@ class FakeStore:
     def pending_end(self):
         return max(self.disk.cached.pending, default=-1) + 1
 
-    def late(self):
+    def late(self, first, limit):
+        return list(filter(is_late, self._notes()))[first : first + limit]
+
+    def late_count(self):
+        return sum(map(is_late, self._notes()))
+
+    def kept_apart(self):
         return list(self.disk.cached.late)
 
     def note(self, note_id):

@@ -35,6 +35,7 @@ from oddspan.log.decision import (
     refused,
     time_of,
 )
+from oddspan.log.late import is_late, late_body, late_id, verdict_digest
 from oddspan.log.record import Tip
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import Value, encode_values
@@ -124,6 +125,7 @@ class Log:
         self.entries, self.notes, self.pending, self.health = [], [], [], []
         self.id, self.tip = secrets.token_hex(8), Tip()
         self.saving, self.leader = True, "a"
+        self.late = ()
         self.listeners = []
         self._lock = threading.RLock()
 
@@ -165,6 +167,9 @@ class Log:
         with self._lock:
             self._append(self.notes, self.tip.next_note(note_id or str(self.tip.notes), body))
 
+    def save_late(self, decision):
+        self.save_note(late_body(decision.encode()), late_id(verdict_digest(decision)))
+
     def wake(self):
         for loop, listener in list(self.listeners):
             with suppress(RuntimeError):
@@ -172,6 +177,8 @@ class Log:
 
     def _append(self, chain, link):
         chain.append(link)
+        if chain is self.notes and is_late(link):
+            self.late = (*self.late, link)
         self.tip = self.tip.after([link])
         self.wake()
 
@@ -218,6 +225,7 @@ class FakeBackend:
             term=1,
             pending=len(log.pending),
             notes=tip.notes,
+            late=sum(note.number < tip.notes for note in log.late),
             awaiting=() if self.serving else ("b",),
             reason=None if self.serving and log.saving else "waiting to hear from b",
             warning=self.warning,
@@ -237,6 +245,9 @@ class FakeBackend:
 
     def notes(self, first, limit):
         return self.log.notes[first : first + limit]
+
+    def late(self, first, limit):
+        return self.log.late[first : first + limit]
 
     def borrowed(self, seal):
         return self.lent.get(seal)

@@ -209,6 +209,9 @@ class StationSource:
                 yield from page
                 first = page[-1].round + 1
 
+    def late(self) -> Iterator[bytes]:
+        return self._pages("late", -1, self.status().late)
+
     def events(self) -> Iterator[bytes]:
         return self._pages("events", 0, sys.maxsize)
 

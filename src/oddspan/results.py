@@ -98,6 +98,15 @@ class Results:
 
         return (decode(body, Round) for part in parts_of(self._within(rounds)) for body in read(part))
 
+    def late(self, start: When | None = None, end: When | None = None) -> Iterator[Round]:
+        """The saved verdicts that came too late for a round's number, within limits as in `select`.
+
+        They come in the order in which they were saved, and their `round` counts them from 0.
+        """
+        earliest, latest = moment(start or date.min, time.min), moment(end or date.max, time.max)
+        verdicts = (decode(body, Round) for body in self._source.late())
+        return (each for each in verdicts if earliest <= moment(each.time, time.min) <= latest)
+
     def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
         """Every exact value that is saved, round by round."""
         parts = parts_of(self._within(rounds))

@@ -12,6 +12,7 @@ from harness.log.stations import Stations
 from harness.log.workload import SENSORS, Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused
+from oddspan.log.late import is_late
 from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
 from oddspan.log.node import NOBODY_DECIDED
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, Tip
@@ -87,7 +88,7 @@ def test_a_station_that_fell_behind_learns_how_far_the_log_reaches_and_saves_no_
     assert stations.run_until(bound.done, 5) is not None
     assert settles(stations)
     assert saved <= bound.result() <= len(stations.rounds)
-    assert stations.notes == []
+    assert all(map(is_late, stations.notes))
 
 
 def test_a_beat_from_before_a_poll_does_not_answer_it():

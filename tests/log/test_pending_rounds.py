@@ -45,7 +45,7 @@ def all_saved(stations, gateway):
 
 
 def kept(stations, name):
-    return [Decision.decode(body).round for body in stations.machines[name].replica_node.reader.late()]
+    return [Decision.decode(body).round for body in stations.machines[name].replica_node.reader.kept_apart()]
 
 
 @pytest.mark.parametrize("holder", "ac")
@@ -121,8 +121,8 @@ def test_a_holder_that_stays_away_costs_a_stated_time_and_its_verdicts_are_kept(
     with caplog.at_level(logging.ERROR):
         assert settles(stations, gateway)
     assert kept(stations, "a") == [number for number in held if statuses(stations)[number] == "refused"]
+    stations.run(3, gateway)
     assert stations.status("a").late == len(kept(stations, "a")) >= outage_s - 1
-    assert "came too late to be saved" in caplog.text
 
 
 @pytest.mark.parametrize("every_s", [15, 40])
@@ -303,7 +303,7 @@ def test_no_pending_round_follows_later_readings_that_were_pending_too(restarted
     if restarted:  # It has copied the saved rounds, but has not yet seen the other's pending ones saved.
         stations.machines[other].disk.full = True
         stations.cuts = set()
-        assert stations.run_until(lambda: stations.status(holder).late, 5)
+        assert stations.run_until(lambda: kept(stations, holder), 5)
         stations.kill(holder)
     stations.heal()
     assert settles(stations)
@@ -590,7 +590,7 @@ def test_a_verdict_on_a_saved_round_is_kept_if_it_is_better_and_verify_lists_it(
     assert kept(stations, "a") == [number]
     stations.kill(*"abc")
     commands.verify(tmp_path / "a")
-    assert f"round {number}: complete" in capsys.readouterr().out
+    assert "Late verdicts among the notes: 1." in capsys.readouterr().out
 
 
 @pytest.mark.parametrize("seed", range(30))

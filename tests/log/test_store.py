@@ -70,6 +70,31 @@ def all_sound(stations, rounds, tmp_path):
     return [tools.verify(tmp_path / name).faults for name in "abc"] == [[]] * 3
 
 
+def test_sqlite_s_own_statistics_are_no_damage(running, tmp_path):
+    stations, rounds = running
+    stations.kill(*"abc")
+    for name in "abc":
+        execute(tmp_path / name, "ANALYZE")
+    stations.heal()
+    assert all_sound(stations, rounds, tmp_path)
+    assert not list(tmp_path.glob("*/damaged-*"))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["CREATE TABLE mine (x)", "CREATE INDEX mine ON rounds (digest)", "ALTER TABLE rounds ADD COLUMN mine"],
+)
+def test_a_station_stops_on_tables_that_it_does_not_know_and_moves_nothing(running, tmp_path, statement):
+    stations, _ = running
+    stations.kill("a")
+    execute(tmp_path / "a", statement)
+    stations.start("a")
+    with pytest.raises(UserError, match="does not know"):
+        stations.run(1)
+    assert not list(tmp_path.glob("*/damaged-*"))
+    assert execute(tmp_path / "a", "SELECT count(*) FROM rounds")[0][0] > 20
+
+
 def test_what_is_written_is_read_back_in_pages(tmp_path):
     entries = [record for record in fill(tmp_path, 30) if record.body != b"note"]
     reader = Reader(tmp_path)

@@ -21,6 +21,7 @@ def url(tmp_path_factory):
     folder = tmp_path_factory.mktemp("description")
     with served(small_site(folder), folder) as cluster:
         cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(11, 1, 10, np.ones(2), np.ones(2)))
+        cluster.save_late(decide(cluster.site, 1))
         cluster.pending += [decide(cluster.site, number, [4]) for number in (12, 13, 14)]
         works = {"sensors": ["S20"], "region": {"x": [30, 31]}, "seconds": 60}
         http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
@@ -57,7 +58,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 22
+    assert checked == 23
 
 
 def test_the_manual_names_every_route_and_metric(url):

@@ -47,6 +47,8 @@ def test_a_round_has_the_published_shape(cluster):
                 "vibration": {"too_few": False, "threshold": [], "top": [], "beyond": []},
             },
             "revision": 0,
+            "clock": 0,
+            "tick": 41,
             "previous": cluster.entries[40].digest.hex(),
             "digest": cluster.entries[41].digest.hex(),
         }

@@ -38,7 +38,7 @@ class Wanted(NamedTuple):
 class Backend(Protocol):
     """A station as the web sees it.
 
-    `rounds`, `notes`, `history`, `time_ms` and `start_time` are called from several worker threads at once.
+    `rounds`, `notes`, `late`, `history`, `time_ms` and `start_time` are called from several threads at once.
     The rest is called on the event loop, and must not block. Reads may raise `StoreError`.
     """
 
@@ -69,6 +69,9 @@ class Backend(Protocol):
 
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
+
+    def late(self, first: int, limit: int) -> Sequence[Note]:
+        """Up to `limit` of the notes that are late verdicts, counted from 0."""
 
     def borrowed(self, seal: bytes) -> History | None:
         """The revisions of a pending round's withheld verdict, if a gateway has lent them since the start."""

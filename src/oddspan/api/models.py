@@ -42,7 +42,7 @@ class Status:
     `stalls` gives the cause for each part of this station that is stuck or damaged. `warning` repeats those
     that `reason` does not give, and says if this station's site folder has edits that no revision holds.
     `now` is the true time, if rounds are dated by it. `cannot_alarm` warns of the channels on whose readings
-    the latest revision can raise no alarm.
+    the latest revision can raise no alarm. `late` counts the saved late verdicts.
     """
 
     name: str
@@ -63,6 +63,7 @@ class Status:
     log: str | None = None
     now: str | None = None
     cannot_alarm: tuple[str, ...] = ()
+    late: int = 0
 
 
 @dataclass(frozen=True)
@@ -110,7 +111,10 @@ class Verdict:
 
 @dataclass(frozen=True)
 class PendingRound:
-    """A round that is decided but not saved. It may still change."""
+    """A round that is decided but not saved. It may still change, and its number is a forecast.
+
+    `clock` and `tick` are its name: the id of the gateways' clock, and that clock's count of rounds.
+    """
 
     round: int
     time: str
@@ -122,11 +126,17 @@ class PendingRound:
     unreached: list[str]
     no_reading: list[str]
     channels: dict[str, Verdict]
+    clock: int = field(default=0, kw_only=True)
+    tick: int = field(default=-1, kw_only=True)
+
+    def __post_init__(self) -> None:
+        if self.tick < 0:  # In a file from before rounds had names.
+            object.__setattr__(self, "tick", self.round)
 
 
 @dataclass(frozen=True)
 class Round(PendingRound):
-    """A saved round. It never changes."""
+    """A saved round, or a saved late verdict. It never changes."""
 
     previous: str
     digest: str

@@ -13,7 +13,8 @@ import numpy as np
 from oddspan.api import models
 from oddspan.api.times import Times, unix_ms
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
-from oddspan.log.record import Entry
+from oddspan.log.late import verdict_of
+from oddspan.log.record import Entry, Note
 from oddspan.log.values import Value, values_of
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.net.health import (
@@ -78,6 +79,13 @@ class Views:
         chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}
         decision = Decision.decode(entry.body, explained=False)
         return msgspec.json.encode(self.under(decision.revision)._record(decision) | chain)
+
+    def late(self, number: int, note: Note) -> bytes:
+        """The JSON of a `models.Round`, for the late verdict that has so many before it."""
+        decision = verdict_of(note)
+        own = {"round": number, "time": self.pending_time(decision)}
+        chain = {"previous": note.previous.hex(), "digest": note.digest.hex()}
+        return msgspec.json.encode(self.under(decision.revision)._record(decision) | own | chain)
 
     def pending(self, decision: Decision) -> bytes:
         record = self.under(decision.revision)._record(decision)
@@ -267,7 +275,7 @@ class Views:
         return (
             self._head(decision)
             | {key: self._names(ranges) for key, ranges in missing.items()}
-            | {"channels": channels}
+            | {"channels": channels, "clock": decision.clock, "tick": decision.tick}
         )
 
     def _names(self, ranges: Ranges) -> msgspec.Raw:

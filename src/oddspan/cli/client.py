@@ -94,6 +94,7 @@ def export(
     format: Annotated[Format | None, typer.Option(help="Overrules the file's ending.")] = None,
     first: Annotated[int, typer.Option(min=0, max=_LAST_ROUND, help="The first round.")] = 0,
     last: Annotated[int | None, typer.Option(min=0, max=_LAST_ROUND, help="The last round.")] = None,
+    late: Annotated[bool, typer.Option("--late", help="Write the late verdicts in place of rounds.")] = False,
     start: Start = None,
     end: End = None,
     site: SiteFolder = None,
@@ -113,6 +114,10 @@ def export(
         raise UserError(f"{out} must end in .csv, .jsonl or .parquet, or have a --format")
     if last is not None and last < first:
         raise UserError(f"--last {last} comes before --first {first}")
+    if late and table not in (None, TableName.flags, TableName.rounds, TableName.missing):
+        raise UserError("--late goes with the tables flags, rounds and missing")
+    if late and (first or last is not None):
+        raise UserError("late verdicts have no round's number: choose among them with --from and --to")
     file = target(out, source)
     results = Results(source, token=token, site=site)
     wanted = results.select(first, last, start, end)
@@ -120,10 +125,12 @@ def export(
     columns, console = files.COLUMNS[name], Console(stderr=True)
 
     def shown(items: Iterable[T]) -> Iterable[T]:
-        total = len(wanted) if name == "rounds" else None
+        total = len(wanted) if name == "rounds" and not late else None
         return track(items, "Exporting", total, console=console, disable=not console.is_terminal)
 
     def rows() -> Iterable[files.Row]:
+        if late:
+            return files.rows(results.late(start, end), name)
         if name != "events":
             return results.rows(name, wanted)
         # An action in a standstill comes long after its round, so events go by their own times.
@@ -139,10 +146,13 @@ def export(
             records = (dict(zip(columns, row, strict=True)) for row in shown(rows()))
             files.write_lines(path, map(msgspec.json.encode, records))
         else:
-            files.write_lines(path, map(msgspec.json.encode, shown(results.rounds(wanted))))
+            whole = results.late(start, end) if late else results.rounds(wanted)
+            files.write_lines(path, map(msgspec.json.encode, shown(whole)))
 
     files.write_whole(file, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)
+    if not late and next(results.late(start, end), None):
+        print("The log also holds late verdicts, which --late writes.", file=sys.stderr)
 
 
 def report(

@@ -4,14 +4,12 @@ import signal
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 if TYPE_CHECKING:
-    from oddspan.log.decision import Decision
     from oddspan.log.record import Tip
 
 Folder = Annotated[Path, typer.Argument(help="A station's folder, or a backup.", show_default=False)]
@@ -28,8 +26,7 @@ def verify(folder: Folder) -> None:
         raise typer.Exit(1)
     print(f"{folder} is sound: {_contents(findings.saved)}")
     if findings.late:
-        print("These records came too late to be saved. Sensors go by their numbers:")
-        print(*(f"  {_gist(decision)}" for decision in findings.late), sep="\n")
+        print(f"Late verdicts among the notes: {findings.late:,}. `oddspan export --late` writes them.")
 
 
 def backup(
@@ -85,17 +82,6 @@ def replace_station(
     else:
         print("No saved round is lost.")
     print(f"{folder} is ready. Start station {name}, and it will copy the rest from the others.")
-
-
-def _gist(decision: "Decision") -> str:
-    when = (
-        ""
-        if decision.time_ms is None
-        else f" of {datetime.fromtimestamp(decision.time_ms // 1000, UTC):%FT%TZ}"
-    )
-    outliers = ", ".join(str(each.sensor) for channel in decision.channels for each in channel.threshold)
-    found = f"beyond the threshold: {outliers}" if outliers else "none beyond the threshold"
-    return f"round {decision.round}{when}: {decision.status}, {decision.covered:,} sensors covered, {found}"
 
 
 def _contents(saved: "Tip") -> str:

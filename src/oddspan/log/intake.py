@@ -29,9 +29,10 @@ from msgspec import structs
 
 from oddspan.log.calendar import AGREEMENT_MS, Calendar, Sighting
 from oddspan.log.decision import Decision, dated, revision_of, time_of, withholds
+from oddspan.log.late import is_late
 from oddspan.log.messages import BATCH_ROUNDS, MESSAGE_BYTES, Beat, Draft, Offer, Standing
 from oddspan.log.patience import Patience
-from oddspan.log.record import MAX_NOTE_BYTES, Entry, LogRecord, Note, Tip
+from oddspan.log.record import Entry, LogRecord, Note, Tip
 from oddspan.log.revisions import revision_id, seal_of
 from oddspan.log.store import Reader, StoreError, Write
 
@@ -110,6 +111,7 @@ class Intake:
         """`refusal` takes a round and a revision."""
         self.revision = 0
         """That of the last saved round."""
+        self.late = store.late_count()
         self._calendar = calendar
         self._store = store
         self._refusal = refusal
@@ -199,7 +201,7 @@ class Intake:
         return tuple(self._unstored.values())
 
     def add_note(self, note_id: str, body: bytes) -> None:
-        room = len(self._notes) < MAX_WAITING_NOTES and len(body) <= MAX_NOTE_BYTES
+        room = len(self._notes) < MAX_WAITING_NOTES
         if room and note_id not in self._notes and not self._store.has_note(note_id):
             self._notes[note_id] = body
 
@@ -213,6 +215,7 @@ class Intake:
         for record in records:
             if isinstance(record, Note):
                 self._notes.pop(record.id, None)
+                self.late += is_late(record)
                 self._saved_notes[record.id] = record
             else:
                 entries[record.round] = record

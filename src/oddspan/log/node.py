@@ -17,6 +17,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
+from itertools import islice
 from statistics import median
 from typing import Final
 
@@ -27,7 +28,8 @@ from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
 from oddspan.log.disks import Disks
 from oddspan.log.election import BEAT_S, SILENCE_S, Election
-from oddspan.log.intake import Intake, draft_of
+from oddspan.log.intake import NOTES_IN_A_BEAT, Intake, draft_of
+from oddspan.log.late import late_body, late_id, verdict_digest
 from oddspan.log.messages import Beat, Chunk, Draft, Fetch, Mend, Message, Offer, Patch, Standing
 from oddspan.log.originals import Originals, Placeholders
 from oddspan.log.poll import Polls
@@ -70,6 +72,10 @@ _REPLACED: Final = (
 def _refusal(number: int, revision: int) -> bytes:
     """It lists no sensors or channels, as the station's folder need not be the log's site."""
     return structs.replace(refused(number, NOBODY_DECIDED), revision=revision).encode()
+
+
+def _late_note(body: bytes) -> tuple[str, bytes]:
+    return late_id(verdict_digest(Decision.decode(body))), late_body(body)
 
 
 class ReplicaNode:
@@ -124,7 +130,7 @@ class ReplicaNode:
 
         By that file's identity or, if that was lost, by its origin.
         """
-        self._late = self._recounts = self._given_up = 0
+        self._recounts = self._given_up = 0
         self._dating_s = float("inf")
         """Since when decisions have waited for sightings."""
         self._open = False
@@ -204,6 +210,7 @@ class ReplicaNode:
         self._election.disputed = disks.rejected
         self._intake = Intake(self._store, _refusal, self._calendar)
         self._transfer = Transfer(self._store)
+        self._late = deque(map(_late_note, () if self._transfer.broken else self._store.kept_apart()))
         self._originals, self._gaps = Originals(self._transfer), self._store.gaps()
         self._placeholders = Placeholders(self._transfer)
         self._replacing: list[LogRecord] = []
@@ -287,6 +294,10 @@ class ReplicaNode:
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
         self._follow_notes()
+        while self._late and self._store.has_note(self._late[0][0]):
+            self._late.popleft()
+        for note in islice(self._late, NOTES_IN_A_BEAT):
+            intake.add_note(*note)
         if self._salvaged and self._identity:
             for source in self._identity, Tip.origin(self._identity).round_digest:
                 for draft in self._salvaged.pop(source, ()):
@@ -553,12 +564,7 @@ class ReplicaNode:
             return False
         self._synced, self._stuck, self._wrote_s = head, None, now_s
         self._intake.stored()
-        if late := [draft.round for draft in write.late]:
-            self._late += len(late)
-            log.error(
-                "its records of %d of the rounds %d to %d came too late to be saved; %s keeps them apart",
-                *(len(late), min(late), max(late), self._store.path),
-            )
+        self._late += (_late_note(draft.body) for draft in write.late)
         return True
 
     def _mend(self) -> None:
@@ -742,7 +748,7 @@ class ReplicaNode:
             frontier=election.frontier,
             considered=self._considered,
             holding_back=election.patience.long,
-            late=self._late,
+            late=self._intake.late,
             recounts=self._recounts,
             given_up=self._given_up,
             damage=(fault := self._transfer.fault) and f"its log has a fault: {fault}",

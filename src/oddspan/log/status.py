@@ -37,7 +37,7 @@ class Status(Struct, frozen=True):
     holding_back: bool = False
     """It leads, but keeps a backlog for an absent station to better."""
     late: int = 0
-    """How many of its decisions have come too late to be saved, since its start."""
+    """How many late verdicts its log holds."""
     recounts: int = 0
     """How often the log has given the numbers of its pending rounds to later readings, and kept none."""
     given_up: int = 0

@@ -24,6 +24,7 @@ from oddspan.log import pages
 from oddspan.log.decision import ranges
 from oddspan.log.disks import Disks
 from oddspan.log.footprint import WAL, Footprint, stamp
+from oddspan.log.late import LATE
 from oddspan.log.messages import Draft
 from oddspan.log.record import (
     Chain,
@@ -61,6 +62,7 @@ _TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
 _MIXED_ROWS: Final = 2000
 """Only the write-ahead log outlasts an overwritten main file, and it holds the last rows, not the first."""
 _OVERWRITTEN: Final = "something else has written to it"
+_LATE_NOTES: Final = f"FROM notes INDEXED BY notes_by_id WHERE id > '{LATE}' AND id < '{LATE}~'"
 _LATE: Final = "late"
 """In place of a chain, in the table `damaged`."""
 _BROKEN: Final = (
@@ -193,8 +195,19 @@ class Reader:
                     return msgspec.msgpack.decode(value, type=Draft).round + 1
         return 0
 
-    def late(self) -> list[bytes]:
-        """The encoded decisions that came too late to be saved, by round."""
+    def late(self, first: int, limit: int) -> list[Note]:
+        """Up to `limit` of the saved late verdicts, counted from 0."""
+        query = f"SELECT number {_LATE_NOTES} ORDER BY number LIMIT ? OFFSET ?"
+        with self._connection() as db:
+            numbers = [number for (number,) in db.execute(query, (limit, first))]
+        return [note for start, stop in ranges(numbers) for note in self.notes(start, stop - start)]
+
+    def late_count(self) -> int:
+        with self._connection() as db:
+            return int(db.execute(f"SELECT count(*) {_LATE_NOTES}").fetchone()[0])
+
+    def kept_apart(self) -> list[bytes]:
+        """The encoded late verdicts that this station has kept outside the log."""
         query = "SELECT DISTINCT number, digest, body FROM damaged WHERE chain = ? ORDER BY number"
         with self._connection() as db:
             rows = db.execute(query, (_LATE,)).fetchall()
@@ -617,9 +630,21 @@ def _set_meta(db: sqlite3.Connection, key: str, value: object) -> None:
 
 
 def _check_format(db: sqlite3.Connection, path: Path) -> None:
+    """What another program has added is no damage, so the file must stay where it is.
+
+    Damage may change a letter of a statement, but not its length. SQLite's own tables do not count.
+    """
+    rows = db.execute("SELECT lower(name), sql FROM sqlite_master").fetchall()
+    found = [(name, sql) for name, sql in rows if not str(name).startswith("sqlite_")]
+    own = {(statement.split()[2], len(statement)) for statement in _SCHEMA}
+    if unknown := [str(name) for name, sql in found if (name, len(sql or "")) not in own]:
+        raise UserError(
+            f"{path} has tables or indexes that this oddspan does not know: {', '.join(unknown)}."
+            " Undo what was added, or use the program that wrote them. The file is left as it is"
+        )
     if (version := _meta(db, "version", int)) != VERSION:
         raise UserError(f"{path} has format {version}, and this oddspan reads format {VERSION}")
-    if {statement for (statement,) in db.execute("SELECT sql FROM sqlite_master")} != set(_SCHEMA):
+    if {statement for _, statement in found} != set(_SCHEMA):
         raise BrokenStoreError("the schema is damaged")
 
 

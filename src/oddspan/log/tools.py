@@ -2,6 +2,7 @@
 
 import shutil
 import sqlite3
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -51,8 +52,14 @@ Progress = Callable[[int, int], None]
 class Findings:
     saved: Tip
     faults: list[str]
-    late: Sequence[Decision] = ()
-    """What its station decided too late to be saved."""
+    late: int = 0
+    """How many of the notes are late verdicts."""
+
+
+def pending(reader: Reader) -> list[Decision]:
+    """A store's pending verdicts, in order, under the numbers that they would get if no others came."""
+    drafts = reader.drafts(reader.head()[1].saved.rounds, sys.maxsize)
+    return [Decision.decode(draft.body) for draft in drafts]
 
 
 def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved: bool = True) -> Findings:
@@ -63,7 +70,7 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
     reader = Reader(folder)
     if not reader.path.is_file():
         raise UserError(f"{folder} is not a station's folder or a backup: it has no {FILE}")
-    saved, faults, late = Tip(), [], []
+    saved, faults, late = Tip(), [], 0
     try:
         identity, state = reader.head()
         if identity is None:
@@ -83,7 +90,7 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
         faults += (line for (line,) in lines if line != "ok")
         if unsaved:
             faults += (f"{each} is damaged" for each in reader.damaged_unsaved()[:MAX_FAULTS])
-        late = [Decision.decode(body, explained=False) for body in reader.late()]
+        late = reader.late_count()
     except BrokenStoreError as error:
         faults.append(str(error))
     except StoreError as error:

@@ -27,9 +27,6 @@ from oddspan.station.replica_thread import ReplicaThread
 HUNG_S: Final = 15.0
 """A thread whose step takes longer has stalled. The others have long given such a station up."""
 MOST_TROUBLES: Final = 3
-_LATE: Final = (
-    "its records of {:,} rounds came too late to be saved: `oddspan verify` on its folder lists them"
-)
 
 
 def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
@@ -88,7 +85,6 @@ class StationBackend:
             "log": hung or (status.reason if status.stalled else status.damage),
             "rounds": standstill,
         }
-        late = _LATE.format(status.late) if status.late else None
         if len(troubles := self._troubles()) > MOST_TROUBLES:
             troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
         return Status(
@@ -102,9 +98,10 @@ class StationBackend:
             term=status.term,
             pending=status.pending,
             notes=status.notes,
+            late=status.late,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
-            warning="; ".join(filter(None, (self._pair.revisions.warning, late, *troubles))) or None,
+            warning="; ".join(filter(None, (self._pair.revisions.warning, *troubles))) or None,
             stalls={part: cause for part, cause in stalls.items() if cause},
         )
 
@@ -134,6 +131,9 @@ class StationBackend:
 
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         return self._replica_node.reader.notes(first, limit)
+
+    def late(self, first: int, limit: int) -> Sequence[Note]:
+        return self._replica_node.reader.late(first, limit)
 
     def borrowed(self, seal: bytes) -> History | None:
         return self._desk.desk.borrowed.get(seal)

@@ -29,7 +29,7 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     | {"value": float, "distance": float, "certain": bool},
     "rounds": _ROUND
     | {"reason": str, "decided_after_s": float, "covered": int, "unreached": int, "no_reading": int}
-    | {"outliers": int, "digest": str},
+    | {"outliers": int, "digest": str, "clock": int, "tick": int},
     "missing": _ROUND | {"sensor": str, "why": str},
     "values": {"round": int, "time": str, "channel": str, "sensor": str, "value": float, "distance": float},
     "events": {"number": int, "round": int, "time": str, "change": str, "alarm": str}
@@ -62,7 +62,8 @@ def rows(rounds: Iterable[Round], table: Table) -> Iterator[Row]:
         if table == "rounds":
             outliers = sum(len(channel.threshold) for channel in each.channels.values())
             coverage = (each.covered, len(each.unreached), len(each.no_reading))
-            yield (*head, each.reason, each.decided_after_s, *coverage, outliers, each.digest)
+            identity = (each.digest, each.clock, each.tick)
+            yield (*head, each.reason, each.decided_after_s, *coverage, outliers, *identity)
         elif table == "missing":
             yield from ((*head, sensor, "unreached") for sensor in each.unreached)
             yield from ((*head, sensor, "no_reading") for sensor in each.no_reading)

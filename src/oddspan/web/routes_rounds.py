@@ -1,6 +1,7 @@
-"""Rounds: one at a time, in pages, as a stream, and while they are pending."""
+"""Rounds: one at a time, in pages, as a stream, while they are pending, and when they are late."""
 
 import asyncio
+from collections.abc import Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import cache
@@ -18,6 +19,7 @@ from oddspan.web.service import Service, Station, answer
 router = APIRouter(prefix="/api")
 
 MAX_PAGE: Final = 1000
+_LATE_AT_ONCE: Final = 250
 After = Annotated[int, Query(ge=-1, description="The last round that the client has; -1 for none")]
 Limit = Annotated[int, Query(ge=0, description="At most 1,000 are given, and fewer if they pass 8 MiB")]
 NOT_SAVED: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "Not saved"}}
@@ -40,6 +42,30 @@ async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Res
     """Saved rounds, in order. A page may be short; only an empty one means that there are no more."""
     await station.catch_up(after + 2)
     return Page(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
+
+
+@router.get("/late", response_model=list[Round])
+async def late(
+    station: Station,
+    after: Annotated[int, Query(ge=-1, description="The `round` of the last that the client has")] = -1,
+    limit: Limit = 100,
+) -> Response:
+    """Saved verdicts that came too late for a round's number, in the order in which they were saved.
+
+    Here `round` counts the late verdicts from 0. `time`, `clock` and `tick` say which readings each is of.
+    A page may be short; only an empty one means that there are no more.
+    """
+    station.require_serving()
+    if station.backend.status().late <= after + 1:
+        await station.catch_up()
+    numbers = range(after + 1, station.backend.status().late)[: min(limit, MAX_PAGE)]
+
+    def render() -> Iterator[bytes]:
+        for first in numbers[::_LATE_AT_ONCE]:
+            notes = station.backend.late(first, min(_LATE_AT_ONCE, numbers.stop - first))
+            yield from (station.views.late(number, note) for number, note in enumerate(notes, first))
+
+    return Page(await asyncio.to_thread(_one_page, render()))
 
 
 @router.get("/period", response_model=list[tuple[int, int]])
@@ -107,17 +133,23 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
 
     restored = station.backend.restored()
 
-    def render() -> list[bytes]:
-        bodies: list[bytes] = []
-        size, by = 0, cache(lambda seal: (lent := station.backend.borrowed(seal)) and station.views.by(lent))
+    def render() -> Iterator[bytes]:
+        by = cache(lambda seal: (lent := station.backend.borrowed(seal)) and station.views.by(lent))
         for decision in decisions:
             views = by(decision.withheld.seal) if decision.withheld and not restored else None
-            bodies.append(views.pending(decision.opened()) if views else station.views.pending(decision))
-            if (size := size + len(bodies[-1])) >= PAGE_BYTES:
-                break
-        return bodies
+            yield views.pending(decision.opened()) if views else station.views.pending(decision)
 
-    return Page(await asyncio.to_thread(render))
+    return Page(await asyncio.to_thread(_one_page, render()))
+
+
+def _one_page(bodies: Iterator[bytes]) -> list[bytes]:
+    page, size_bytes = [], 0
+    for body in bodies:
+        page.append(body)
+        size_bytes += len(body)
+        if size_bytes >= PAGE_BYTES:
+            break
+    return page
 
 
 async def require_saved(station: Service, number: int) -> None:

@@ -40,6 +40,9 @@ class Source(Protocol):
     def values(self, wanted: range) -> Iterator[bytes]:
         """Here `wanted` may have a step."""
 
+    def late(self) -> Iterator[bytes]:
+        """The late verdicts, in the order in which they were saved."""
+
     def events(self) -> Iterator[bytes]: ...
 
     def alarms(self) -> Iterator[bytes]:
@@ -75,6 +78,10 @@ class RunSource:
 
     def values(self, wanted: range) -> Iterator[bytes]:
         return islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
+
+    def late(self) -> Iterator[bytes]:
+        """In a run one station judges every round, and in order."""
+        return iter(())
 
     def events(self) -> Iterator[bytes]:
         return self._lines("events")

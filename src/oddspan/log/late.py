@@ -1,0 +1,58 @@
+"""Late verdicts: those that cannot take a round's number. The pair saves each once, as a note.
+
+The note's id holds the verdict's digest. The log saves an id only once, so any number of stations may offer
+the same verdict any number of times.
+"""
+
+import hashlib
+from typing import Final
+
+import msgspec
+from msgspec import Struct, structs
+
+from oddspan.log.decision import Decision, Explanation
+from oddspan.log.record import Note
+
+LATE: Final = "late-"
+_DIGEST_VERSION: Final = 6
+"""Saved ids depend on this stored form, whichever a verdict itself has."""
+
+
+class _Late(Struct, frozen=True, array_like=True, tag="late"):
+    decision: bytes
+
+
+def verdict_digest(decision: Decision) -> bytes:
+    """Of its name and of what it says of the sensors. It leaves out who judged it, when and how."""
+    verdict = decision.opened() if decision.withheld else decision
+    essence = structs.replace(
+        verdict.numbered(verdict.tick),
+        reason=None,
+        decided_slot=0,
+        explanation=Explanation(),
+        version=_DIGEST_VERSION,
+        time_ms=None,
+        charges=[],
+        values=b"",
+        earlier=[],
+        after=(),
+        bookmark=b"",
+    )
+    return hashlib.sha256(essence.encode()).digest()
+
+
+def late_id(digest: bytes) -> str:
+    return f"{LATE}{digest.hex()}"
+
+
+def late_body(encoded_decision: bytes) -> bytes:
+    return msgspec.msgpack.encode(_Late(encoded_decision))
+
+
+def is_late(note: Note) -> bool:
+    return note.id.startswith(LATE)
+
+
+def verdict_of(note: Note) -> Decision:
+    """Its `round` is its tick. One under a revision that the log has lost is withheld in a refusal."""
+    return Decision.decode(msgspec.msgpack.decode(note.body, type=_Late).decision)

@@ -1,0 +1,60 @@
+"""Late verdicts, as clients and exports get them."""
+
+import csv
+
+import pytest
+from msgspec import structs
+
+from harness.web.fake import decide, served
+from harness.web.helpers import get, small_site
+from oddspan.cli import client
+from oddspan.errors import UserError
+from oddspan.results import Results
+
+DAY_MS = 86_400_000
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        for tick in range(7, 10):
+            cluster.save()
+            cluster.save_note(b"another note")
+            verdict = decide(cluster.site, tick, outliers={6: (4026, 1632)}, unreached=[(8, 10)])
+            cluster.save_late(structs.replace(verdict, clock=55, time_ms=tick * DAY_MS))
+        yield cluster
+
+
+def test_late_verdicts_are_served_in_pages_in_the_form_of_rounds(cluster):
+    (url,) = cluster.urls
+    late = get(f"{url}/api/late")
+    assert [(each["round"], each["clock"], each["tick"]) for each in late] == [
+        (0, 55, 7),
+        (1, 55, 8),
+        (2, 55, 9),
+    ]
+    assert late[0].keys() == get(f"{url}/api/rounds/0").keys()
+    assert (late[0]["time"], late[0]["unreached"]) == ("1970-01-08T00:00:00Z", ["S8", "S9"])
+    assert late[0]["channels"]["strain"]["top"] == [{"sensor": "S6", "value": 402.6, "distance": 163.2}]
+    assert get(f"{url}/api/late?after=0&limit=1") == late[1:2]
+    assert get(f"{url}/api/late?after=2") == get(f"{url}/api/late?after={10**30}") == []
+    assert get(f"{url}/api/status")["late"] == 3
+
+
+def test_results_choose_late_verdicts_by_their_times(cluster):
+    results = Results(cluster.urls[0])
+    assert [each.tick for each in results.late()] == [7, 8, 9]
+    assert [each.tick for each in results.late("1970-01-09", "1970-01-09")] == [8]
+
+
+def test_an_export_tells_of_late_verdicts_and_writes_them_on_request(cluster, tmp_path_factory, capsys):
+    out = tmp_path_factory.mktemp("export") / "late.csv"
+    client.export(cluster.urls[0], out)
+    assert "--late" in capsys.readouterr().err
+    client.export(cluster.urls[0], out, client.TableName.rounds, late=True)
+    rows = list(csv.DictReader(out.read_text("utf-8-sig").splitlines()))
+    assert [(row["clock"], row["tick"], row["outliers"]) for row in rows] == [
+        ("55", tick, "1") for tick in "789"
+    ]
+    with pytest.raises(UserError, match="--from"):
+        client.export(cluster.urls[0], out, late=True, first=1)
